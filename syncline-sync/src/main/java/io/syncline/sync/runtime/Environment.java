@@ -1,0 +1,31 @@
+package io.syncline.sync.runtime;
+
+import io.syncline.core.Clock;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that one node takes from outside: time, randomness, threads and the network. The
+ * production implementation uses Netty; the simulator supplies a deterministic one.
+ */
+public interface Environment {
+  Clock getClock();
+
+  /** Returns the source of all randomness, keys included. Callable from the node's workers. */
+  RandomGenerator getRandom();
+
+  EventLoop getEventLoop();
+
+  Transport getTransport();
+
+  /**
+   * Returns a new executor that runs blocking tasks off the event loop, one at a time and in
+   * submission order. It holds no thread while idle, so it needs no closing.
+   */
+  Executor createSerialExecutor(String name);
+
+  /** Returns a new serial executor whose results are delivered on the event loop. */
+  default Worker createWorker(String name) {
+    return new Worker(createSerialExecutor(name), getEventLoop());
+  }
+}

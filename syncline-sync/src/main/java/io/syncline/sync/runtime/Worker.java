@@ -1,0 +1,45 @@
+package io.syncline.sync.runtime;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Runs blocking tasks one at a time, in order, and delivers their outcomes on the event loop. */
+public final class Worker implements Executor {
+  private final Executor serialExecutor;
+  private final EventLoop eventLoop;
+
+  public Worker(Executor serialExecutor, EventLoop eventLoop) {
+    this.serialExecutor = serialExecutor;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Runs a task whose outcome nobody awaits. */
+  @Override
+  public void execute(Runnable task) {
+    serialExecutor.execute(task);
+  }
+
+  /** Runs {@code task}, then exactly one of the two callbacks on the event loop. */
+  public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    serialExecutor.execute(
+        () -> {
+          Runnable callback;
+          try {
+            T result = task.get();
+            callback = () -> onSuccess.accept(result);
+          } catch (RuntimeException | Error failure) {
+            callback = () -> onFailure.accept(failure);
+          }
+          eventLoop.execute(callback);
+        });
+  }
+
+  /** Runs {@code task} and returns a future that completes on the event loop. */
+  public <T> CompletableFuture<T> submit(Supplier<T> task) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    submit(task, future::complete, future::completeExceptionally);
+    return future;
+  }
+}
