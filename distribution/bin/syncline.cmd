@@ -1,0 +1,18 @@
+@echo off
+rem Starts Syncline. Reads JAVA_HOME and JAVA_OPTS.
+setlocal
+for %%D in ("%~dp0..") do set "SYNCLINE_HOME=%%~fD"
+set "JAVA=java"
+if defined JAVA_HOME set "JAVA=%JAVA_HOME%\bin\java"
+
+set "PROFILE=device"
+if "%~1"=="serve" set "PROFILE=serve"
+if "%~1"=="bench" set "PROFILE=bench"
+
+rem Only the process that creates the cache directory fills it. The cache is optional.
+mkdir "%SYNCLINE_HOME%\cache" 2>nul && "%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "-Dsyncline.home=%SYNCLINE_HOME%" -cp "%SYNCLINE_HOME%\lib\*" io.syncline.cli.process.StartupCache <nul >"%SYNCLINE_HOME%\cache\creation.log" 2>&1
+set CACHE_OPTIONS=
+if exist "%SYNCLINE_HOME%\cache\jvm.options" set CACHE_OPTIONS="@%SYNCLINE_HOME%\cache\jvm.options"
+
+"%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "@%SYNCLINE_HOME%\conf\%PROFILE%.options" %CACHE_OPTIONS% "-Dsyncline.home=%SYNCLINE_HOME%" %JAVA_OPTS% -cp "%SYNCLINE_HOME%\lib\*" io.syncline.cli.Main %*
+exit /b %ERRORLEVEL%

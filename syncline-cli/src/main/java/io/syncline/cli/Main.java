@@ -1,0 +1,57 @@
+package io.syncline.cli;
+
+import io.syncline.cli.command.CommandCatalog;
+import io.syncline.cli.command.ErrorReporter;
+import io.syncline.cli.command.RootCommand;
+import io.syncline.cli.output.Logging;
+import io.syncline.cli.process.ProcessContext;
+import java.util.ServiceLoader;
+import picocli.CommandLine;
+
+/** The entry point of the {@code syncline} command. */
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    Logging.configureConsole();
+    System.exit(runCommand(ProcessContext.createForSystem(), arguments));
+  }
+
+  /** Runs one command and returns its exit code. */
+  public static int runCommand(ProcessContext context, String... arguments) {
+    ErrorReporter errorReporter = new ErrorReporter(context.standardError());
+    CommandLine commandLine = new CommandLine(new RootCommand(context));
+    addSubcommands(commandLine, arguments.length == 0 ? "" : arguments[0]);
+    try {
+      return commandLine
+          .setOut(context.standardOutput())
+          .setErr(context.standardError())
+          .setExpandAtFiles(false)
+          .setCaseInsensitiveEnumValuesAllowed(true)
+          .setParameterExceptionHandler(errorReporter)
+          .setExecutionExceptionHandler(errorReporter)
+          .execute(arguments);
+    } catch (OutOfMemoryError error) {
+      return errorReporter.reportFailure(error);
+    } finally {
+      context.standardOutput().flush();
+      context.standardError().flush();
+    }
+  }
+
+  /**
+   * Adds only the invoked command if it is built in: picocli reflects on every one that it gets.
+   */
+  private static void addSubcommands(CommandLine commandLine, String invokedName) {
+    if (CommandCatalog.NAMES.contains(invokedName) && !invokedName.equals("completion")) {
+      commandLine.addSubcommand(invokedName, CommandCatalog.createCommand(invokedName));
+      return;
+    }
+    for (String name : CommandCatalog.NAMES) {
+      commandLine.addSubcommand(name, CommandCatalog.createCommand(name));
+    }
+    for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
+      commandLine.addSubcommand(provider.getName(), provider.createCommand());
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.syncline.cli.output;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.FileHandler;
+import java.util.logging.Formatter;
+import java.util.logging.Handler;
+import java.util.logging.Level;
+import java.util.logging.LogManager;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+
+/** Configures {@code java.util.logging}, the SLF4J backend of the command line. */
+public final class Logging {
+  private static final int MAX_FILE_BYTES = 10 * 1024 * 1024;
+  private static final int FILE_COUNT = 5;
+
+  /** The strong reference keeps the level: the log manager holds loggers weakly. */
+  private static final Logger SYNCLINE_LOGGER = Logger.getLogger("io.syncline");
+
+  private Logging() {}
+
+  /** Returns whether the environment asks for debug messages and stack traces. */
+  public static boolean isDebugEnabled() {
+    return System.getenv("SYNCLINE_DEBUG") != null;
+  }
+
+  /** Sends warnings to standard error. */
+  public static void configureConsole() {
+    LogManager.getLogManager().reset();
+    Logger.getLogger("").setLevel(Level.WARNING);
+    SYNCLINE_LOGGER.setLevel(isDebugEnabled() ? Level.FINE : Level.WARNING);
+    addHandler(new ConsoleHandler());
+  }
+
+  /** Enables informational messages and copies the log to rotating files {@code name.N.log}. */
+  public static void addRotatingFiles(Path logDirectory, String name) {
+    SYNCLINE_LOGGER.setLevel(isDebugEnabled() ? Level.FINE : Level.INFO);
+    String pattern = logDirectory.resolve(name).toString().replace("%", "%%") + ".%g.log";
+    try {
+      Files.createDirectories(logDirectory);
+      addHandler(new FileHandler(pattern, MAX_FILE_BYTES, FILE_COUNT, true));
+    } catch (IOException exception) {
+      SYNCLINE_LOGGER.log(Level.WARNING, "cannot write log files in " + logDirectory, exception);
+    }
+  }
+
+  private static void addHandler(Handler handler) {
+    handler.setLevel(Level.ALL);
+    handler.setFormatter(new LineFormatter());
+    Logger.getLogger("").addHandler(handler);
+  }
+
+  private static final class LineFormatter extends Formatter {
+    @Override
+    public String format(LogRecord entry) {
+      StringWriter text = new StringWriter();
+      PrintWriter writer = new PrintWriter(text);
+      Throwable failure = entry.getThrown();
+      String message = formatMessage(entry) + (failure == null ? "" : ": " + failure);
+      writer.print(entry.getInstant().truncatedTo(ChronoUnit.MILLIS) + " " + entry.getLevel());
+      writer.println(" " + TextFormat.escapeControlCharacters(message));
+      if (failure != null && (isDebugEnabled() || entry.getLevel().equals(Level.SEVERE))) {
+        failure.printStackTrace(writer);
+      }
+      return text.toString();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.syncline.cli.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.syncline.core.Clock;
+import java.io.Console;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
+
+/**
+ * What a command takes from its process.
+ *
+ * @param standardOutput buffered; flushed when the command ends
+ * @param isTerminal whether standard input and standard output are both a terminal
+ */
+public record ProcessContext(
+    Clock clock,
+    InputStream standardInput,
+    PrintWriter standardOutput,
+    PrintWriter standardError,
+    boolean isTerminal) {
+
+  /** Returns the context of this process. Redirected output is UTF-8 on every platform. */
+  public static ProcessContext createForSystem() {
+    Console console = System.console();
+    Charset charset = console == null ? UTF_8 : console.charset();
+    return new ProcessContext(
+        OffsetClock.createFromSystemProperty(),
+        System.in,
+        new PrintWriter(System.out, false, charset),
+        new PrintWriter(System.err, true, charset),
+        console != null);
+  }
+}
