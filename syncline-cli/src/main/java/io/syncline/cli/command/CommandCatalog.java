@@ -1,21 +1,18 @@
 package io.syncline.cli.command;
 
 import java.util.List;
-import picocli.AutoComplete;
-import picocli.CommandLine;
 
 /** The built-in commands. */
 public final class CommandCatalog {
   /** The command names, in the order of the usage help. */
-  public static final List<String> NAMES = List.of("completion", "help");
+  public static final List<String> NAMES = List.of("completion");
 
   private CommandCatalog() {}
 
   /** Returns a new picocli command object, and loads no other command's class. */
   public static Object createCommand(String name) {
     return switch (name) {
-      case "completion" -> new AutoComplete.GenerateCompletion();
-      case "help" -> new CommandLine.HelpCommand();
+      case "completion" -> new CompletionCommand();
       default -> throw new IllegalArgumentException("unknown command name=" + name);
     };
   }
