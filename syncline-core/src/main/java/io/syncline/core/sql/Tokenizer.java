@@ -1,6 +1,5 @@
 package io.syncline.core.sql;
 
-import io.syncline.core.sql.Token.Type;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +33,7 @@ public final class Tokenizer {
       int start = position;
       int startLine = line;
       if (!skipWhitespaceOrComment()) {
-        Type type = readToken();
+        Token.Type type = readToken();
         tokens.add(new Token(type, text.substring(start, position), start, startLine));
       }
       countLines(start);
@@ -78,32 +77,32 @@ public final class Tokenizer {
     return index >= 0;
   }
 
-  private Type readToken() {
+  private Token.Type readToken() {
     char first = text.charAt(position);
     if (first == '\'' || first == '"' || first == '`' || first == '[') {
       readQuoted(first);
-      return first == '\'' ? Type.STRING : Type.QUOTED_NAME;
+      return first == '\'' ? Token.Type.STRING : Token.Type.QUOTED_NAME;
     }
     if ((first == 'x' || first == 'X') && peekCharacter(1) == '\'') {
       position++;
       readQuoted('\'');
-      return Type.BLOB;
+      return Token.Type.BLOB;
     }
     if (isDigit(first) || (first == '.' && isDigit(peekCharacter(1)))) {
       readNumber();
-      return Type.NUMBER;
+      return Token.Type.NUMBER;
     }
     if ("?:@$#".indexOf(first) >= 0) {
       position++;
       readWord();
-      return Type.PARAMETER;
+      return Token.Type.PARAMETER;
     }
     if (isWordCharacter(first)) {
       readWord();
-      return Type.WORD;
+      return Token.Type.WORD;
     }
     position += getSymbolLength();
-    return Type.SYMBOL;
+    return Token.Type.SYMBOL;
   }
 
   private int getSymbolLength() {
