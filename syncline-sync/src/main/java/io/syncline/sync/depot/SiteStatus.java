@@ -1,0 +1,31 @@
+package io.syncline.sync.depot;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the depots know about one site. Times are those of the depot that the site contacted. */
+public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRefusal lastRefusal) {
+  /**
+   * The site's state at the end of its last round, or its last report if it stays connected.
+   *
+   * @param depotId the depot that served it; a depot reports itself
+   * @param pinnedVersion null if the site is not pinned
+   * @param problem why the site does not apply or push changes; null if it does
+   */
+  public record Sync(
+      long epochMillis,
+      int depotId,
+      long durationMillis,
+      int schemaVersion,
+      @Nullable Integer pinnedVersion,
+      long pendingEditCount,
+      long quarantinedEditCount,
+      long droppedValueCount,
+      @Nullable String problem) {}
+
+  /**
+   * The site's last refusal for clock skew. It is over if {@code lastSync} is later.
+   *
+   * @param offsetMillis the site's time minus the depot's
+   */
+  public record ClockRefusal(long epochMillis, int depotId, long offsetMillis) {}
+}

@@ -1,0 +1,14 @@
+package io.syncline.sync.device;
+
+/** Observes a device. Called on its event loop, so a method must not block. */
+public interface SyncListener {
+  SyncListener NONE = new SyncListener() {};
+
+  default void onProgress(SyncProgress progress) {}
+
+  /** Called while watching, for the first round of each connection. */
+  default void onRoundComplete(SyncResult result) {}
+
+  /** Called while watching, when a connection or a round has failed. The device then retries. */
+  default void onFailure(RuntimeException failure) {}
+}

@@ -1,0 +1,20 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.SynclineException;
+
+/** This site's clock, or a batch that it stamped, is more than five minutes from a peer's clock. */
+public final class ClockSkewException extends SynclineException {
+  private static final long serialVersionUID = 1;
+
+  private final long offsetMillis;
+
+  public ClockSkewException(String message, long offsetMillis) {
+    super(message);
+    this.offsetMillis = offsetMillis;
+  }
+
+  /** Returns this site's time minus the peer's: positive if this site is ahead. */
+  public long getOffsetMillis() {
+    return offsetMillis;
+  }
+}

@@ -1,0 +1,150 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.SynclineException;
+import java.time.Duration;
+
+/**
+ * The tunable values of a node. Start from {@link #DEFAULT} and change single values with {@link
+ * #toBuilder}.
+ *
+ * @param heartbeatMillis the period of heartbeats and of all other periodic work; a device abandons
+ *     a depot after 4 silent periods, a depot abandons a peer after 15
+ * @param localPollMillis how often a watching device or a depot looks for local commits
+ * @param statusIntervalMillis how often a site that stays connected reports its status
+ * @param retentionMillis how long a depot keeps a range at least
+ * @param ownBatchRetentionMillis how long a site keeps its own batches at least
+ * @param ringCount the number of gossip rings; a depot has about twice as many neighbours, and a
+ *     fleet of at most {@code 2 * ringCount + 1} depots is a full mesh
+ * @param maxRangeBytes the size at which a range or a fragment of a batch ends
+ * @param maxDeviceCount the number of devices that a depot serves at once
+ * @param minSnapshotBacklogBytes the smallest backlog for which a snapshot can replace the log
+ */
+public record SyncSettings(
+    long heartbeatMillis,
+    long localPollMillis,
+    long statusIntervalMillis,
+    long retentionMillis,
+    long ownBatchRetentionMillis,
+    int ringCount,
+    int maxRangeBytes,
+    int maxDeviceCount,
+    long minSnapshotBacklogBytes) {
+  private static final int MAX_RANGE_BYTES = 256 << 10;
+
+  public static final SyncSettings DEFAULT =
+      new SyncSettings(
+          1_000,
+          10,
+          60_000,
+          Duration.ofDays(35).toMillis(),
+          Duration.ofDays(30).toMillis(),
+          3,
+          MAX_RANGE_BYTES,
+          1_000,
+          64 << 20);
+
+  public SyncSettings {
+    checkBounds("heartbeatMillis", heartbeatMillis, 1, Integer.MAX_VALUE);
+    checkBounds("localPollMillis", localPollMillis, 1, Integer.MAX_VALUE);
+    checkBounds("statusIntervalMillis", statusIntervalMillis, 1, Long.MAX_VALUE);
+    checkBounds("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
+    checkBounds("ownBatchRetentionMillis", ownBatchRetentionMillis, 0, Long.MAX_VALUE);
+    checkBounds("ringCount", ringCount, 1, 1 << 20);
+    checkBounds("maxRangeBytes", maxRangeBytes, 16, MAX_RANGE_BYTES);
+    checkBounds("maxDeviceCount", maxDeviceCount, 1, Integer.MAX_VALUE);
+    checkBounds("minSnapshotBacklogBytes", minSnapshotBacklogBytes, 0, Long.MAX_VALUE);
+  }
+
+  public Builder toBuilder() {
+    return new Builder(this);
+  }
+
+  private static void checkBounds(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new SynclineException("%s=%d is outside %d..%d".formatted(name, value, min, max));
+    }
+  }
+
+  /** A mutable copy of the settings. */
+  public static final class Builder {
+    private long heartbeatMillis;
+    private long localPollMillis;
+    private long statusIntervalMillis;
+    private long retentionMillis;
+    private long ownBatchRetentionMillis;
+    private int ringCount;
+    private int maxRangeBytes;
+    private int maxDeviceCount;
+    private long minSnapshotBacklogBytes;
+
+    private Builder(SyncSettings settings) {
+      heartbeatMillis = settings.heartbeatMillis;
+      localPollMillis = settings.localPollMillis;
+      statusIntervalMillis = settings.statusIntervalMillis;
+      retentionMillis = settings.retentionMillis;
+      ownBatchRetentionMillis = settings.ownBatchRetentionMillis;
+      ringCount = settings.ringCount;
+      maxRangeBytes = settings.maxRangeBytes;
+      maxDeviceCount = settings.maxDeviceCount;
+      minSnapshotBacklogBytes = settings.minSnapshotBacklogBytes;
+    }
+
+    public Builder setHeartbeatMillis(long value) {
+      heartbeatMillis = value;
+      return this;
+    }
+
+    public Builder setLocalPollMillis(long value) {
+      localPollMillis = value;
+      return this;
+    }
+
+    public Builder setStatusIntervalMillis(long value) {
+      statusIntervalMillis = value;
+      return this;
+    }
+
+    public Builder setRetentionMillis(long value) {
+      retentionMillis = value;
+      return this;
+    }
+
+    public Builder setOwnBatchRetentionMillis(long value) {
+      ownBatchRetentionMillis = value;
+      return this;
+    }
+
+    public Builder setRingCount(int value) {
+      ringCount = value;
+      return this;
+    }
+
+    public Builder setMaxRangeBytes(int value) {
+      maxRangeBytes = value;
+      return this;
+    }
+
+    public Builder setMaxDeviceCount(int value) {
+      maxDeviceCount = value;
+      return this;
+    }
+
+    public Builder setMinSnapshotBacklogBytes(long value) {
+      minSnapshotBacklogBytes = value;
+      return this;
+    }
+
+    public SyncSettings build() {
+      return new SyncSettings(
+          heartbeatMillis,
+          localPollMillis,
+          statusIntervalMillis,
+          retentionMillis,
+          ownBatchRetentionMillis,
+          ringCount,
+          maxRangeBytes,
+          maxDeviceCount,
+          minSnapshotBacklogBytes);
+    }
+  }
+}
