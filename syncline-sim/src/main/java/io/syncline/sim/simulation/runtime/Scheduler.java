@@ -1,0 +1,85 @@
+package io.syncline.sim.simulation.runtime;
+
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Virtual time and the queue of future events. Events run one at a time on the calling thread, in
+ * time order and then in scheduling order, so a run is a function of its seed. Not thread-safe.
+ */
+public final class Scheduler {
+  private record Event(long timeMicros, long sequence, Runnable task) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeMicros != other.timeMicros
+          ? Long.compare(timeMicros, other.timeMicros)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final SplittableRandom random;
+  private final Trace trace;
+  private long timeMicros;
+  private long nextSequence;
+  private long executedEventCount;
+
+  public Scheduler(long seed, long startEpochMillis) {
+    random = new SplittableRandom(seed);
+    timeMicros = startEpochMillis * 1000;
+    trace = new Trace(this::getEpochMillis);
+  }
+
+  /** Returns the true time, which no clock fault affects. */
+  public long getEpochMillis() {
+    return timeMicros / 1000;
+  }
+
+  public Trace getTrace() {
+    return trace;
+  }
+
+  public long getExecutedEventCount() {
+    return executedEventCount;
+  }
+
+  /** Returns a new generator that is derived from the seed. */
+  public SplittableRandom createRandom() {
+    return random.split();
+  }
+
+  public void scheduleAfterMillis(long delayMillis, Runnable task) {
+    scheduleAfterMicros(delayMillis * 1000, task);
+  }
+
+  /** Runs every event of the next {@code durationMillis}. */
+  public void runFor(long durationMillis) {
+    runUntil(() -> false, durationMillis);
+  }
+
+  /** Runs events until {@code condition} holds. Returns false after {@code timeoutMillis}. */
+  public boolean runUntil(BooleanSupplier condition, long timeoutMillis) {
+    long deadlineMicros = timeMicros + timeoutMillis * 1000;
+    while (!condition.getAsBoolean()) {
+      Event event = events.peek();
+      if (event == null || event.timeMicros() > deadlineMicros) {
+        timeMicros = deadlineMicros;
+        return false;
+      }
+      events.remove();
+      timeMicros = event.timeMicros();
+      executedEventCount++;
+      event.task().run();
+    }
+    return true;
+  }
+
+  long getTimeMicros() {
+    return timeMicros;
+  }
+
+  void scheduleAfterMicros(long delayMicros, Runnable task) {
+    events.add(new Event(timeMicros + Math.max(0, delayMicros), nextSequence++, task));
+  }
+}

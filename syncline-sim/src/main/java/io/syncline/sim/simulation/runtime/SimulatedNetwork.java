@@ -1,0 +1,110 @@
+package io.syncline.sim.simulation.runtime;
+
+import io.syncline.sync.runtime.Address;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Directed links between hosts, each open or blocked, and the sockets that use them. */
+public final class SimulatedNetwork {
+  private record Link(String sourceHost, String destinationHost) {}
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Map<Address, SimulatedTransport.ServerSocket> serverSockets = new HashMap<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private final List<FrameObserver> observers = new ArrayList<>();
+  private final List<RuntimeException> handlerFailures = new ArrayList<>();
+  private NetworkSettings settings = NetworkSettings.DEFAULT;
+
+  public SimulatedNetwork(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    random = scheduler.createRandom();
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public NetworkSettings getSettings() {
+    return settings;
+  }
+
+  public void setSettings(NetworkSettings settings) {
+    this.settings = settings;
+  }
+
+  public void addObserver(FrameObserver observer) {
+    observers.add(observer);
+  }
+
+  /** Returns the exceptions that connection handlers threw, each of which closed a connection. */
+  public List<RuntimeException> getHandlerFailures() {
+    return List.copyOf(handlerFailures);
+  }
+
+  /** Holds back everything that {@code sourceHost} sends to {@code destinationHost}. */
+  public void blockLink(String sourceHost, String destinationHost) {
+    blockedLinks.add(new Link(sourceHost, destinationHost));
+  }
+
+  /** Opens every link. As with TCP retransmission, held frames are then delivered in order. */
+  public void unblockAllLinks() {
+    blockedLinks.clear();
+    List.copyOf(connections).forEach(SimulatedConnection::resumeDelivery);
+  }
+
+  /** Resets every connection of {@code host}. Frames in flight are lost. */
+  public void resetConnections(String host) {
+    for (SimulatedConnection connection : List.copyOf(connections)) {
+      if (connection.getHostName().equals(host)) {
+        connection.reset();
+      }
+    }
+  }
+
+  boolean isLinkOpen(String sourceHost, String destinationHost) {
+    return blockedLinks.isEmpty() || !blockedLinks.contains(new Link(sourceHost, destinationHost));
+  }
+
+  long drawLatencyMicros() {
+    return random.nextInt(settings.minLatencyMicros(), settings.maxLatencyMicros() + 1);
+  }
+
+  /** Returns false if {@code socket}'s address is in use. */
+  boolean bindSocket(SimulatedTransport.ServerSocket socket) {
+    return serverSockets.putIfAbsent(socket.getAddress(), socket) == null;
+  }
+
+  void unbindSocket(SimulatedTransport.ServerSocket socket) {
+    serverSockets.remove(socket.getAddress(), socket);
+  }
+
+  Optional<SimulatedTransport.ServerSocket> findServerSocket(Address address) {
+    return Optional.ofNullable(serverSockets.get(address));
+  }
+
+  void addConnection(SimulatedConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(SimulatedConnection connection) {
+    connections.remove(connection);
+  }
+
+  void recordHandlerFailure(RuntimeException failure) {
+    handlerFailures.add(failure);
+  }
+
+  void recordFrame(String sourceHost, String destinationHost, byte[] frame) {
+    scheduler.getTrace().recordFrame(frame);
+    observers.forEach(observer -> observer.observeFrame(sourceHost, destinationHost, frame));
+  }
+}
