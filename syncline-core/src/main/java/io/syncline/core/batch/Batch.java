@@ -1,0 +1,72 @@
+package io.syncline.core.batch;
+
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.row.RowState;
+import java.security.MessageDigest;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The unit of replication. The encoding is the header, then the body: chunks, each preceded by its
+ * varint length. The body is read one chunk at a time, so it may exceed the heap.
+ *
+ * @param hash the batch's identity: the digest of the body followed by the encoded header
+ */
+public record Batch(BatchHeader header, Hash hash, ByteSource body) {
+  private static final int HASH_BLOCK_BYTES = 1 << 20;
+  private static final int MAX_LENGTH_PREFIX_BYTES = 5;
+
+  /** Parses the header and hashes the body. {@link BatchValidator} checks the contents. */
+  public static Batch decode(ByteSource encoded) {
+    byte[] prefix = encoded.read(0, (int) Math.min(encoded.getSize(), BatchHeader.MAX_BYTE_COUNT));
+    ByteReader reader = new ByteReader(prefix);
+    BatchHeader header = BatchHeader.read(reader);
+    ByteSource body = encoded.skip(prefix.length - reader.getRemaining());
+    MessageDigest digest = Hash.createDigest();
+    for (long offset = 0; offset < body.getSize(); offset += HASH_BLOCK_BYTES) {
+      digest.update(body.read(offset, (int) Math.min(HASH_BLOCK_BYTES, body.getSize() - offset)));
+    }
+    return new Batch(header, Hash.fromBytes(digest.digest(header.encode())), body);
+  }
+
+  public static Batch decode(byte[] encoded) {
+    return decode(ByteSource.of(encoded));
+  }
+
+  public ByteSource getEncoded() {
+    return ByteSource.concatenate(header.encode(), body);
+  }
+
+  /** Passes each chunk, still compressed, to {@code consumer}. */
+  public void forEachChunk(Consumer<Chunk> consumer) {
+    for (long offset = 0; offset < body.getSize(); ) {
+      byte[] prefix =
+          body.read(offset, (int) Math.min(MAX_LENGTH_PREFIX_BYTES, body.getSize() - offset));
+      ByteReader reader = new ByteReader(prefix);
+      int length = reader.readBoundedInt("chunkLength", Chunk.MAX_DECODED_BYTES);
+      offset += prefix.length - reader.getRemaining();
+      if (length > body.getSize() - offset) {
+        throw new MalformedDataException(
+            "truncated batch: chunkLength=%d, remaining=%d"
+                .formatted(length, body.getSize() - offset));
+      }
+      consumer.accept(new Chunk(header.siteId(), body.read(offset, length)));
+      offset += length;
+    }
+  }
+
+  /**
+   * Passes each folded row and its table id to {@code consumer}. A row can recur in later chunks.
+   */
+  public void forEachRow(BiConsumer<Integer, RowState> consumer) {
+    forEachChunk(
+        chunk -> {
+          for (Section section : chunk.decodeSections()) {
+            section.forEachRow(row -> consumer.accept(section.getTableId(), row));
+          }
+        });
+  }
+}

@@ -1,0 +1,189 @@
+package io.syncline.core.batch;
+
+import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.row.Value.RealValue;
+import io.syncline.core.row.Value.StorageClass;
+import io.syncline.core.row.Value.TextValue;
+import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a batch is one that an honest site could have sealed, so every replica can apply it.
+ */
+public final class BatchValidator {
+  /** The text that a column with numeric affinity would have converted to a number. */
+  private static final Pattern NUMERIC_TEXT =
+      Pattern.compile("\\s*+[+-]?+(?:[0-9]++\\.?+[0-9]*+|\\.[0-9]++)(?:[eE][+-]?+[0-9]++)?+\\s*+");
+
+  private final BatchHeader header;
+  private final Catalog catalog;
+  private final RequiredVersion requiredVersion;
+  private long rowCount;
+  private long cellCount;
+  private long decodedByteCount;
+  private long maxClock;
+
+  private BatchValidator(BatchHeader header, Catalog catalog) {
+    this.header = header;
+    this.catalog = catalog;
+    this.requiredVersion = new RequiredVersion(header.schemaVersion());
+  }
+
+  /**
+   * Checks structure, schema and the header's totals. The caller checks the author, the schema hash
+   * and {@link BatchHeader#maxClock} against its clock.
+   *
+   * @param catalog the catalog at the batch's schema version or later
+   * @throws MalformedDataException naming the first violation
+   */
+  public static void validateBatch(Batch batch, Catalog catalog) {
+    BatchHeader header = batch.header();
+    BatchValidator validator = new BatchValidator(header, catalog);
+    validator.check(header.schemaVersion() <= catalog.getVersion(), "its schemaVersion is unknown");
+    validator.check(
+        header.siteId() > 0 && header.sequence() > 0, "siteId and sequence must be positive");
+    validator.check(
+        (header.sequence() == 1) == header.predecessor().equals(Hash.ZERO),
+        "only sequence 1 has no predecessor");
+    batch.forEachChunk(validator::validateChunk);
+    validator.validateTotals();
+  }
+
+  private void validateChunk(Chunk chunk) {
+    decodedByteCount += chunk.getDecodedByteCount();
+    check(decodedByteCount <= header.decodedByteCount(), "the body exceeds decodedByteCount");
+    long expectedCellCount = cellCount + chunk.getCellCount();
+    for (Section section : chunk.decodeSections()) {
+      Table table = catalog.getTable(section.getTableId());
+      check(table.existsAt(header.schemaVersion()), "a table does not exist at its schemaVersion");
+      List<Column> cellColumns = table.getCellColumnsAt(header.schemaVersion());
+      BitSet cellColumnIds = new BitSet();
+      cellColumns.forEach(column -> cellColumnIds.set(column.id()));
+      section.forEachRow(row -> validateRow(table, cellColumnIds, row));
+    }
+    check(cellCount == expectedCellCount, "a chunk's cellCount is wrong");
+  }
+
+  private void validateTotals() {
+    check(
+        rowCount > 0 && rowCount <= header.editCount(),
+        "editCount is below the row count, or it is empty");
+    check(
+        cellCount == header.cellCount() && decodedByteCount == header.decodedByteCount(),
+        "cellCount or decodedByteCount is wrong");
+    check(maxClock == header.maxClock(), "maxClock is not the greatest clock");
+    check(
+        requiredVersion.getVersion() == header.requiredVersion(),
+        "requiredVersion does not match the edits");
+  }
+
+  private void validateRow(Table table, BitSet cellColumnIds, RowState row) {
+    validateKey(table, row.key());
+    check(
+        row.insertTime() != null || row.deleteTime() != null || !row.cells().isEmpty(),
+        "a row has no edit");
+    check(isPositive(row.insertTime()) && isPositive(row.deleteTime()), "a clock is not positive");
+    check(
+        !row.isVisible() || row.cells().size() == cellColumnIds.cardinality(),
+        "an INSERT omits columns");
+    for (Cell cell : row.cells()) {
+      check(cellColumnIds.get(cell.columnId()), "a column does not exist at its schemaVersion");
+      check(
+          isPositive(cell.timestamp()) && cell.timestamp().isAfter(row.deleteTime()),
+          "a write precedes the row's DELETE");
+      check(
+          !row.isVisible() || !Objects.requireNonNull(row.insertTime()).isAfter(cell.timestamp()),
+          "a write precedes the row's INSERT");
+      validateValue(
+          table, Objects.requireNonNull(table.findColumn(cell.columnId())), cell.requireValue());
+    }
+    if (table.hasAmbiguousKey()) {
+      validateKeySpelling(table, row);
+    }
+    requiredVersion.addRow(table, row);
+    rowCount++;
+    cellCount += row.cells().size();
+    maxClock = Math.max(maxClock, row.getMaxClock());
+  }
+
+  /** A key that SQLite would convert or fold would give one row two row clocks. */
+  private void validateKey(Table table, RowKey key) {
+    List<Value> values = key.getValues();
+    check(
+        values.size() == table.getKeyColumns().size() && RowKey.of(table, values).equals(key),
+        "a key is not canonical");
+    for (int index = 0; index < values.size(); index++) {
+      Column column = table.getKeyColumns().get(index);
+      Value value = values.get(index);
+      if (column.affinity() == Affinity.REAL && value instanceof Value.IntegerValue integer) {
+        value = Value.ofReal((double) integer.value());
+        check(
+            Math.abs((double) integer.value()) < 0x1p63
+                && (long) (double) integer.value() == integer.value(),
+            "a REAL key is not exact");
+      }
+      check(!(value instanceof RealValue real && Double.isNaN(real.value())), "a key is NaN");
+      boolean isNumeric = column.affinity() != Affinity.TEXT && column.affinity() != Affinity.BLOB;
+      check(
+          !(isNumeric
+              && value instanceof TextValue text
+              && NUMERIC_TEXT.matcher(text.toObject()).matches()),
+          "a numeric key is text");
+      validateValue(table, column, value);
+    }
+  }
+
+  private void validateKeySpelling(Table table, RowState row) {
+    List<Value> values = row.key().getValues();
+    for (int index = 0; index < values.size(); index++) {
+      Cell cell = row.findCell(table.getKeyColumns().get(index).id());
+      if (cell != null) {
+        values.set(index, cell.requireValue());
+      }
+    }
+    check(RowKey.of(table, values).equals(row.key()), "a key cell differs from the row's key");
+  }
+
+  private void validateValue(Table table, Column column, Value value) {
+    StorageClass type = value.getStorageClass();
+    boolean isNumber = type == StorageClass.INTEGER || type == StorageClass.REAL;
+    boolean isStorable =
+        type == StorageClass.NULL
+            ? !column.isNotNull()
+            : (column.strictType() == null || column.strictType() == type)
+                && !(isNumber && column.affinity() == Affinity.TEXT);
+    if (!isStorable) {
+      throw createError(
+          "column %s.%s cannot store %s".formatted(table.getName(), column.name(), type));
+    }
+  }
+
+  private static boolean isPositive(@Nullable Timestamp timestamp) {
+    return timestamp == null || timestamp.clock() > 0;
+  }
+
+  private void check(boolean isValid, String violation) {
+    if (!isValid) {
+      throw createError(violation);
+    }
+  }
+
+  private MalformedDataException createError(String violation) {
+    return new MalformedDataException(
+        "invalid batch (siteId=%d, sequence=%d, schemaVersion=%d): %s"
+            .formatted(header.siteId(), header.sequence(), header.schemaVersion(), violation));
+  }
+}

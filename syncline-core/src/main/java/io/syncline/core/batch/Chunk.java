@@ -1,0 +1,165 @@
+package io.syncline.core.batch;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/**
+ * A part of a batch's body that decodes by itself: rows folded per key, sorted by table and key.
+ *
+ * <p>Layout, in varints: rowCount, cellCount, decodedByteCount, baseClock, sectionCount; per
+ * section its tableId, rowCount and its length in each stream; then per stream its compressed
+ * length (0 if it is stored raw) and its bytes. A stream holds one kind of field for all sections,
+ * and is one zstd frame. Small streams are stored raw, so that many small batches compress well
+ * together.
+ */
+public final class Chunk {
+  static final int MAX_ROW_COUNT = 1 << 16;
+  static final int MAX_CELL_COUNT = 1 << 19;
+  static final int MAX_DECODED_BYTES = 40 << 20;
+  private static final int MIN_COMPRESSED_STREAM_BYTES = 1024;
+  private static final int COMPRESSION_LEVEL = 3;
+  private static final int HEAP_BYTES_PER_ROW = 180;
+  private static final int HEAP_BYTES_PER_CELL = 64;
+
+  private final int siteId;
+  private final int rowCount;
+  private final int cellCount;
+  private final int decodedByteCount;
+  private final ByteReader reader;
+
+  Chunk(int siteId, byte[] encoded) {
+    this.siteId = siteId;
+    reader = new ByteReader(encoded);
+    rowCount = reader.readBoundedInt("rowCount", MAX_ROW_COUNT);
+    cellCount = reader.readBoundedInt("cellCount", MAX_CELL_COUNT);
+    decodedByteCount = reader.readBoundedInt("decodedByteCount", MAX_DECODED_BYTES);
+  }
+
+  static long estimateHeapBytes(long rowCount, long cellCount, long decodedByteCount) {
+    return rowCount * HEAP_BYTES_PER_ROW + cellCount * HEAP_BYTES_PER_CELL + 2 * decodedByteCount;
+  }
+
+  /** Returns an upper estimate of the heap that the decoded rows take. */
+  public long estimateHeapBytes() {
+    return estimateHeapBytes(rowCount, cellCount, decodedByteCount);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  int getCellCount() {
+    return cellCount;
+  }
+
+  int getDecodedByteCount() {
+    return decodedByteCount;
+  }
+
+  /** Encodes rows that are already folded and sorted, keyed by table id. */
+  static byte[] encode(SortedMap<Integer, List<RowState>> rowsByTable) {
+    long baseClock = rowsByTable.get(rowsByTable.firstKey()).get(0).getMaxClock();
+    ByteWriter[] streams = new ByteWriter[Section.STREAM_COUNT];
+    Arrays.setAll(streams, index -> new ByteWriter());
+    ByteWriter directory = new ByteWriter();
+    int[] ends = new int[streams.length];
+    long rowCount = 0;
+    long cellCount = 0;
+    for (Map.Entry<Integer, List<RowState>> entry : rowsByTable.entrySet()) {
+      cellCount += Section.writeRows(entry.getValue(), baseClock, streams);
+      rowCount += entry.getValue().size();
+      directory.writeVarint(entry.getKey());
+      directory.writeVarint(entry.getValue().size());
+      for (int index = 0; index < streams.length; index++) {
+        directory.writeVarint(streams[index].getSize() - ends[index]);
+        ends[index] = streams[index].getSize();
+      }
+    }
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarint(rowCount);
+    writer.writeVarint(cellCount);
+    writer.writeVarint(Arrays.stream(ends).sum());
+    writer.writeVarint(baseClock);
+    writer.writeVarint(rowsByTable.size());
+    writer.writeBytes(directory.toByteArray());
+    for (ByteWriter stream : streams) {
+      writeStream(stream.toByteArray(), writer);
+    }
+    return writer.toByteArray();
+  }
+
+  /** Decompresses the chunk. Call it once. */
+  public List<Section> decodeSections() {
+    long baseClock = reader.readVarint();
+    int sectionCount = reader.readBoundedInt("sectionCount", rowCount);
+    int[] tableIds = new int[sectionCount];
+    int[] rowCounts = new int[sectionCount];
+    int[][] lengths = new int[Section.STREAM_COUNT][sectionCount];
+    int remainingRowCount = rowCount;
+    int remainingByteCount = decodedByteCount;
+    int[] streamLengths = new int[Section.STREAM_COUNT];
+    for (int section = 0; section < sectionCount; section++) {
+      tableIds[section] = reader.readInt("tableId");
+      rowCounts[section] = reader.readBoundedInt("section rowCount", remainingRowCount);
+      remainingRowCount -= rowCounts[section];
+      for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
+        lengths[stream][section] = reader.readBoundedInt("streamLength", remainingByteCount);
+        remainingByteCount -= lengths[stream][section];
+        streamLengths[stream] += lengths[stream][section];
+      }
+    }
+    ByteReader[][] slices = new ByteReader[sectionCount][Section.STREAM_COUNT];
+    for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
+      ByteReader content = readStream(streamLengths[stream]);
+      for (int section = 0; section < sectionCount; section++) {
+        slices[section][stream] = content.readSlice(lengths[stream][section]);
+      }
+    }
+    if (reader.hasRemaining() || remainingRowCount != 0 || remainingByteCount != 0) {
+      throw new MalformedDataException("a chunk's sizes do not match its sections");
+    }
+    List<Section> sections = new ArrayList<>(sectionCount);
+    for (int index = 0; index < sectionCount; index++) {
+      sections.add(
+          new Section(
+              tableIds[index], rowCounts[index], new Timestamp(baseClock, siteId), slices[index]));
+    }
+    return sections;
+  }
+
+  private static void writeStream(byte[] content, ByteWriter writer) {
+    byte[] compressed =
+        content.length < MIN_COMPRESSED_STREAM_BYTES
+            ? content
+            : Zstd.compress(content, COMPRESSION_LEVEL);
+    if (compressed.length < content.length) {
+      writer.writeSizedBytes(compressed);
+    } else {
+      writer.writeVarint(0);
+      writer.writeBytes(content);
+    }
+  }
+
+  private ByteReader readStream(int length) {
+    byte[] compressed = reader.readSizedBytes();
+    if (compressed.length == 0) {
+      return reader.readSlice(length);
+    }
+    try {
+      return new ByteReader(Zstd.decompress(compressed, length));
+    } catch (ZstdException e) {
+      throw new MalformedDataException(
+          "a chunk's stream does not decompress: " + e.getMessage(), e);
+    }
+  }
+}

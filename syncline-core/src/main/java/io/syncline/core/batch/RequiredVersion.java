@@ -1,0 +1,44 @@
+package io.syncline.core.batch;
+
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+
+/** Computes the oldest schema version that fits edits made at one schema version. */
+final class RequiredVersion {
+  private final int schemaVersion;
+  private final Set<Integer> insertedTableIds = new HashSet<>();
+  private int version;
+
+  RequiredVersion(int schemaVersion) {
+    this.schemaVersion = schemaVersion;
+  }
+
+  int getVersion() {
+    return version;
+  }
+
+  /** An UPDATE needs its table and columns; an INSERT needs the table's whole column set. */
+  void addRow(Table table, RowState row) {
+    requireVersion(table.getCreatedVersion());
+    if (row.insertTime() != null && insertedTableIds.add(table.getId())) {
+      for (Column column : table.getColumns()) {
+        requireVersion(column.addedVersion());
+        requireVersion(column.droppedVersion());
+      }
+    }
+    for (Cell cell : row.cells()) {
+      requireVersion(Objects.requireNonNull(table.findColumn(cell.columnId())).addedVersion());
+    }
+  }
+
+  private void requireVersion(int changeVersion) {
+    if (changeVersion <= schemaVersion) {
+      version = Math.max(version, changeVersion);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.syncline.core.row;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hybrid logical clock value and its site, totally ordered.
+ *
+ * @param clock wall milliseconds in the upper bits and a 16-bit counter in the lower ones, so that
+ *     adding one carries counter overflow into the milliseconds; never negative
+ */
+public record Timestamp(long clock, int siteId) implements Comparable<Timestamp> {
+  public static final int COUNTER_BITS = 16;
+  public static final int MAX_SITE_ID = (1 << 18) - 1;
+
+  /** The insert time of adopted rows. Every edit is later. */
+  public static final Timestamp ZERO = new Timestamp(0, 0);
+
+  public static long toClock(long epochMillis) {
+    return epochMillis << COUNTER_BITS;
+  }
+
+  public static long toEpochMillis(long clock) {
+    return clock >> COUNTER_BITS;
+  }
+
+  public long getEpochMillis() {
+    return toEpochMillis(clock);
+  }
+
+  /** Returns whether this is later than {@code other}; null is earlier than everything. */
+  public boolean isAfter(@Nullable Timestamp other) {
+    return other == null || compareTo(other) > 0;
+  }
+
+  @Override
+  public int compareTo(Timestamp other) {
+    return clock != other.clock
+        ? Long.compare(clock, other.clock)
+        : Integer.compare(siteId, other.siteId);
+  }
+}

@@ -1,0 +1,63 @@
+package io.syncline.core.schema;
+
+import io.syncline.core.codec.MalformedDataException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The ids and names of all tables that existed at or before one schema version. Immutable. */
+public final class Catalog {
+  public static final int NOT_DROPPED = Integer.MAX_VALUE;
+  public static final Catalog EMPTY = new Catalog(0, List.of());
+
+  private final int version;
+  private final List<Table> tables;
+  private final Map<Integer, Table> tablesById = new HashMap<>();
+
+  /** Creates a catalog from live and dropped {@code tables} in ascending id order. */
+  public Catalog(int version, List<Table> tables) {
+    this.version = version;
+    this.tables = List.copyOf(tables);
+    tables.forEach(table -> tablesById.put(table.getId(), table));
+  }
+
+  public int getVersion() {
+    return version;
+  }
+
+  /** Returns live and dropped tables in ascending id order. */
+  public List<Table> getTables() {
+    return tables;
+  }
+
+  public List<Table> getLiveTables() {
+    return tables.stream().filter(table -> !table.isDropped()).toList();
+  }
+
+  /** Returns the live or dropped table with {@code tableId}. */
+  public @Nullable Table findTable(int tableId) {
+    return tablesById.get(tableId);
+  }
+
+  /** Returns the live or dropped table with {@code tableId}, or throws. */
+  public Table getTable(int tableId) {
+    Table table = findTable(tableId);
+    if (table == null) {
+      throw new MalformedDataException(
+          "tableId=%d is unknown at schemaVersion=%d".formatted(tableId, version));
+    }
+    return table;
+  }
+
+  /**
+   * Returns the live table named {@code name}, preferring an exact match to one in another case.
+   */
+  public Optional<Table> findLiveTable(String name) {
+    return getLiveTables().stream()
+        .filter(table -> table.getName().equalsIgnoreCase(name))
+        .max(Comparator.comparing(table -> table.getName().equals(name)));
+  }
+}

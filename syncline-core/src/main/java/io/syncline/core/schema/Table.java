@@ -1,0 +1,118 @@
+package io.syncline.core.schema;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A replicated table with its permanent id, including its dropped columns. Immutable. */
+public final class Table {
+  private final int id;
+  private final String name;
+  private final List<Column> columns;
+  private final List<Column> keyColumns;
+  private final List<Column> cellColumns;
+  private final @Nullable Column[] columnsById;
+  private final boolean hasAmbiguousKey;
+  private final int createdVersion;
+  private final int droppedVersion;
+
+  /**
+   * Creates a table.
+   *
+   * @param columns live and dropped columns in ascending id order
+   * @param keyColumnIds the primary key in index order
+   * @param droppedVersion {@link Catalog#NOT_DROPPED} for a live table
+   */
+  public Table(
+      int id,
+      String name,
+      List<Column> columns,
+      List<Integer> keyColumnIds,
+      int createdVersion,
+      int droppedVersion) {
+    this.id = id;
+    this.name = name;
+    this.columns = List.copyOf(columns);
+    this.createdVersion = createdVersion;
+    this.droppedVersion = droppedVersion;
+    @Nullable Column[] index = new Column[columns.get(columns.size() - 1).id() + 1];
+    columns.forEach(column -> index[column.id()] = column);
+    this.columnsById = index;
+    this.keyColumns =
+        keyColumnIds.stream().map(columnId -> Objects.requireNonNull(index[columnId])).toList();
+    boolean isAmbiguous =
+        keyColumns.stream()
+            .anyMatch(
+                column ->
+                    column.keyCollation() != Collation.BINARY
+                        || column.affinity() == Affinity.BLOB);
+    this.hasAmbiguousKey = isAmbiguous;
+    this.cellColumns =
+        columns.stream()
+            .filter(
+                column ->
+                    !column.isDropped() && (isAmbiguous || !keyColumnIds.contains(column.id())))
+            .toList();
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns live and dropped columns, key columns included, in ascending id order. */
+  public List<Column> getColumns() {
+    return columns;
+  }
+
+  /** Returns the primary key's columns in index order. */
+  public List<Column> getKeyColumns() {
+    return keyColumns;
+  }
+
+  /** Returns the live columns that an INSERT carries as cells, in ascending id order. */
+  public List<Column> getCellColumns() {
+    return cellColumns;
+  }
+
+  /** Returns the columns that an INSERT made at {@code schemaVersion} carries as cells. */
+  public List<Column> getCellColumnsAt(int schemaVersion) {
+    return columns.stream()
+        .filter(
+            column ->
+                column.existsAt(schemaVersion) && (hasAmbiguousKey || !keyColumns.contains(column)))
+        .toList();
+  }
+
+  /** Returns the live or dropped column with {@code columnId}. */
+  public @Nullable Column findColumn(int columnId) {
+    return columnId < columnsById.length ? columnsById[columnId] : null;
+  }
+
+  /**
+   * Returns whether equal keys can be stored differently ('a' and 'A', 1 and 1.0). An INSERT then
+   * carries its key columns as cells too, so the latest INSERT decides the spelling.
+   */
+  public boolean hasAmbiguousKey() {
+    return hasAmbiguousKey;
+  }
+
+  public int getCreatedVersion() {
+    return createdVersion;
+  }
+
+  public int getDroppedVersion() {
+    return droppedVersion;
+  }
+
+  public boolean isDropped() {
+    return droppedVersion != Catalog.NOT_DROPPED;
+  }
+
+  public boolean existsAt(int schemaVersion) {
+    return createdVersion <= schemaVersion && schemaVersion < droppedVersion;
+  }
+}

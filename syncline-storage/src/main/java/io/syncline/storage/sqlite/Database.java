@@ -1,0 +1,236 @@
+package io.syncline.storage.sqlite;
+
+import io.syncline.core.Clock;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteOpenMode;
+
+/**
+ * One SQLite connection with cached statements and unchecked errors. Defaults: WAL mode,
+ * synchronous=FULL, foreign_keys=OFF. Not thread-safe.
+ */
+public final class Database implements AutoCloseable {
+  public static final int BUSY_TIMEOUT_MILLIS = 60_000;
+  private static final int MAX_CACHED_STATEMENT_COUNT = 512;
+  private static final long MAX_IDLE_WAL_BYTES = 64 << 20;
+
+  private final Path file;
+  private final SQLiteConnection connection;
+
+  /** Idle statements by their SQL, least recently used first. A running one is not in the map. */
+  private final Map<String, Statement> idleStatements = new LinkedHashMap<>();
+
+  private final Set<Statement> openStatements = new HashSet<>();
+  private int transactionDepth;
+
+  private Database(Path file, SQLiteConnection connection) {
+    this.file = file;
+    this.connection = connection;
+  }
+
+  /** Opens {@code file}, creating it if it is missing. */
+  public static Database create(Path file, Clock clock) {
+    return connect(file, toUri(file), clock, createConfig());
+  }
+
+  /** Opens {@code file}, which must exist. */
+  public static Database open(Path file, Clock clock) {
+    SQLiteConfig config = createConfig();
+    config.resetOpenMode(SQLiteOpenMode.CREATE);
+    return connect(file, toUri(file), clock, config);
+  }
+
+  /** Opens {@code file} without changing it, whatever its journal mode. */
+  public static Database openReadOnly(Path file) {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setReadOnly(true);
+    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+    return connect(file, toUri(file), Clock.SYSTEM, config);
+  }
+
+  public static Database createInMemory() {
+    return connect(Path.of("memory"), ":memory:", Clock.SYSTEM, new SQLiteConfig());
+  }
+
+  /** A URI keeps a '?' in a directory name from being read as the start of options. */
+  public static String toUri(Path file) {
+    return file.toAbsolutePath().toUri().toString();
+  }
+
+  private static SQLiteConfig createConfig() {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+    config.setJournalSizeLimit((int) MAX_IDLE_WAL_BYTES);
+    return config;
+  }
+
+  private static Database connect(Path file, String address, Clock clock, SQLiteConfig config) {
+    try {
+      SQLiteConnection connection =
+          (SQLiteConnection) config.createConnection("jdbc:sqlite:" + address);
+      SqlClock.installClock(connection, clock);
+      return new Database(file, connection);
+    } catch (SQLException e) {
+      throw new StorageException(file, e);
+    }
+  }
+
+  public Path getFile() {
+    return file;
+  }
+
+  /** Returns the underlying connection, in auto-commit mode. */
+  public SQLiteConnection getConnection() {
+    return connection;
+  }
+
+  /** Prepares a statement that the caller closes, or that is closed with the database. */
+  public Statement prepare(String sql) {
+    try {
+      if (openStatements.size() % MAX_CACHED_STATEMENT_COUNT == 0) {
+        openStatements.removeIf(Statement::isClosed);
+      }
+      Statement statement = new Statement(file, connection, sql);
+      openStatements.add(statement);
+      return statement;
+    } catch (SQLException e) {
+      throw new StorageException(file, e);
+    }
+  }
+
+  /** Runs any number of statements without parameters and without caching them. */
+  public void executeScript(String sql) {
+    try {
+      connection.getDatabase()._exec(sql);
+    } catch (SQLException e) {
+      throw new StorageException(file, e);
+    }
+  }
+
+  /** Runs one statement. For an INSERT, UPDATE or DELETE, returns the number of changed rows. */
+  public long execute(String sql, @Nullable Object... parameters) {
+    return useStatement(sql, parameters, Statement::executeUpdate);
+  }
+
+  /** Calls {@code consumer} with the statement positioned on each row. */
+  public void forEachRow(String sql, Consumer<Statement> consumer, @Nullable Object... parameters) {
+    useStatement(
+        sql,
+        parameters,
+        statement -> {
+          while (statement.step()) {
+            consumer.accept(statement);
+          }
+          return true;
+        });
+  }
+
+  public <T> List<T> queryList(
+      String sql, Function<Statement, T> mapper, @Nullable Object... parameters) {
+    List<T> rows = new ArrayList<>();
+    forEachRow(sql, row -> rows.add(mapper.apply(row)), parameters);
+    return rows;
+  }
+
+  public <T> Optional<T> queryFirst(
+      String sql, Function<Statement, T> mapper, @Nullable Object... parameters) {
+    return useStatement(
+        sql,
+        parameters,
+        statement -> statement.step() ? Optional.of(mapper.apply(statement)) : Optional.empty());
+  }
+
+  /** Returns the first column of the first row; 0 for NULL or no row. */
+  public long queryLong(String sql, @Nullable Object... parameters) {
+    return useStatement(sql, parameters, statement -> statement.step() ? statement.getLong(0) : 0);
+  }
+
+  /** Runs {@code work} in an immediate write transaction, or in a savepoint if one is open. */
+  public <T> T callInTransaction(Supplier<T> work) {
+    return callBetween("BEGIN IMMEDIATE", work);
+  }
+
+  /** Runs {@code work} in an immediate write transaction, or in a savepoint if one is open. */
+  public void runInTransaction(Runnable work) {
+    callInTransaction(
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  /** Runs {@code work} on one read snapshot. */
+  public <T> T callInSnapshot(Supplier<T> work) {
+    return isInTransaction() ? work.get() : callBetween("BEGIN", work);
+  }
+
+  public boolean isInTransaction() {
+    return transactionDepth > 0;
+  }
+
+  private <T> T callBetween(String beginSql, Supplier<T> work) {
+    boolean isNested = isInTransaction();
+    execute(isNested ? "SAVEPOINT nested" : beginSql);
+    transactionDepth++;
+    try {
+      T result = work.get();
+      execute(isNested ? "RELEASE nested" : "COMMIT");
+      return result;
+    } catch (RuntimeException | Error e) {
+      try {
+        executeScript(isNested ? "ROLLBACK TO nested; RELEASE nested" : "ROLLBACK");
+      } catch (StorageException rollbackError) {
+        e.addSuppressed(rollbackError); // SQLite has already rolled back after some errors.
+      }
+      throw e;
+    } finally {
+      transactionDepth--;
+    }
+  }
+
+  private <T> T useStatement(
+      String sql, @Nullable Object[] parameters, Function<Statement, T> work) {
+    Statement idleStatement = idleStatements.remove(sql);
+    Statement statement = idleStatement != null ? idleStatement : prepare(sql);
+    try {
+      statement.bindAll(parameters);
+      return work.apply(statement);
+    } finally {
+      statement.reset();
+      // Many pragmas take effect or read their result when they are prepared.
+      Statement surplus = sql.startsWith("PRAGMA") ? statement : idleStatements.put(sql, statement);
+      if (surplus == null && idleStatements.size() > MAX_CACHED_STATEMENT_COUNT) {
+        surplus = idleStatements.remove(idleStatements.keySet().iterator().next());
+      }
+      if (surplus != null) {
+        openStatements.remove(surplus);
+        surplus.close();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    openStatements.forEach(Statement::close);
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      throw new StorageException(file, e);
+    }
+  }
+}

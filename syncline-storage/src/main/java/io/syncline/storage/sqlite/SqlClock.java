@@ -1,0 +1,32 @@
+package io.syncline.storage.sqlite;
+
+import io.syncline.core.Clock;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Makes the capture triggers of a connection read an injected clock. */
+public final class SqlClock {
+  private static final double UNIX_EPOCH_JULIAN_DAY = 2440587.5;
+  private static final double MILLIS_PER_DAY = 86_400_000;
+
+  private SqlClock() {}
+
+  /**
+   * Overrides {@code julianday()} without arguments, SQLite's shorthand for {@code
+   * julianday('now')}, unless {@code clock} is the system's. Calls with arguments keep their
+   * built-in meaning.
+   */
+  public static void installClock(Connection connection, Clock clock) throws SQLException {
+    if (clock.equals(Clock.SYSTEM)) {
+      return;
+    }
+    org.sqlite.Function function =
+        new org.sqlite.Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            result(UNIX_EPOCH_JULIAN_DAY + (double) clock.getEpochMillis() / MILLIS_PER_DAY);
+          }
+        };
+    org.sqlite.Function.create(connection, "julianday", function, 0, 0);
+  }
+}

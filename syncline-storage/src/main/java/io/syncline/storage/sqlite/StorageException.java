@@ -1,0 +1,46 @@
+package io.syncline.storage.sqlite;
+
+import io.syncline.core.SynclineException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.sqlite.SQLiteErrorCode;
+
+/** A failed SQLite call. */
+public final class StorageException extends SynclineException {
+  private static final long serialVersionUID = 1;
+  private final int primaryCode;
+
+  public StorageException(Path file, SQLException cause) {
+    super(
+        "%s: %s%s".formatted(file, cause.getMessage(), describeRemedy(cause.getErrorCode() & 0xFF)),
+        cause);
+    primaryCode = cause.getErrorCode() & 0xFF;
+  }
+
+  /** Returns whether another connection held the lock until the timeout. */
+  public boolean isBusy() {
+    return primaryCode == SQLiteErrorCode.SQLITE_BUSY.code;
+  }
+
+  public boolean isDiskFull() {
+    return primaryCode == SQLiteErrorCode.SQLITE_FULL.code;
+  }
+
+  /** Returns whether the statement or its values caused the failure, and not the file or a lock. */
+  public boolean isStatementError() {
+    return switch (SQLiteErrorCode.getErrorCode(primaryCode)) {
+      case SQLITE_ERROR, SQLITE_CONSTRAINT, SQLITE_MISMATCH, SQLITE_TOOBIG, SQLITE_RANGE -> true;
+      default -> false;
+    };
+  }
+
+  private static String describeRemedy(int primaryCode) {
+    return switch (SQLiteErrorCode.getErrorCode(primaryCode)) {
+      case SQLITE_FULL -> "; free disk space and retry";
+      case SQLITE_BUSY -> "; another connection holds a write transaction, so end it and retry";
+      case SQLITE_CORRUPT, SQLITE_NOTADB ->
+          "; restore the site from a backup, or enroll and join it again";
+      default -> "";
+    };
+  }
+}
