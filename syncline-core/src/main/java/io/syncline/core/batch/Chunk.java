@@ -68,7 +68,7 @@ public final class Chunk {
 
   /** Encodes rows that are already folded and sorted, keyed by table id. */
   static byte[] encode(SortedMap<Integer, List<RowState>> rowsByTable) {
-    long baseClock = rowsByTable.get(rowsByTable.firstKey()).get(0).getMaxClock();
+    long baseClock = rowsByTable.values().iterator().next().get(0).getMaxClock();
     ByteWriter[] streams = new ByteWriter[Section.STREAM_COUNT];
     Arrays.setAll(streams, index -> new ByteWriter());
     ByteWriter directory = new ByteWriter();

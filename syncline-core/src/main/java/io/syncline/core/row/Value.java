@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * arrays that they pass in or get back. The order breaks timestamp ties and is not SQL's order.
  */
 public sealed interface Value extends Comparable<Value> {
+  // NullValue is instantiated here only, so no thread initializes it before this interface.
+  @SuppressWarnings("ClassInitializationDeadlock")
   Value NULL = new NullValue();
 
   static Value ofInteger(long value) {
