@@ -1,0 +1,112 @@
+package io.syncline.sim.bench.workload;
+
+import io.syncline.sim.bench.workload.Edit.Kind;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The least work by which plain SQLite gets from one state to another: the DDL, then one statement
+ * per row that differs, sorted by table and key, all in one fsynced WAL transaction. Folding,
+ * sorting and building the parameters are not timed.
+ */
+public final class Baseline {
+  /** The page cache holds every dirty page, so that none is written twice. */
+  private static final String[] PRAGMAS = {
+    "journal_mode=WAL",
+    "synchronous=FULL",
+    "wal_autocheckpoint=0",
+    "temp_store=MEMORY",
+    "cache_size=-8000000",
+    "mmap_size=64000000000"
+  };
+
+  private final List<String> ddl;
+  private final RowStatement[] statements;
+
+  /** The time from BEGIN until COMMIT returns, and that of the checkpoint after it. */
+  public record Timing(Duration transaction, Duration checkpoint) {}
+
+  public Baseline(ExpectedContents before, int fromVersion, ExpectedContents after, int toVersion) {
+    Workload workload = after.getWorkload();
+    ddl =
+        IntStream.rangeClosed(fromVersion + 1, toVersion)
+            .mapToObj(workload::createDdl)
+            .flatMap(List::stream)
+            .toList();
+    statements =
+        workload.tables().parallelStream()
+            .flatMap(table -> listNetChanges(table, toVersion, before, after).stream())
+            .toArray(RowStatement[]::new);
+  }
+
+  public int getRowCount() {
+    return statements.length;
+  }
+
+  /** Applies the changes to a file that has the earlier state. */
+  public Timing apply(Path file) throws SQLException {
+    try (SqlClient client = SqlClient.open(file, PRAGMAS)) {
+      long startNanos = System.nanoTime();
+      client.execute("BEGIN IMMEDIATE");
+      for (String statement : ddl) {
+        client.execute(statement);
+      }
+      for (RowStatement statement : statements) {
+        client.execute(statement);
+      }
+      client.execute("COMMIT");
+      long commitNanos = System.nanoTime();
+      client.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+      return new Timing(
+          Duration.ofNanos(commitNanos - startNanos),
+          Duration.ofNanos(System.nanoTime() - commitNanos));
+    }
+  }
+
+  private static List<RowStatement> listNetChanges(
+      TableSpec table, int version, ExpectedContents before, ExpectedContents after) {
+    List<Long> rowIndexes = new ArrayList<>(after.getEditedRowIndexes(table));
+    rowIndexes.sort(
+        table.keyKind() == KeyKind.RANDOM_UUID
+            ? Comparator.comparing(rowIndex -> (String) table.createKey(rowIndex).get(0))
+            : Comparator.<Long>naturalOrder());
+    List<RowStatement> changes = new ArrayList<>();
+    for (long rowIndex : rowIndexes) {
+      Optional<IntFunction<@Nullable Object>> oldRow = before.findRow(table, rowIndex);
+      Optional<IntFunction<@Nullable Object>> newRow = after.findRow(table, rowIndex);
+      long columnMask = table.getColumnMask(version);
+      if (newRow.isEmpty()) {
+        oldRow.ifPresent(
+            row -> changes.add(new RowStatement(Kind.DELETE, table, version, rowIndex, 0, row)));
+      } else if (oldRow.isEmpty()) {
+        changes.add(
+            new RowStatement(Kind.INSERT, table, version, rowIndex, columnMask, newRow.get()));
+      } else {
+        long changedMask = findChangedColumns(columnMask, oldRow.get(), newRow.get());
+        if (changedMask != 0) {
+          changes.add(
+              new RowStatement(Kind.UPDATE, table, version, rowIndex, changedMask, newRow.get()));
+        }
+      }
+    }
+    return changes;
+  }
+
+  private static long findChangedColumns(
+      long columnMask, IntFunction<@Nullable Object> oldRow, IntFunction<@Nullable Object> newRow) {
+    return IntStream.of(TableSpec.listColumnIndexes(columnMask))
+        .filter(
+            columnIndex -> !Objects.equals(oldRow.apply(columnIndex), newRow.apply(columnIndex)))
+        .mapToLong(columnIndex -> 1L << columnIndex)
+        .sum();
+  }
+}

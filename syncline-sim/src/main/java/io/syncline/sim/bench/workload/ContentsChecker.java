@@ -1,0 +1,98 @@
+package io.syncline.sim.bench.workload;
+
+import io.syncline.core.SynclineException;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares every value and type in a SQLite file, edited or not, with the expected contents. */
+public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
+
+  /** Returns the first difference of each table that differs. Scans the tables in parallel. */
+  public List<String> findDifferences(Path file) {
+    return expected.getWorkload().tables().parallelStream()
+        .flatMap(
+            table -> findDifference(file, table).map(text -> table.name() + ": " + text).stream())
+        .toList();
+  }
+
+  /** Throws if the file differs from the expected contents. */
+  public void checkContents(Path file) {
+    List<String> differences = findDifferences(file);
+    if (!differences.isEmpty()) {
+      throw new SynclineException(
+          "%s differs from the reference model in %d tables; the first is %s"
+              .formatted(file, differences.size(), differences.get(0)));
+    }
+  }
+
+  private Optional<String> findDifference(Path file, TableSpec table) {
+    long columnMask = table.getColumnMask(schemaVersion);
+    List<String> names = table.listColumnNames(columnMask, schemaVersion);
+    int[] columnIndexes = TableSpec.listColumnIndexes(columnMask);
+    String query = "SELECT " + String.join(", ", names) + " FROM " + table.name();
+    try (SqlClient client = SqlClient.open(file);
+        ResultSet rows = client.prepare(query).executeQuery()) {
+      long rowCount = 0;
+      while (rows.next()) {
+        List<@Nullable Object> key = readValues(rows, 0, names.size() - columnIndexes.length);
+        long rowIndex = table.keyKind().decodeRowIndex(key);
+        if (expected.coversRow(rowIndex)) {
+          List<@Nullable Object> actualValues = readValues(rows, key.size(), names.size());
+          List<@Nullable Object> expectedValues =
+              expected
+                  .findRow(table, rowIndex)
+                  .map(row -> listValues(row, columnIndexes))
+                  .orElse(null);
+          if (!Objects.equals(actualValues, expectedValues)
+              || !key.equals(table.createKey(rowIndex))) {
+            return Optional.of(
+                "key=" + key + ", expected=" + expectedValues + ", actual=" + actualValues);
+          }
+          rowCount++;
+        }
+      }
+      long expectedRowCount = countExpectedRows(table);
+      return rowCount == expectedRowCount
+          ? Optional.empty()
+          : Optional.of("expectedRowCount=" + expectedRowCount + ", actualRowCount=" + rowCount);
+    } catch (SQLException e) {
+      return Optional.of(e.toString());
+    }
+  }
+
+  private long countExpectedRows(TableSpec table) {
+    long rowCount = LongStream.range(0, table.rowCount()).filter(expected::coversRow).count();
+    for (long rowIndex : expected.getEditedRowIndexes(table)) {
+      rowCount += expected.findRow(table, rowIndex).isPresent() ? 1 : 0;
+      rowCount -= rowIndex < table.rowCount() ? 1 : 0;
+    }
+    return rowCount;
+  }
+
+  private static List<@Nullable Object> listValues(
+      IntFunction<@Nullable Object> row, int[] columnIndexes) {
+    List<@Nullable Object> values = new ArrayList<>(columnIndexes.length);
+    for (int columnIndex : columnIndexes) {
+      values.add(row.apply(columnIndex));
+    }
+    return values;
+  }
+
+  private static List<@Nullable Object> readValues(ResultSet rows, int startIndex, int endIndex)
+      throws SQLException {
+    List<@Nullable Object> values = new ArrayList<>(endIndex - startIndex);
+    for (int index = startIndex; index < endIndex; index++) {
+      Object value = rows.getObject(index + 1);
+      values.add(value instanceof Integer integer ? Long.valueOf(integer.longValue()) : value);
+    }
+    return values;
+  }
+}

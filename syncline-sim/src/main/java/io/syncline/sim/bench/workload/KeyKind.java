@@ -1,0 +1,44 @@
+package io.syncline.sim.bench.workload;
+
+import java.util.List;
+import java.util.UUID;
+
+/** Maps a row index to a primary key and back. */
+public enum KeyKind {
+  INTEGER,
+  COMPOSITE,
+  RANDOM_UUID;
+
+  private static final int LINES_PER_ID = 4;
+
+  public List<String> getColumnNames() {
+    return this == COMPOSITE ? List.of("id", "line") : List.of("id");
+  }
+
+  String getDeclaration() {
+    return this == RANDOM_UUID ? "TEXT NOT NULL" : "INTEGER NOT NULL";
+  }
+
+  List<Object> createKey(int tableIndex, long rowIndex) {
+    return switch (this) {
+      case INTEGER -> List.of(rowIndex);
+      case COMPOSITE -> List.of(rowIndex / LINES_PER_ID, rowIndex % LINES_PER_ID);
+      case RANDOM_UUID -> {
+        long highBits = Seeds.deriveSeed(tableIndex, rowIndex);
+        yield List.of(new UUID(highBits, rowIndex ^ Seeds.deriveSeed(highBits, 0)).toString());
+      }
+    };
+  }
+
+  /** Inverts {@link #createKey} for a row whose first values are the key. */
+  long decodeRowIndex(List<?> row) {
+    return switch (this) {
+      case INTEGER -> (Long) row.get(0);
+      case COMPOSITE -> (Long) row.get(0) * LINES_PER_ID + (Long) row.get(1);
+      case RANDOM_UUID -> {
+        UUID key = UUID.fromString((String) row.get(0));
+        yield key.getLeastSignificantBits() ^ Seeds.deriveSeed(key.getMostSignificantBits(), 0);
+      }
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package io.syncline.sim.bench.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A table of the workload across all schema versions. Bit {@code i} of a column mask stands for
+ * {@code columns.get(i)}. The base has the row indexes {@code 0..rowCount-1}.
+ */
+public record TableSpec(
+    int index,
+    String name,
+    KeyKind keyKind,
+    int rowCount,
+    List<ColumnSpec> columns,
+    List<IndexSpec> indexes) {
+
+  /** A secondary index on a comma-separated column list. */
+  public record IndexSpec(String columnList, int addedVersion) {}
+
+  public List<Object> createKey(long rowIndex) {
+    return keyKind.createKey(index, rowIndex);
+  }
+
+  public Object generateValue(int columnIndex, long valueSeed, long rowIndex) {
+    long seed = Seeds.deriveSeed(valueSeed, columnIndex);
+    return columns.get(columnIndex).kind().generateValue(seed, rowIndex);
+  }
+
+  /** Returns a key for the row that is unique across tables. */
+  long getRowId(long rowIndex) {
+    return rowIndex << Byte.SIZE | index;
+  }
+
+  long getColumnMask(int version) {
+    long mask = 0;
+    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+      mask |= columns.get(columnIndex).existsAt(version) ? 1L << columnIndex : 0;
+    }
+    return mask;
+  }
+
+  /** Returns the positions of the set bits in ascending order. */
+  public static int[] listColumnIndexes(long columnMask) {
+    int[] columnIndexes = new int[Long.bitCount(columnMask)];
+    long remainingMask = columnMask;
+    for (int position = 0; remainingMask != 0; remainingMask &= remainingMask - 1) {
+      columnIndexes[position++] = Long.numberOfTrailingZeros(remainingMask);
+    }
+    return columnIndexes;
+  }
+
+  /** Returns the key column names, followed by the names of the masked columns. */
+  List<String> listColumnNames(long columnMask, int version) {
+    List<String> names = new ArrayList<>(keyKind.getColumnNames());
+    for (int columnIndex : listColumnIndexes(columnMask)) {
+      names.add(columns.get(columnIndex).getName(version));
+    }
+    return names;
+  }
+
+  /** Returns the statements that take this table from the previous version to {@code version}. */
+  List<String> createDdl(int version) {
+    List<String> statements = version == 1 ? createTableDdl() : createAlterDdl(version);
+    for (IndexSpec spec : indexes) {
+      if (spec.addedVersion() == version) {
+        statements.add(
+            "CREATE INDEX %s_by_%s ON %s (%s)"
+                .formatted(name, spec.columnList().replace(", ", "_"), name, spec.columnList()));
+      }
+    }
+    return statements;
+  }
+
+  private List<String> createTableDdl() {
+    String keyColumns =
+        keyKind.getColumnNames().stream()
+            .map(keyName -> keyName + " " + keyKind.getDeclaration())
+            .collect(Collectors.joining(", "));
+    String valueColumns =
+        columns.stream()
+            .filter(column -> column.existsAt(1))
+            .map(column -> column.initialName() + " " + column.kind().getDeclaration())
+            .collect(Collectors.joining(", "));
+    String key = String.join(", ", keyKind.getColumnNames());
+    return new ArrayList<>(
+        List.of(
+            "CREATE TABLE %s (%s, %s, PRIMARY KEY (%s))"
+                .formatted(name, keyColumns, valueColumns, key)));
+  }
+
+  private List<String> createAlterDdl(int version) {
+    List<String> statements = new ArrayList<>();
+    String prefix = "ALTER TABLE " + name;
+    for (ColumnSpec column : columns) {
+      String oldName = column.getName(version - 1);
+      if (column.addedVersion() == version) {
+        statements.add(prefix + " ADD COLUMN " + oldName + " " + column.kind().getDeclaration());
+      } else if (column.renamedVersion() == version) {
+        statements.add(prefix + " RENAME COLUMN " + oldName + " TO " + column.getName(version));
+      } else if (column.droppedVersion() == version) {
+        statements.add(prefix + " DROP COLUMN " + oldName);
+      }
+    }
+    return statements;
+  }
+}
