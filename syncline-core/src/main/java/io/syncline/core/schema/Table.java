@@ -15,6 +15,18 @@ public final class Table {
   private final boolean hasAmbiguousKey;
   private final int createdVersion;
   private final int droppedVersion;
+  private final List<UniqueConstraint> uniqueConstraints;
+
+  /** Creates a table without UNIQUE constraints. */
+  public Table(
+      int id,
+      String name,
+      List<Column> columns,
+      List<Integer> keyColumnIds,
+      int createdVersion,
+      int droppedVersion) {
+    this(id, name, columns, keyColumnIds, createdVersion, droppedVersion, List.of());
+  }
 
   /**
    * Creates a table.
@@ -29,8 +41,10 @@ public final class Table {
       List<Column> columns,
       List<Integer> keyColumnIds,
       int createdVersion,
-      int droppedVersion) {
+      int droppedVersion,
+      List<UniqueConstraint> uniqueConstraints) {
     this.id = id;
+    this.uniqueConstraints = List.copyOf(uniqueConstraints);
     this.name = name;
     this.columns = List.copyOf(columns);
     this.createdVersion = createdVersion;
@@ -98,6 +112,11 @@ public final class Table {
    */
   public boolean hasAmbiguousKey() {
     return hasAmbiguousKey;
+  }
+
+  /** Returns the constraints that capture triggers enforce. */
+  public List<UniqueConstraint> getUniqueConstraints() {
+    return uniqueConstraints;
   }
 
   public int getCreatedVersion() {

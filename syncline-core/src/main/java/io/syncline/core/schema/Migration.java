@@ -1,0 +1,82 @@
+package io.syncline.core.schema;
+
+import io.syncline.core.codec.Hash;
+import java.util.List;
+
+/**
+ * One schema version: the DDL that every site runs and the catalog that results. The file's data
+ * changes are not part of it. Immutable; the signature is added by the record that carries it.
+ */
+public final class Migration {
+  /** The limit on {@link #encode}. */
+  public static final int MAX_ENCODED_BYTES = 1 << 20;
+
+  private final Header header;
+  private final List<String> statements;
+  private final Catalog catalog;
+  private final byte[] encoded;
+  private final Hash hash;
+
+  /** Creates the migration to {@code catalog}'s version. */
+  public Migration(Header header, List<String> statements, Catalog catalog) {
+    this(header, statements, catalog, MigrationCodec.encodeMigration(header, statements, catalog));
+  }
+
+  Migration(Header header, List<String> statements, Catalog catalog, byte[] encoded) {
+    this.header = header;
+    this.statements = List.copyOf(statements);
+    this.catalog = catalog;
+    this.encoded = encoded;
+    this.hash = Hash.compute(encoded);
+  }
+
+  /** Reads what {@link #encode} wrote, or throws {@code MalformedDataException}. */
+  public static Migration decode(byte[] encoded) {
+    return MigrationCodec.decodeMigration(encoded.clone());
+  }
+
+  public byte[] encode() {
+    return encoded.clone();
+  }
+
+  public int getVersion() {
+    return catalog.getVersion();
+  }
+
+  public String getName() {
+    return header.name();
+  }
+
+  public Header getHeader() {
+    return header;
+  }
+
+  /** Returns the DDL, already rewritten for replication. */
+  public List<String> getStatements() {
+    return statements;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns the hash of this version, which covers all earlier ones. */
+  public Hash getHash() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return "V" + getVersion() + "__" + getName();
+  }
+
+  /**
+   * The origin of a migration.
+   *
+   * @param isAdopted whether the version came from an existing database and not from a file
+   * @param sourceHash identifies the file's statements, ignoring comments and whitespace
+   * @param previousHash the preceding version's hash; zero for version 1
+   */
+  public record Header(
+      String name, long createdAtMillis, boolean isAdopted, Hash sourceHash, Hash previousHash) {}
+}
