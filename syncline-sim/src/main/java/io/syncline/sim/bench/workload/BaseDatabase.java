@@ -1,58 +1,50 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.Clock;
+import io.syncline.core.row.Value;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
-import java.sql.PreparedStatement;
-import java.sql.SQLException;
 
 /** Writes the version 1 schema and the base rows of a workload as a plain SQLite file. */
 public final class BaseDatabase {
   public static final int DEFAULT_PAGE_SIZE = 4096;
-  private static final int ROWS_PER_JDBC_BATCH = 1000;
 
   private BaseDatabase() {}
 
-  /** Inserts with the indexes in place, so that their pages are as full as an application's. */
-  public static void write(Workload workload, Path file, int pageSize) throws SQLException {
-    try (SqlClient client =
-        SqlClient.open(
-            file,
-            "page_size=" + pageSize,
-            "journal_mode=OFF",
-            "synchronous=OFF",
-            "cache_size=-500000")) {
-      client.execute("BEGIN");
-      for (String statement : workload.createDdl(1)) {
-        client.execute(statement);
-      }
-      for (TableSpec table : workload.tables()) {
-        insertRows(workload, table, client);
-      }
-      client.execute("COMMIT");
-      client.execute("PRAGMA journal_mode=WAL");
+  public static void write(Workload workload, Path file, int pageSize) {
+    try (Database database = Database.create(file, Clock.SYSTEM)) {
+      database.executeScript("PRAGMA journal_mode=OFF; PRAGMA page_size=" + pageSize + "; VACUUM");
+      workload.createDdl(1).forEach(database::executeScript);
+      insertRows(workload, database);
     }
   }
 
-  private static void insertRows(Workload workload, TableSpec table, SqlClient client)
-      throws SQLException {
+  /** Inserts with the indexes in place, so that their pages are as full as an application's. */
+  public static void insertRows(Workload workload, Database database) {
+    database.executeScript(
+        "PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; PRAGMA cache_size=-200000");
+    database.runInTransaction(
+        () -> workload.tables().forEach(table -> insertRows(workload, table, database)));
+    database.executeScript("PRAGMA journal_mode=WAL");
+  }
+
+  private static void insertRows(Workload workload, TableSpec table, Database database) {
     long columnMask = table.getColumnMask(1);
     int[] columnIndexes = TableSpec.listColumnIndexes(columnMask);
-    PreparedStatement insert =
-        client.prepare(
-            RowStatement.createInsertSql(table.name(), table.listColumnNames(columnMask, 1)));
-    for (int rowIndex = 0; rowIndex < table.rowCount(); rowIndex++) {
-      int parameterIndex = 1;
-      for (Object keyValue : table.createKey(rowIndex)) {
-        insert.setObject(parameterIndex++, keyValue);
-      }
-      for (int columnIndex : columnIndexes) {
-        insert.setObject(
-            parameterIndex++, workload.generateBaseValue(table, rowIndex, columnIndex));
-      }
-      insert.addBatch();
-      if (rowIndex % ROWS_PER_JDBC_BATCH == 0) {
-        insert.executeBatch();
+    String sql = RowStatement.createInsertSql(table.name(), table.listColumnNames(columnMask, 1));
+    try (Statement insert = database.prepare(sql)) {
+      for (int rowIndex = 0; rowIndex < table.rowCount(); rowIndex++) {
+        int parameterIndex = 1;
+        for (Value keyValue : table.createKey(rowIndex)) {
+          insert.bindValue(parameterIndex++, keyValue);
+        }
+        for (int columnIndex : columnIndexes) {
+          insert.bindValue(
+              parameterIndex++, workload.generateBaseValue(table, rowIndex, columnIndex));
+        }
+        insert.execute();
       }
     }
-    insert.executeBatch();
   }
 }

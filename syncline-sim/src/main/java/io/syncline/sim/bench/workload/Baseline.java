@@ -1,33 +1,38 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.Clock;
+import io.syncline.core.row.Value;
 import io.syncline.sim.bench.workload.Edit.Kind;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The least work by which plain SQLite gets from one state to another: the DDL, then one statement
  * per row that differs, sorted by table and key, all in one fsynced WAL transaction. Folding,
- * sorting and building the parameters are not timed.
+ * sorting and building the parameters are not timed, and values are bound by the same native calls
+ * as in the merge.
  */
 public final class Baseline {
   /** The page cache holds every dirty page, so that none is written twice. */
-  private static final String[] PRAGMAS = {
-    "journal_mode=WAL",
-    "synchronous=FULL",
-    "wal_autocheckpoint=0",
-    "temp_store=MEMORY",
-    "cache_size=-8000000",
-    "mmap_size=64000000000"
-  };
+  private static final String PRAGMAS =
+      """
+      PRAGMA synchronous=FULL;
+      PRAGMA wal_autocheckpoint=0;
+      PRAGMA temp_store=MEMORY;
+      PRAGMA cache_size=-8000000;
+      PRAGMA mmap_size=64000000000;
+      """;
 
   private final List<String> ddl;
   private final RowStatement[] statements;
@@ -53,19 +58,20 @@ public final class Baseline {
   }
 
   /** Applies the changes to a file that has the earlier state. */
-  public Timing apply(Path file) throws SQLException {
-    try (SqlClient client = SqlClient.open(file, PRAGMAS)) {
+  public Timing apply(Path file) {
+    try (Database database = Database.open(file, Clock.SYSTEM)) {
+      database.executeScript(PRAGMAS);
+      Map<String, Statement> statementsBySql = new HashMap<>();
       long startNanos = System.nanoTime();
-      client.execute("BEGIN IMMEDIATE");
-      for (String statement : ddl) {
-        client.execute(statement);
-      }
-      for (RowStatement statement : statements) {
-        client.execute(statement);
-      }
-      client.execute("COMMIT");
+      database.runInTransaction(
+          () -> {
+            ddl.forEach(database::executeScript);
+            for (RowStatement statement : statements) {
+              statement.execute(statementsBySql.computeIfAbsent(statement.sql, database::prepare));
+            }
+          });
       long commitNanos = System.nanoTime();
-      client.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+      database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
       return new Timing(
           Duration.ofNanos(commitNanos - startNanos),
           Duration.ofNanos(System.nanoTime() - commitNanos));
@@ -77,12 +83,12 @@ public final class Baseline {
     List<Long> rowIndexes = new ArrayList<>(after.getEditedRowIndexes(table));
     rowIndexes.sort(
         table.keyKind() == KeyKind.RANDOM_UUID
-            ? Comparator.comparing(rowIndex -> (String) table.createKey(rowIndex).get(0))
+            ? Comparator.comparing(rowIndex -> table.createKey(rowIndex).get(0))
             : Comparator.<Long>naturalOrder());
     List<RowStatement> changes = new ArrayList<>();
     for (long rowIndex : rowIndexes) {
-      Optional<IntFunction<@Nullable Object>> oldRow = before.findRow(table, rowIndex);
-      Optional<IntFunction<@Nullable Object>> newRow = after.findRow(table, rowIndex);
+      Optional<IntFunction<Value>> oldRow = before.findRow(table, rowIndex);
+      Optional<IntFunction<Value>> newRow = after.findRow(table, rowIndex);
       long columnMask = table.getColumnMask(version);
       if (newRow.isEmpty()) {
         oldRow.ifPresent(
@@ -102,7 +108,7 @@ public final class Baseline {
   }
 
   private static long findChangedColumns(
-      long columnMask, IntFunction<@Nullable Object> oldRow, IntFunction<@Nullable Object> newRow) {
+      long columnMask, IntFunction<Value> oldRow, IntFunction<Value> newRow) {
     return IntStream.of(TableSpec.listColumnIndexes(columnMask))
         .filter(
             columnIndex -> !Objects.equals(oldRow.apply(columnIndex), newRow.apply(columnIndex)))

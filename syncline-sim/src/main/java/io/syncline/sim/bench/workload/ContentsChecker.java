@@ -1,16 +1,18 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.row.Value;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Compares every value and type in a SQLite file, edited or not, with the expected contents. */
 public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
@@ -38,15 +40,15 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
     List<String> names = table.listColumnNames(columnMask, schemaVersion);
     int[] columnIndexes = TableSpec.listColumnIndexes(columnMask);
     String query = "SELECT " + String.join(", ", names) + " FROM " + table.name();
-    try (SqlClient client = SqlClient.open(file);
-        ResultSet rows = client.prepare(query).executeQuery()) {
+    try (Database database = Database.open(file, Clock.SYSTEM);
+        Statement rows = database.prepare(query)) {
       long rowCount = 0;
-      while (rows.next()) {
-        List<@Nullable Object> key = readValues(rows, 0, names.size() - columnIndexes.length);
-        long rowIndex = table.keyKind().decodeRowIndex(key);
+      while (rows.step()) {
+        long rowIndex = table.keyKind().decodeRowIndex(rows);
         if (expected.coversRow(rowIndex)) {
-          List<@Nullable Object> actualValues = readValues(rows, key.size(), names.size());
-          List<@Nullable Object> expectedValues =
+          List<Value> key = readValues(rows, 0, names.size() - columnIndexes.length);
+          List<Value> actualValues = readValues(rows, key.size(), names.size());
+          List<Value> expectedValues =
               expected
                   .findRow(table, rowIndex)
                   .map(row -> listValues(row, columnIndexes))
@@ -63,7 +65,7 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
       return rowCount == expectedRowCount
           ? Optional.empty()
           : Optional.of("expectedRowCount=" + expectedRowCount + ", actualRowCount=" + rowCount);
-    } catch (SQLException e) {
+    } catch (StorageException e) {
       return Optional.of(e.toString());
     }
   }
@@ -77,21 +79,18 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
     return rowCount;
   }
 
-  private static List<@Nullable Object> listValues(
-      IntFunction<@Nullable Object> row, int[] columnIndexes) {
-    List<@Nullable Object> values = new ArrayList<>(columnIndexes.length);
+  private static List<Value> listValues(IntFunction<Value> row, int[] columnIndexes) {
+    List<Value> values = new ArrayList<>(columnIndexes.length);
     for (int columnIndex : columnIndexes) {
       values.add(row.apply(columnIndex));
     }
     return values;
   }
 
-  private static List<@Nullable Object> readValues(ResultSet rows, int startIndex, int endIndex)
-      throws SQLException {
-    List<@Nullable Object> values = new ArrayList<>(endIndex - startIndex);
+  private static List<Value> readValues(Statement row, int startIndex, int endIndex) {
+    List<Value> values = new ArrayList<>(endIndex - startIndex);
     for (int index = startIndex; index < endIndex; index++) {
-      Object value = rows.getObject(index + 1);
-      values.add(value instanceof Integer integer ? Long.valueOf(integer.longValue()) : value);
+      values.add(row.getValue(index));
     }
     return values;
   }

@@ -1,5 +1,8 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+
 /**
  * One row-level change. Its values are derived from {@code valueSeed}.
  *
@@ -15,7 +18,6 @@ public record Edit(
     long columnMask,
     long valueSeed,
     boolean endsTransaction) {
-  static final int COUNTER_BITS = 16;
 
   /** The statement type. */
   public enum Kind {
@@ -25,10 +27,10 @@ public record Edit(
   }
 
   public long getEpochMillis() {
-    return clock >>> COUNTER_BITS;
+    return Timestamp.toEpochMillis(clock);
   }
 
-  public Object generateValue(int columnIndex) {
+  public Value generateValue(int columnIndex) {
     return table.generateValue(columnIndex, valueSeed, rowIndex);
   }
 }

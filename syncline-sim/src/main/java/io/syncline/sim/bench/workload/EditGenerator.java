@@ -1,5 +1,7 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
 import io.syncline.sim.bench.workload.Edit.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +65,7 @@ final class EditGenerator {
     transactionEndIndex = Math.min(author.editCount(), edits.size() + size);
     double position = random.nextDouble(edits.size(), transactionEndIndex) / author.editCount();
     long epochMillis = workload.startMillis() + (long) (position * Workload.OFFLINE_MILLIS);
-    clock = Math.max(clock, epochMillis << Edit.COUNTER_BITS);
+    clock = Math.max(clock, Timestamp.toClock(epochMillis));
   }
 
   private TableSpec chooseTable() {
@@ -125,7 +127,7 @@ final class EditGenerator {
 
   private boolean changesEveryColumn(TableSpec table, long rowIndex, long mask, long valueSeed) {
     for (int columnIndex : TableSpec.listColumnIndexes(mask)) {
-      Object value = table.generateValue(columnIndex, valueSeed, rowIndex);
+      Value value = table.generateValue(columnIndex, valueSeed, rowIndex);
       if (isStoredValue(table, rowIndex, columnIndex, value)) {
         return false;
       }
@@ -133,7 +135,7 @@ final class EditGenerator {
     return true;
   }
 
-  private boolean isStoredValue(TableSpec table, long rowIndex, int columnIndex, Object value) {
+  private boolean isStoredValue(TableSpec table, long rowIndex, int columnIndex, Value value) {
     List<Edit> writes = writesByRowId.getOrDefault(table.getRowId(rowIndex), List.of());
     for (int writeIndex = writes.size() - 1; writeIndex >= 0; writeIndex--) {
       if ((writes.get(writeIndex).columnMask() & 1L << columnIndex) != 0) {

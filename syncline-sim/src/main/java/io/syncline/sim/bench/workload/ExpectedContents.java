@@ -1,8 +1,8 @@
 package io.syncline.sim.bench.workload;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.syncline.core.row.Value;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that the reference model defines for the base and a set of edits. Edits can be added
@@ -76,9 +75,9 @@ public final class ExpectedContents {
   }
 
   /** Returns the row's values by column index, or empty if the row is not visible. */
-  Optional<IntFunction<@Nullable Object>> findRow(TableSpec table, long rowIndex) {
+  Optional<IntFunction<Value>> findRow(TableSpec table, long rowIndex) {
     boolean isInBase = rowIndex >= 0 && rowIndex < table.rowCount();
-    IntFunction<@Nullable Object> baseRow =
+    IntFunction<Value> baseRow =
         columnIndex -> workload.generateBaseValue(table, rowIndex, columnIndex);
     List<Edit> edits = editsByTable.get(table.index()).get(rowIndex);
     if (edits == null) {
@@ -94,7 +93,7 @@ public final class ExpectedContents {
     return model
         .evaluateRow(
             rowId, isInBase ? toModelValues(table.getColumnMask(1), baseRow) : null, defaults)
-        .map(row -> columnIndex -> toJavaValue(row.getOrDefault(columnIndex, SqlValue.NULL)));
+        .map(row -> columnIndex -> fromModelValue(row.getOrDefault(columnIndex, SqlValue.NULL)));
   }
 
   private static io.syncline.sim.model.Edit toModelEdit(RowId rowId, Edit edit) {
@@ -106,20 +105,20 @@ public final class ExpectedContents {
   }
 
   private static Map<Integer, SqlValue> toModelValues(
-      long columnMask, IntFunction<@Nullable Object> valueByColumnIndex) {
+      long columnMask, IntFunction<Value> valueByColumnIndex) {
     Map<Integer, SqlValue> values = new HashMap<>();
     for (int columnIndex : TableSpec.listColumnIndexes(columnMask)) {
-      values.put(columnIndex, SqlValue.of(valueByColumnIndex.apply(columnIndex)));
+      values.put(columnIndex, SqlValue.of(valueByColumnIndex.apply(columnIndex).toObject()));
     }
     return values;
   }
 
-  private static @Nullable Object toJavaValue(SqlValue value) {
+  private static Value fromModelValue(SqlValue value) {
     return switch (value.storageClass()) {
-      case NULL -> null;
-      case INTEGER -> Long.valueOf(value.bits());
-      case REAL -> Double.valueOf(value.getReal());
-      case TEXT, BLOB -> new String(value.bytes().getBytes(ISO_8859_1), UTF_8);
+      case NULL -> Value.NULL;
+      case INTEGER -> Value.ofInteger(value.bits());
+      case REAL -> Value.ofReal(value.getReal());
+      case TEXT, BLOB -> Value.ofText(value.bytes().getBytes(ISO_8859_1));
     };
   }
 }

@@ -1,5 +1,7 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.row.Value;
+import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.UUID;
 
@@ -19,24 +21,27 @@ public enum KeyKind {
     return this == RANDOM_UUID ? "TEXT NOT NULL" : "INTEGER NOT NULL";
   }
 
-  List<Object> createKey(int tableIndex, long rowIndex) {
+  List<Value> createKey(int tableIndex, long rowIndex) {
     return switch (this) {
-      case INTEGER -> List.of(rowIndex);
-      case COMPOSITE -> List.of(rowIndex / LINES_PER_ID, rowIndex % LINES_PER_ID);
+      case INTEGER -> List.of(Value.ofInteger(rowIndex));
+      case COMPOSITE ->
+          List.of(
+              Value.ofInteger(rowIndex / LINES_PER_ID), Value.ofInteger(rowIndex % LINES_PER_ID));
       case RANDOM_UUID -> {
         long highBits = Seeds.deriveSeed(tableIndex, rowIndex);
-        yield List.of(new UUID(highBits, rowIndex ^ Seeds.deriveSeed(highBits, 0)).toString());
+        yield List.of(
+            Value.ofText(new UUID(highBits, rowIndex ^ Seeds.deriveSeed(highBits, 0)).toString()));
       }
     };
   }
 
   /** Inverts {@link #createKey} for a row whose first values are the key. */
-  long decodeRowIndex(List<?> row) {
+  long decodeRowIndex(Statement row) {
     return switch (this) {
-      case INTEGER -> (Long) row.get(0);
-      case COMPOSITE -> (Long) row.get(0) * LINES_PER_ID + (Long) row.get(1);
+      case INTEGER -> row.getLong(0);
+      case COMPOSITE -> row.getLong(0) * LINES_PER_ID + row.getLong(1);
       case RANDOM_UUID -> {
-        UUID key = UUID.fromString((String) row.get(0));
+        UUID key = UUID.fromString(row.getString(0));
         yield key.getLeastSignificantBits() ^ Seeds.deriveSeed(key.getMostSignificantBits(), 0);
       }
     };

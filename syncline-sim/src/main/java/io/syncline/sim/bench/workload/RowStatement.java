@@ -1,5 +1,7 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.row.Value;
+import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -7,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** A single-row SQL statement with its parameters, ready to bind. */
 public final class RowStatement {
@@ -17,7 +18,7 @@ public final class RowStatement {
   private static final Map<Shape, String> SQL_BY_SHAPE = new ConcurrentHashMap<>();
 
   final String sql;
-  final @Nullable Object[] parameters;
+  final Value[] parameters;
 
   RowStatement(
       Edit.Kind kind,
@@ -25,16 +26,16 @@ public final class RowStatement {
       int version,
       long rowIndex,
       long columnMask,
-      IntFunction<@Nullable Object> valueByColumnIndex) {
+      IntFunction<Value> valueByColumnIndex) {
     Shape shape = new Shape(kind, table.name(), table.listColumnNames(columnMask, version));
-    List<Object> key = table.createKey(rowIndex);
+    List<Value> key = table.createKey(rowIndex);
     sql = SQL_BY_SHAPE.computeIfAbsent(shape, absent -> createSql(shape, key.size()));
-    List<@Nullable Object> values = new ArrayList<>();
+    List<Value> values = new ArrayList<>();
     for (int columnIndex : TableSpec.listColumnIndexes(columnMask)) {
       values.add(valueByColumnIndex.apply(columnIndex));
     }
     values.addAll(kind == Edit.Kind.INSERT ? 0 : values.size(), key);
-    parameters = values.toArray();
+    parameters = values.toArray(Value[]::new);
   }
 
   /** Returns the statement by which the author makes the edit. */
@@ -47,6 +48,14 @@ public final class RowStatement {
         edit.rowIndex(),
         edit.columnMask(),
         edit::generateValue);
+  }
+
+  /** Binds the parameters to a statement that was prepared from {@link #sql}, and runs it. */
+  void execute(Statement statement) {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.bindValue(index + 1, parameters[index]);
+    }
+    statement.execute();
   }
 
   private static String createSql(Shape shape, int keyColumnCount) {

@@ -6,11 +6,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
 
@@ -51,7 +49,11 @@ public final class SqlClient implements AutoCloseable {
 
   /** Runs the statement and returns the number of changed rows. */
   public int execute(RowStatement rowStatement) throws SQLException {
-    return bindParameters(rowStatement.sql, rowStatement.parameters).executeUpdate();
+    PreparedStatement statement = prepare(rowStatement.sql);
+    for (int index = 0; index < rowStatement.parameters.length; index++) {
+      statement.setObject(index + 1, rowStatement.parameters[index].toObject());
+    }
+    return statement.executeUpdate();
   }
 
   /** Runs the statements in one immediate transaction. */
@@ -63,26 +65,16 @@ public final class SqlClient implements AutoCloseable {
     prepare("COMMIT").execute();
   }
 
-  /** Returns the first column of each result row. */
-  public List<String> queryStrings(String sql, Object... parameters) throws SQLException {
-    List<String> values = new ArrayList<>();
-    try (ResultSet rows = bindParameters(sql, parameters).executeQuery()) {
-      while (rows.next()) {
-        values.add(rows.getString(1));
-      }
-    }
-    return values;
-  }
-
-  PreparedStatement bindParameters(String sql, @Nullable Object[] parameters) throws SQLException {
+  /** Runs a query with one parameter, and returns the first column of the first row or 0. */
+  public long queryLong(String sql, long parameter) throws SQLException {
     PreparedStatement statement = prepare(sql);
-    for (int index = 0; index < parameters.length; index++) {
-      statement.setObject(index + 1, parameters[index]);
+    statement.setLong(1, parameter);
+    try (ResultSet rows = statement.executeQuery()) {
+      return rows.next() ? rows.getLong(1) : 0;
     }
-    return statement;
   }
 
-  PreparedStatement prepare(String sql) throws SQLException {
+  private PreparedStatement prepare(String sql) throws SQLException {
     PreparedStatement statement = statementsBySql.get(sql);
     if (statement == null) {
       statement = connection.prepareStatement(sql);

@@ -1,5 +1,6 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.row.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -19,11 +20,11 @@ public record TableSpec(
   /** A secondary index on a comma-separated column list. */
   public record IndexSpec(String columnList, int addedVersion) {}
 
-  public List<Object> createKey(long rowIndex) {
+  public List<Value> createKey(long rowIndex) {
     return keyKind.createKey(index, rowIndex);
   }
 
-  public Object generateValue(int columnIndex, long valueSeed, long rowIndex) {
+  public Value generateValue(int columnIndex, long valueSeed, long rowIndex) {
     long seed = Seeds.deriveSeed(valueSeed, columnIndex);
     return columns.get(columnIndex).kind().generateValue(seed, rowIndex);
   }

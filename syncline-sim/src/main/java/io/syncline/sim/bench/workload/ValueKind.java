@@ -1,9 +1,9 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.row.Value;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
-/** The declared type and value distribution of a column. Values are Long, Double or String. */
+/** The declared type and value distribution of a column. */
 public enum ValueKind {
   PARENT_ID,
   TECHNICIAN_ID,
@@ -34,34 +34,34 @@ public enum ValueKind {
     };
   }
 
-  @Nullable Object getDefaultValue() {
+  Value getDefaultValue() {
     return switch (this) {
-      case STATUS -> "open";
-      case AMOUNT -> Double.valueOf(0);
-      case TITLE, NOTES -> null;
-      default -> Long.valueOf(0);
+      case STATUS -> Value.ofText("open");
+      case AMOUNT -> Value.ofReal(0);
+      case TITLE, NOTES -> Value.NULL;
+      default -> Value.ofInteger(0);
     };
   }
 
-  Object generateValue(long seed, long rowIndex) {
+  Value generateValue(long seed, long rowIndex) {
     SplittableRandom random = new SplittableRandom(seed);
     return switch (this) {
-      case PARENT_ID -> Long.valueOf(Math.max(0, rowIndex / 3 - random.nextInt(1000)));
-      case TECHNICIAN_ID -> Long.valueOf(random.nextInt(4000));
-      case STATUS -> STATUSES[random.nextInt(STATUSES.length)];
-      case QUANTITY -> Long.valueOf(random.nextInt(500));
-      case AMOUNT -> Double.valueOf(random.nextInt(500_000) / 100.0);
+      case PARENT_ID -> Value.ofInteger(Math.max(0, rowIndex / 3 - random.nextInt(1000)));
+      case TECHNICIAN_ID -> Value.ofInteger(random.nextInt(4000));
+      case STATUS -> Value.ofText(STATUSES[random.nextInt(STATUSES.length)]);
+      case QUANTITY -> Value.ofInteger(random.nextInt(500));
+      case AMOUNT -> Value.ofReal(random.nextInt(500_000) / 100.0);
       case TITLE -> generateText(random, 3);
       case NOTES -> generateText(random, random.nextInt(2, 26));
-      case EPOCH_SECONDS -> Long.valueOf(1_790_000_000L + random.nextInt(7 * 86_400));
+      case EPOCH_SECONDS -> Value.ofInteger(1_790_000_000L + random.nextInt(7 * 86_400));
     };
   }
 
-  private static String generateText(SplittableRandom random, int wordCount) {
+  private static Value generateText(SplittableRandom random, int wordCount) {
     StringBuilder text = new StringBuilder(wordCount * 9);
     for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
       text.append(WORDS[random.nextInt(WORDS.length)]).append(' ');
     }
-    return text.substring(0, text.length() - 1);
+    return Value.ofText(text.substring(0, text.length() - 1));
   }
 }

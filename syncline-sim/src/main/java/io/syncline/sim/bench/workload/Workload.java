@@ -1,8 +1,8 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.row.Value;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A base database, three migrations and the edits of any number of sites, all pure functions of the
@@ -25,7 +25,7 @@ public record Workload(Profile profile, List<TableSpec> tables, long seed, long 
   }
 
   /** Returns the value of a column that no edit has written. */
-  public @Nullable Object generateBaseValue(TableSpec table, long rowIndex, int columnIndex) {
+  public Value generateBaseValue(TableSpec table, long rowIndex, int columnIndex) {
     ColumnSpec column = table.columns().get(columnIndex);
     long valueSeed = Seeds.deriveSeed(seed, table.getRowId(rowIndex));
     return column.existsAt(1) && rowIndex < table.rowCount()

@@ -1,0 +1,80 @@
+package io.syncline.sim.bench.workload;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchBuilder;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Turns an author's edits into the batches that its replica would seal, without the replica.
+ * Thread-safe if {@code schemaHashByVersion} is.
+ *
+ * @param catalog the catalog at any version that no author exceeds
+ */
+public record BatchEncoder(
+    Workload workload, Catalog catalog, IntToLongFunction schemaHashByVersion) {
+
+  /** Ends each batch at the first commit that gives it at least {@code minEditCount} edits. */
+  public List<Batch> createBatches(Author author, int minEditCount) {
+    List<Batch> batches = new ArrayList<>();
+    List<Edit> edits = workload.generateEdits(author);
+    Hash predecessor = Hash.ZERO;
+    int startIndex = 0;
+    for (int endIndex = 1; endIndex <= edits.size(); endIndex++) {
+      boolean isFull =
+          edits.get(endIndex - 1).endsTransaction() && endIndex - startIndex >= minEditCount;
+      if (isFull || endIndex == edits.size()) {
+        Batch batch =
+            createBatch(
+                author, edits.subList(startIndex, endIndex), batches.size() + 1, predecessor);
+        batches.add(batch);
+        predecessor = batch.hash();
+        startIndex = endIndex;
+      }
+    }
+    return batches;
+  }
+
+  private Batch createBatch(Author author, List<Edit> edits, long sequence, Hash predecessor) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    BatchBuilder builder = new BatchBuilder(catalog, author.schemaVersion(), body::writeBytes);
+    for (Edit edit : edits) {
+      Table table = catalog.findLiveTable(edit.table().name()).orElseThrow();
+      builder.addEdit(table.getId(), toRowState(edit, table));
+    }
+    long schemaHash = schemaHashByVersion.applyAsLong(author.schemaVersion());
+    return builder.buildBatch(
+        author.siteId(),
+        sequence,
+        predecessor,
+        schemaHash,
+        () -> ByteSource.of(body.toByteArray()));
+  }
+
+  /** The catalog lists the columns in the order of their creation, as the workload does. */
+  private static RowState toRowState(Edit edit, Table table) {
+    RowKey key = RowKey.of(table, edit.table().createKey(edit.rowIndex()));
+    Timestamp timestamp = new Timestamp(edit.clock(), edit.author().siteId());
+    List<Cell> cells = new ArrayList<>();
+    for (int columnIndex : TableSpec.listColumnIndexes(edit.columnMask())) {
+      Column column = table.getColumns().get(table.getKeyColumns().size() + columnIndex);
+      cells.add(new Cell(column.id(), timestamp, edit.generateValue(columnIndex)));
+    }
+    return switch (edit.kind()) {
+      case INSERT -> RowState.ofInsert(key, timestamp, cells);
+      case UPDATE -> RowState.ofUpdate(key, cells);
+      case DELETE -> RowState.ofDelete(key, timestamp);
+    };
+  }
+}
