@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.sync.security.SecurityProto.StoredSigner;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -16,7 +17,7 @@ public final class Signer {
   private final byte[] seed;
   private final VerifyingKey verifyingKey;
 
-  Signer(ByteString seed, VerifyingKey verifyingKey) {
+  private Signer(ByteString seed, VerifyingKey verifyingKey) {
     if (seed.size() != SEED_BYTES) {
       throw new SynclineException(
           "a private key has %d bytes, expected %d".formatted(seed.size(), SEED_BYTES));
@@ -53,8 +54,15 @@ public final class Signer {
     return signature;
   }
 
-  ByteString getSeed() {
-    return ByteString.copyFrom(seed);
+  static Signer fromProto(StoredSigner stored) {
+    return new Signer(stored.getSeed(), new VerifyingKey(stored.getVerifyingKey()));
+  }
+
+  StoredSigner toProto() {
+    return StoredSigner.newBuilder()
+        .setSeed(ByteString.copyFrom(seed))
+        .setVerifyingKey(verifyingKey.encoded())
+        .build();
   }
 
   static byte[] prefixPurpose(String purpose, byte[] message) {

@@ -1,0 +1,106 @@
+package io.syncline.sync.files;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.AclEntry;
+import java.nio.file.attribute.AclEntryPermission;
+import java.nio.file.attribute.AclEntryType;
+import java.nio.file.attribute.AclFileAttributeView;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** File operations that survive a power loss and behave alike on POSIX systems and Windows. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Produces a file's content. */
+  public interface ContentWriter {
+    void writeContent(OutputStream output) throws IOException;
+  }
+
+  /** Replaces {@code file} atomically with one that only its owner can read. */
+  public static void writePrivateFile(Path file, ContentWriter writer) {
+    try {
+      if (Files.exists(file) && !Files.isRegularFile(file)) {
+        throw new IOException("it is not a regular file");
+      }
+      Path temporaryFile = createPrivateFile(getParentDirectory(file));
+      try {
+        try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+          writer.writeContent(output);
+        }
+        publishFile(temporaryFile, file);
+      } finally {
+        Files.deleteIfExists(temporaryFile);
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("write", file, e);
+    }
+  }
+
+  /** Moves a complete {@code temporaryFile} to {@code file}, durably. */
+  public static void publishFile(Path temporaryFile, Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(temporaryFile, WRITE)) {
+      channel.force(true);
+    }
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    Path directory = getParentDirectory(file);
+    if (isPosix(directory)) { // Windows cannot open a directory; NTFS journals the rename.
+      try (FileChannel channel = FileChannel.open(directory, READ)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  public static Path getParentDirectory(Path file) {
+    return Objects.requireNonNull(file.toAbsolutePath().getParent());
+  }
+
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  /** Deletes a file or a directory tree, if it exists, without following symbolic links. */
+  public static void deleteRecursively(Path path) {
+    try {
+      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        listDirectory(path).forEach(DurableFiles::deleteRecursively);
+      }
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("delete", path, e);
+    }
+  }
+
+  /** A temporary file has mode 0600 on POSIX; elsewhere its ACL is replaced while it is empty. */
+  private static Path createPrivateFile(Path directory) throws IOException {
+    Path file = Files.createTempFile(directory, ".syncline-", ".tmp");
+    AclFileAttributeView view = Files.getFileAttributeView(file, AclFileAttributeView.class);
+    if (!isPosix(file) && view != null) {
+      AclEntry ownerEntry =
+          AclEntry.newBuilder()
+              .setType(AclEntryType.ALLOW)
+              .setPrincipal(view.getOwner())
+              .setPermissions(EnumSet.allOf(AclEntryPermission.class))
+              .build();
+      view.setAcl(List.of(ownerEntry));
+    }
+    return file;
+  }
+
+  private static boolean isPosix(Path path) {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix");
+  }
+}
