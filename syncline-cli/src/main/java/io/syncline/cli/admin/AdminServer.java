@@ -95,8 +95,7 @@ public final class AdminServer implements AutoCloseable {
       case "/fleet.json" ->
           new Response(
               HTTP_OK, "application/json", JsonFormat.formatJson(source.createFleetReport()));
-      case "/metrics" ->
-          new Response(HTTP_OK, "text/plain; version=0.0.4", source.scrapeMetrics());
+      case "/metrics" -> new Response(HTTP_OK, "text/plain; version=0.0.4", source.scrapeMetrics());
       default -> new Response(HTTP_NOT_FOUND, PLAIN_TEXT, "not found\n");
     };
   }
