@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param heartbeatMillis the period of heartbeats and of all other periodic work; a device abandons
  *     a depot after 4 silent periods, a depot abandons a peer after 15
  * @param localPollMillis how often a watching device or a depot looks for local commits
- * @param statusIntervalMillis how often a site that stays connected reports its status
+ * @param statusIntervalMillis how often a site that stays connected repeats an unchanged status
  * @param retentionMillis how long a depot keeps a range at least
  * @param ownBatchRetentionMillis how long a site keeps its own batches at least
  * @param ringCount the number of gossip rings; a depot has about twice as many neighbours, and a
@@ -35,7 +35,7 @@ public record SyncSettings(
       new SyncSettings(
           1_000,
           10,
-          60_000,
+          300_000,
           Duration.ofDays(35).toMillis(),
           Duration.ofDays(30).toMillis(),
           3,

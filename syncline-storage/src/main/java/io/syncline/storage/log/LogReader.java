@@ -1,0 +1,98 @@
+package io.syncline.storage.log;
+
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads ranges. No read snapshot outlives a call, so a slow consumer cannot hold back the WAL. */
+public final class LogReader {
+  private static final String NEXT_RECORDS =
+      " FROM stream_range WHERE stream_id = ? AND end_offset > ? ORDER BY end_offset";
+
+  private final Database database;
+
+  LogReader(Database database) {
+    this.database = database;
+  }
+
+  /**
+   * Returns the start of {@code interval} as one range: at least one stored record, and further
+   * ones while they fit in {@code maxByteCount}. It ends where a record ends, so it can exceed the
+   * interval. Empty if the start is below the stream's floor or not below its head.
+   *
+   * @throws CorruptRangeException if a record is damaged
+   */
+  public Optional<Range> readRange(Interval interval, long maxByteCount) {
+    return database.callInSnapshot(
+        () -> {
+          long endOffset = Math.min(interval.endOffset(), findReadableEnd(interval));
+          return endOffset <= interval.startOffset()
+              ? Optional.empty()
+              : Optional.of(readRecords(interval, endOffset, maxByteCount));
+        });
+  }
+
+  /** Returns a cursor over the whole batches in {@code intervals}, in about their arrival order. */
+  public BatchCursor openBatchCursor(List<Interval> intervals) {
+    return new BatchCursor(this, intervals);
+  }
+
+  /** Returns the approximate size of the entries in {@code intervals}, without reading them. */
+  public long countBytes(List<Interval> intervals) {
+    long byteCount = 0;
+    for (Interval interval : intervals) {
+      long startByte = queryNextRecord("start_byte", interval.streamId(), interval.startOffset());
+      long endByte = queryNextRecord("end_byte", interval.streamId(), interval.endOffset() - 1);
+      byteCount += Math.max(0, endByte - startByte);
+    }
+    return byteCount;
+  }
+
+  /** Returns a number that orders the first records of intervals by their arrival at this site. */
+  public long getArrivalIndex(Interval interval) {
+    return queryNextRecord("id", interval.streamId(), interval.startOffset());
+  }
+
+  boolean isReadable(long streamId, long offset) {
+    try {
+      return readRange(new Interval(streamId, offset, offset + 1), 0).isPresent();
+    } catch (CorruptRangeException e) {
+      return false;
+    }
+  }
+
+  private long findReadableEnd(Interval interval) {
+    return database.queryLong(
+        "SELECT head_offset FROM stream WHERE stream_id = ? AND floor_offset <= ?",
+        interval.streamId(),
+        interval.startOffset());
+  }
+
+  private Range readRecords(Interval interval, long endOffset, long maxByteCount) {
+    List<Range> ranges = new ArrayList<>();
+    long offset = interval.startOffset();
+    long byteCount = 0;
+    try (Statement row = database.prepare("SELECT end_byte - start_byte, record" + NEXT_RECORDS)) {
+      row.bindAll(interval.streamId(), offset);
+      while (offset < endOffset) {
+        if (!row.step()) {
+          throw new CorruptRangeException(interval.streamId(), offset);
+        }
+        byteCount += row.getLong(0);
+        if (byteCount > maxByteCount && !ranges.isEmpty()) {
+          break;
+        }
+        Range range = RangeRecord.decodeRange(row.getBytes(1), interval.streamId(), offset);
+        ranges.add(range);
+        offset = range.getEndOffset();
+      }
+    }
+    return Range.concatenate(ranges);
+  }
+
+  private long queryNextRecord(String column, long streamId, long offset) {
+    return database.queryLong("SELECT " + column + NEXT_RECORDS + " LIMIT 1", streamId, offset);
+  }
+}

@@ -1,0 +1,51 @@
+package io.syncline.storage.log;
+
+import io.syncline.core.SynclineException;
+import io.syncline.storage.sqlite.Database;
+
+/** Creates the tables of {@code log.db} and checks their format version. */
+final class LogSchema {
+  private static final int FORMAT_VERSION = 1;
+
+  /**
+   * A stream's records cover floor_offset to head_offset without a gap. Records outside those
+   * bounds are left over from a repair or a snapshot. The byte positions count entry data and serve
+   * only for estimates. A range's id is its arrival order.
+   */
+  private static final String TABLES =
+      """
+      CREATE TABLE IF NOT EXISTS stream(
+        stream_id INTEGER PRIMARY KEY, floor_offset INTEGER NOT NULL DEFAULT 0,
+        head_offset INTEGER NOT NULL, batch_end_offset INTEGER NOT NULL,
+        head_hash BLOB, head_byte INTEGER NOT NULL DEFAULT 0);
+      CREATE TABLE IF NOT EXISTS stream_range(
+        id INTEGER PRIMARY KEY, stream_id INTEGER NOT NULL, start_offset INTEGER NOT NULL,
+        end_offset INTEGER NOT NULL, start_byte INTEGER NOT NULL, end_byte INTEGER NOT NULL,
+        received_millis INTEGER NOT NULL, record BLOB NOT NULL, UNIQUE(stream_id, end_offset));
+      CREATE TABLE IF NOT EXISTS damaged_range(
+        stream_id INTEGER, start_offset INTEGER, end_offset INTEGER, record BLOB);
+      CREATE TABLE IF NOT EXISTS upload(
+        site_id INTEGER NOT NULL, batch_hash BLOB NOT NULL, end_position INTEGER NOT NULL,
+        received_millis INTEGER NOT NULL, data BLOB NOT NULL,
+        UNIQUE(site_id, batch_hash, end_position));
+      CREATE TABLE IF NOT EXISTS site_record(
+        change_id INTEGER PRIMARY KEY AUTOINCREMENT, site_id INTEGER NOT NULL,
+        kind INTEGER NOT NULL, epoch_millis INTEGER NOT NULL, source_id INTEGER NOT NULL,
+        record BLOB NOT NULL, UNIQUE(kind, site_id));
+      CREATE TABLE IF NOT EXISTS clock_agreement(id INTEGER PRIMARY KEY, epoch_millis INTEGER);
+      """;
+
+  private LogSchema() {}
+
+  static void prepareTables(Database database) {
+    long formatVersion = database.queryLong("PRAGMA user_version");
+    if (formatVersion == 0) {
+      database.runInTransaction(
+          () -> database.executeScript(TABLES + "PRAGMA user_version = " + FORMAT_VERSION));
+    } else if (formatVersion != FORMAT_VERSION) {
+      throw new SynclineException(
+          "%s has formatVersion=%d, and this release reads %d; upgrade Syncline"
+              .formatted(database.getFile(), formatVersion, FORMAT_VERSION));
+    }
+  }
+}

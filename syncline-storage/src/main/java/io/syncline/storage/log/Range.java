@@ -1,0 +1,93 @@
+package io.syncline.storage.log;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.codec.Hash;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Consecutive entries of a stream. One signature covers them all, because it signs the end of the
+ * hash chain; so adjacent ranges concatenate, and any suffix of a range is a signed range too.
+ *
+ * @param previousHash the chain's hash at {@code startOffset}; {@link Hash#ZERO} at offset 0
+ * @param signature the depot's signature of {@link #encodeSignedContent}
+ */
+public record Range(
+    long streamId,
+    long startOffset,
+    Hash previousHash,
+    List<Entry> entries,
+    Hash endHash,
+    ByteString signature) {
+
+  /** Creates a range, computing {@code endHash}. The caller verifies or replaces the signature. */
+  public static Range create(
+      long streamId,
+      long startOffset,
+      Hash previousHash,
+      List<Entry> entries,
+      ByteString signature) {
+    Hash endHash = Entry.extendChain(previousHash, entries);
+    return new Range(streamId, startOffset, previousHash, entries, endHash, signature);
+  }
+
+  public Range replaceSignature(ByteString newSignature) {
+    return new Range(streamId, startOffset, previousHash, entries, endHash, newSignature);
+  }
+
+  public long getEndOffset() {
+    return startOffset + entries.size();
+  }
+
+  /** Returns the size of the entries' data. */
+  public long countBytes() {
+    long byteCount = 0;
+    for (Entry entry : entries) {
+      byteCount += entry.getData().length;
+    }
+    return byteCount;
+  }
+
+  /** Returns the stream id, the end offset and the end hash, big-endian. */
+  public byte[] encodeSignedContent() {
+    ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES + Hash.BYTE_COUNT);
+    return content.putLong(streamId).putLong(getEndOffset()).put(endHash.toBytes()).array();
+  }
+
+  /** Returns the suffix from {@code offset}, which must lie in this range. */
+  Range skipTo(long offset) {
+    int skippedCount = Math.toIntExact(offset - startOffset);
+    if (skippedCount == 0) {
+      return this;
+    }
+    Hash hash = Entry.extendChain(previousHash, entries.subList(0, skippedCount));
+    List<Entry> rest = entries.subList(skippedCount, entries.size());
+    return new Range(streamId, offset, hash, rest, endHash, signature);
+  }
+
+  /** Returns the offset after the last entry that ends a batch, or 0 if there is none. */
+  long findLastBatchEnd() {
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      if (entries.get(index).isLast()) {
+        return startOffset + index + 1;
+      }
+    }
+    return 0;
+  }
+
+  /** Joins ranges of which each starts where the previous one ends. */
+  static Range concatenate(List<Range> ranges) {
+    Range first = ranges.get(0);
+    Range last = ranges.get(ranges.size() - 1);
+    List<Entry> entries = new ArrayList<>();
+    ranges.forEach(range -> entries.addAll(range.entries));
+    return new Range(
+        first.streamId,
+        first.startOffset,
+        first.previousHash,
+        entries,
+        last.endHash,
+        last.signature);
+  }
+}

@@ -1,0 +1,65 @@
+package io.syncline.storage.log;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.Hash;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The stored form of a range, big-endian: CRC-32C u32 of all later bytes, stream id u64, start
+ * offset u64, previous hash (16 bytes), end hash (16 bytes), the signature preceded by its varint
+ * length, and the entries.
+ */
+final class RangeRecord {
+  private static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  private RangeRecord() {}
+
+  static byte[] encodeRange(Range range) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeFixed(0, CHECKSUM_BYTES);
+    writer.writeFixed(range.streamId(), Long.BYTES);
+    writer.writeFixed(range.startOffset(), Long.BYTES);
+    writer.writeBytes(range.previousHash().toBytes());
+    writer.writeBytes(range.endHash().toBytes());
+    writer.writeSizedBytes(range.signature().toByteArray());
+    Entry.writeEntries(range.entries(), writer);
+    byte[] encoded = writer.toByteArray();
+    ByteBuffer.wrap(encoded).putInt(computeChecksum(encoded));
+    return encoded;
+  }
+
+  /**
+   * Returns the stored range from {@code offset} on.
+   *
+   * @throws CorruptRangeException if the record is damaged or lacks that offset of that stream
+   */
+  static Range decodeRange(byte[] encoded, long streamId, long offset) {
+    if (encoded.length < CHECKSUM_BYTES
+        || ByteBuffer.wrap(encoded).getInt() != computeChecksum(encoded)) {
+      throw new CorruptRangeException(streamId, offset);
+    }
+    ByteReader reader = new ByteReader(encoded);
+    reader.readFixed(CHECKSUM_BYTES);
+    long storedStreamId = reader.readFixed(Long.BYTES);
+    long startOffset = reader.readFixed(Long.BYTES);
+    Hash previousHash = Hash.read(reader);
+    Hash endHash = Hash.read(reader);
+    ByteString signature = ByteString.copyFrom(reader.readSizedBytes());
+    Range range =
+        new Range(
+            streamId, startOffset, previousHash, Entry.readEntries(reader), endHash, signature);
+    if (storedStreamId != streamId || offset < startOffset || offset >= range.getEndOffset()) {
+      throw new CorruptRangeException(streamId, offset);
+    }
+    return range.skipTo(offset);
+  }
+
+  private static int computeChecksum(byte[] encoded) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(encoded, CHECKSUM_BYTES, encoded.length - CHECKSUM_BYTES);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,83 @@
+package io.syncline.storage.log;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The latest record of each kind about each site, opaque to this class. Every change gets a higher
+ * change id, so that a reader can follow the changes with one number.
+ */
+public final class SiteRecordStore {
+  private static final String COLUMNS = "SELECT change_id, source_id, record FROM site_record";
+
+  private final Database database;
+  private final Clock clock;
+
+  SiteRecordStore(Database database, Clock clock) {
+    this.database = database;
+    this.clock = clock;
+  }
+
+  /**
+   * A stored record.
+   *
+   * @param sourceId the depot that it was received from
+   */
+  public record StoredRecord(long changeId, int sourceId, ByteString encoded) {}
+
+  /**
+   * Stores a record if it is later than the stored one. A date in the future comes from a wrong
+   * clock: such a record is not stored, and a stored one is replaced by any other.
+   *
+   * @return whether the record was stored
+   */
+  public boolean mergeRecord(int kind, int siteId, long epochMillis, int sourceId, byte[] encoded) {
+    long maxMillis = clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS;
+    return epochMillis <= maxMillis
+        && database.execute(
+                """
+                INSERT OR REPLACE INTO site_record(kind, site_id, epoch_millis, source_id, record)
+                SELECT ?1, ?2, ?3, ?4, ?5 WHERE NOT EXISTS (SELECT 1 FROM site_record
+                  WHERE kind = ?1 AND site_id = ?2 AND epoch_millis <= ?6
+                    AND (epoch_millis, record) >= (?3, ?5))""",
+                kind,
+                siteId,
+                epochMillis,
+                sourceId,
+                encoded,
+                maxMillis)
+            > 0;
+  }
+
+  public long getLastChangeId() {
+    return database.queryLong("SELECT max(change_id) FROM site_record");
+  }
+
+  /** Returns the first records changed after {@code changeId}, up to about {@code maxByteCount}. */
+  public List<StoredRecord> listChanges(long changeId, int maxByteCount) {
+    List<StoredRecord> records = new ArrayList<>();
+    try (Statement row = database.prepare(COLUMNS + " WHERE change_id > ? ORDER BY change_id")) {
+      row.bindAll(changeId);
+      for (long byteCount = 0; byteCount < maxByteCount && row.step(); ) {
+        StoredRecord stored = readRecord(row);
+        records.add(stored);
+        byteCount += stored.encoded().size();
+      }
+    }
+    return records;
+  }
+
+  /** Returns the records of one kind, by site id. */
+  public List<StoredRecord> listRecords(int kind) {
+    return database.queryList(
+        COLUMNS + " WHERE kind = ? ORDER BY site_id", SiteRecordStore::readRecord, kind);
+  }
+
+  private static StoredRecord readRecord(Statement row) {
+    return new StoredRecord(row.getLong(0), row.getInt(1), ByteString.copyFrom(row.getBytes(2)));
+  }
+}

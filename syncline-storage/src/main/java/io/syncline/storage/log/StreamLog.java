@@ -1,0 +1,242 @@
+package io.syncline.storage.log;
+
+import io.syncline.core.Clock;
+import io.syncline.core.codec.Hash;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to {@code log.db}. Every write is fsynced when its transaction commits. The file
+ * is the only state, so several connections and processes can use it at once. Not thread-safe.
+ */
+public final class StreamLog implements AutoCloseable {
+  private final Database database;
+  private final Clock clock;
+
+  private StreamLog(Database database, Clock clock) {
+    this.database = database;
+    this.clock = clock;
+  }
+
+  /** Opens {@code file}, creating it if it is missing. */
+  public static StreamLog open(Path file, Clock clock) {
+    Database database = Database.create(file, clock);
+    try {
+      LogSchema.prepareTables(database);
+      return new StreamLog(database, clock);
+    } catch (RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  /** Runs {@code work} in one transaction, so that its writes share one fsync. */
+  public <T> T callInTransaction(Supplier<T> work) {
+    return database.callInTransaction(work);
+  }
+
+  public LogReader getReader() {
+    return new LogReader(database);
+  }
+
+  public LogTruncator getTruncator() {
+    return new LogTruncator(database, clock);
+  }
+
+  public UploadStore getUploads() {
+    return new UploadStore(database, clock);
+  }
+
+  public SiteRecordStore getSiteRecords() {
+    return new SiteRecordStore(database, clock);
+  }
+
+  /** Returns the offset up to which this site has, or has had, each stream. */
+  public VersionVector getHeads() {
+    return readVector("SELECT stream_id, head_offset FROM stream");
+  }
+
+  /** Returns the heads without the trailing fragments of incomplete batches. */
+  public VersionVector getBatchHeads() {
+    return readVector("SELECT stream_id, batch_end_offset FROM stream");
+  }
+
+  /** Returns the oldest offset of each stream that can still be read. */
+  public VersionVector getFloors() {
+    return readVector("SELECT stream_id, floor_offset FROM stream");
+  }
+
+  public long getHeadOffset(long streamId) {
+    return database.queryLong("SELECT head_offset FROM stream WHERE stream_id = ?", streamId);
+  }
+
+  /** Returns the approximate size of the ranges that can be read. */
+  public long countRetainedBytes() {
+    return getReader().countBytes(getFloors().listMissing(getHeads()));
+  }
+
+  /**
+   * Appends the part of {@code range} that is new. The caller has verified the signature.
+   *
+   * @return the number of new entries
+   * @throws RangeConflictException if the range starts after the head or forks the hash chain
+   */
+  public int appendRange(Range range) {
+    return database.callInTransaction(
+        () -> {
+          Head head = readHead(range.streamId());
+          if (range.getEndOffset() <= head.offset()) {
+            return 0;
+          }
+          Range suffix = selectContinuation(range, head);
+          insertRange(suffix, head.byteCount());
+          linkLaterRecords(range.streamId());
+          return suffix.entries().size();
+        });
+  }
+
+  /**
+   * Moves a stream's floor and head to {@code offset}, for a site whose {@code data.db} has exactly
+   * or at least the entries before it. Records after it are kept, and count again once they adjoin.
+   */
+  public void restartStream(long streamId, long offset) {
+    database.runInTransaction(
+        () -> {
+          database.execute(
+              """
+              INSERT INTO stream(stream_id, floor_offset, head_offset, batch_end_offset)
+              VALUES(?1, ?2, ?2, ?2) ON CONFLICT DO UPDATE
+              SET floor_offset = ?2, head_offset = ?2, batch_end_offset = ?2, head_hash = NULL""",
+              streamId,
+              offset);
+          linkLaterRecords(streamId);
+        });
+  }
+
+  /**
+   * Moves a damaged record to the table {@code damaged_range} and the stream's head to before it,
+   * so that it is fetched again. The later records are kept, and count again once the gap is
+   * filled.
+   */
+  public void isolateDamage(CorruptRangeException damage) {
+    long streamId = damage.getStreamId();
+    long offset = damage.getOffset();
+    database.runInTransaction(
+        () -> {
+          if (getReader().isReadable(streamId, offset)) {
+            return; // Another connection has repaired it.
+          }
+          String damaged =
+              " FROM stream_range WHERE stream_id = ?1 AND end_offset > ?2 AND start_offset <= ?2";
+          database.execute(
+              "INSERT INTO damaged_range SELECT stream_id, start_offset, end_offset, record"
+                  + damaged,
+              streamId,
+              offset);
+          database.execute("DELETE" + damaged, streamId, offset);
+          long intactOffset =
+              database.queryLong(
+                  "SELECT max(end_offset) FROM stream_range WHERE stream_id = ? AND end_offset <= ?",
+                  streamId,
+                  offset);
+          database.execute(
+              """
+              UPDATE stream SET head_offset = max(floor_offset, ?2), head_hash = NULL,
+                batch_end_offset = max(floor_offset, ?2)
+              WHERE stream_id = ?1 AND head_offset > ?2""",
+              streamId,
+              intactOffset);
+        });
+  }
+
+  /** Returns when this depot's clock last agreed with its peers, or 0. */
+  public long getClockAgreementMillis() {
+    return database.queryLong("SELECT epoch_millis FROM clock_agreement");
+  }
+
+  public void recordClockAgreement(long epochMillis) {
+    database.execute("INSERT OR REPLACE INTO clock_agreement VALUES(1, ?)", epochMillis);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private static Range selectContinuation(Range range, Head head) {
+    if (range.startOffset() > head.offset()) {
+      throw new RangeConflictException(range, "the log ends at offset=" + head.offset());
+    }
+    Range suffix = range.skipTo(head.offset());
+    if (head.hash() != null && !head.hash().equals(suffix.previousHash())) {
+      throw new RangeConflictException(
+          range, "its depot has signed two different histories; revoke that depot");
+    }
+    return suffix;
+  }
+
+  private void insertRange(Range range, long startByte) {
+    long streamId = range.streamId();
+    long endByte = startByte + range.countBytes();
+    database.execute(
+        "DELETE FROM stream_range WHERE stream_id = ? AND end_offset > ? AND end_offset <= ?",
+        streamId,
+        range.startOffset(),
+        range.getEndOffset());
+    database.execute(
+        "INSERT INTO stream_range VALUES(NULL, ?, ?, ?, ?, ?, ?, ?)",
+        streamId,
+        range.startOffset(),
+        range.getEndOffset(),
+        startByte,
+        endByte,
+        clock.getEpochMillis(),
+        RangeRecord.encodeRange(range));
+    database.execute(
+        """
+        INSERT INTO stream VALUES(?1, 0, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET head_offset = ?2,
+          batch_end_offset = max(batch_end_offset, ?3), head_hash = ?4, head_byte = ?5""",
+        streamId,
+        range.getEndOffset(),
+        range.findLastBatchEnd(),
+        range.endHash(),
+        endByte);
+  }
+
+  /** Moves the head over the adjoining records that a repair has left beyond it. */
+  private void linkLaterRecords(long streamId) {
+    long changedCount;
+    do {
+      changedCount =
+          database.execute(
+              """
+              UPDATE stream SET head_offset = next.end_offset, batch_end_offset = next.end_offset,
+                head_hash = NULL, head_byte = next.end_byte
+              FROM (SELECT start_offset, end_offset, end_byte FROM stream_range WHERE stream_id = ?1
+                AND end_offset > (SELECT head_offset FROM stream WHERE stream_id = ?1)
+                ORDER BY end_offset LIMIT 1) AS next
+              WHERE stream_id = ?1 AND next.start_offset <= head_offset""",
+              streamId);
+    } while (changedCount > 0);
+  }
+
+  private Head readHead(long streamId) {
+    return database
+        .queryFirst(
+            "SELECT head_offset, head_hash, head_byte FROM stream WHERE stream_id = ?",
+            row -> new Head(row.getLong(0), row.isNull(1) ? null : row.getHash(1), row.getLong(2)),
+            streamId)
+        .orElse(new Head(0, Hash.ZERO, 0));
+  }
+
+  private VersionVector readVector(String sql) {
+    VersionVector vector = new VersionVector();
+    database.forEachRow(sql, row -> vector.setOffset(row.getLong(0), row.getLong(1)));
+    return vector;
+  }
+
+  /** The end of a stream. The hash is unknown after a snapshot or a repair. */
+  private record Head(long offset, @Nullable Hash hash, long byteCount) {}
+}
