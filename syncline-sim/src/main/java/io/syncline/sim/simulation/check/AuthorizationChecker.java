@@ -1,0 +1,33 @@
+package io.syncline.sim.simulation.check;
+
+import io.syncline.sim.simulation.workload.Observation;
+import java.util.BitSet;
+
+/** P8: a revoked site neither writes nor reads, and no site writes as another. */
+final class AuthorizationChecker implements PromiseChecker {
+  @Override
+  public String getPromiseName() {
+    return "P8";
+  }
+
+  @Override
+  public void checkHistory(History history) {
+    for (Observation observation : history.observations()) {
+      checkInvisible(observation, history.unauthorizedEditIds(), "of an unauthorized author");
+      checkInvisible(
+          observation,
+          history.confidentialEditIds().getOrDefault(observation.hostName(), new BitSet()),
+          "made after its revocation");
+    }
+  }
+
+  private static void checkInvisible(Observation observation, BitSet editIds, String description) {
+    BitSet receivedEditIds = (BitSet) observation.editIds().clone();
+    receivedEditIds.andNot(observation.ownEditIds());
+    receivedEditIds.and(editIds);
+    if (!receivedEditIds.isEmpty()) {
+      throw new ViolationException(
+          "%s shows edits %s %s".formatted(observation, receivedEditIds, description));
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.syncline.sim.simulation.check;
+
+import io.syncline.sim.model.EditTime;
+import io.syncline.sim.simulation.workload.Observation;
+import io.syncline.sim.simulation.workload.Transaction;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the applications of one run committed and read, and what the injected faults permit. The run
+ * appends to the collections and the checkers read them.
+ *
+ * @param transactions in commit order
+ * @param observations one for each commit on any replica, local or by a merge, in time order
+ * @param finalObservations one for each unrevoked site, after the faults have stopped
+ * @param editTimes by edit id, the timestamp of its marker on the final replicas
+ * @param retainedEditIds edits that a surviving disk committed, acknowledged or showed as a depot
+ * @param copiedEditIds edits that were unsent in a restored or cloned disk image; each copy can
+ *     seal them with its own timestamp
+ * @param observedErrorEditIds edits made under a fast clock whose error Syncline could observe
+ * @param clockFaultHosts hosts whose wall clock was wrong at some time
+ * @param unauthorizedEditIds edits made by a revoked site or under another site's identity
+ * @param confidentialEditIds by revoked host, the edits made after every depot knew its revocation
+ * @param failures unexpected exceptions, and the reason why the fleet did not drain
+ */
+public record History(
+    List<Transaction> transactions,
+    List<Observation> observations,
+    List<Round> rounds,
+    List<Observation> finalObservations,
+    Map<Integer, EditTime> editTimes,
+    BitSet retainedEditIds,
+    BitSet copiedEditIds,
+    BitSet observedErrorEditIds,
+    Set<String> clockFaultHosts,
+    BitSet unauthorizedEditIds,
+    Map<String, BitSet> confidentialEditIds,
+    List<String> failures) {
+
+  public static History createEmpty() {
+    return new History(
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new HashMap<>(),
+        new BitSet(),
+        new BitSet(),
+        new BitSet(),
+        new HashSet<>(),
+        new BitSet(),
+        new HashMap<>(),
+        new ArrayList<>());
+  }
+
+  /** Returns whether the edit reached the final replicas and only ever had one sealed timestamp. */
+  boolean hasUniqueTime(int editId) {
+    return editTimes.containsKey(editId) && !copiedEditIds.get(editId);
+  }
+}

@@ -1,0 +1,62 @@
+package io.syncline.sim.simulation.workload;
+
+import io.syncline.sim.model.RowId;
+import io.syncline.sim.model.SqlValue;
+import io.syncline.storage.sqlite.Database;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What an application read from one replica with ordinary queries.
+ *
+ * @param epochMillis the true time of the read
+ * @param ownEditIds the edits whose commit returned on this copy of the site's disk
+ * @param editIds the visible markers
+ * @param rows the table {@code item}, with values by {@link ItemColumn#id}
+ */
+public record Observation(
+    String hostName,
+    long epochMillis,
+    int schemaVersion,
+    BitSet ownEditIds,
+    List<ItemColumn> columns,
+    BitSet editIds,
+    Map<RowId, Map<Integer, SqlValue>> rows) {
+
+  public static Observation readReplica(
+      String hostName, long epochMillis, int schemaVersion, BitSet ownEditIds, Database database) {
+    BitSet editIds = new BitSet();
+    database.forEachRow("SELECT id FROM marker", row -> editIds.set(row.getInt(0)));
+    List<ItemColumn> columns = ItemColumn.readColumns(database);
+    Map<RowId, Map<Integer, SqlValue>> rows = new LinkedHashMap<>();
+    database.forEachRow(
+        "SELECT * FROM item ORDER BY id",
+        row -> {
+          Map<Integer, SqlValue> values = new TreeMap<>();
+          for (int index = 0; index < columns.size(); index++) {
+            values.put(
+                columns.get(index).id(),
+                row.isNull(index + 1) ? SqlValue.NULL : SqlValue.of(row.getString(index + 1)));
+          }
+          rows.put(ItemEdit.createRowId(row.getLong(0)), values);
+        });
+    return new Observation(
+        hostName, epochMillis, schemaVersion, ownEditIds, columns, editIds, rows);
+  }
+
+  /** Returns those of {@code expectedEditIds} that are not visible. */
+  public BitSet findMissingEdits(BitSet expectedEditIds) {
+    BitSet missingEditIds = (BitSet) expectedEditIds.clone();
+    missingEditIds.andNot(editIds);
+    return missingEditIds;
+  }
+
+  @Override
+  public String toString() {
+    return hostName + " at " + Instant.ofEpochMilli(epochMillis);
+  }
+}
