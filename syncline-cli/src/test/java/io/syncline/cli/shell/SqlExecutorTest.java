@@ -1,0 +1,111 @@
+package io.syncline.cli.shell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.cli.output.RowFormat;
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.impl.DumbTerminal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SqlExecutorTest {
+  private static final String VALUE_QUERY =
+      "SELECT NULL AS a, '' AS a, 'x,\"y\"' || char(10, 27) AS t, x'00ff' AS b, 9e999 AS r,"
+          + " 9007199254740993 AS i";
+
+  private final StringWriter output = new StringWriter();
+  private Connection connection;
+
+  @BeforeEach
+  void openConnection() throws SQLException {
+    connection = DriverManager.getConnection("jdbc:sqlite::memory:");
+  }
+
+  @AfterEach
+  void closeConnection() throws SQLException {
+    connection.close();
+  }
+
+  @Test
+  void printsExactJsonValues() {
+    createExecutor(RowFormat.JSON).executeScript(VALUE_QUERY);
+    assertThat(output.toString())
+        .isEqualToIgnoringNewLines(
+            """
+            [{"a":null,"a:1":"","t":"x,\\"y\\"\\n\\u001B","b":{"hex":"00ff"},"r":9e999,
+            "i":9007199254740993}]""");
+  }
+
+  @Test
+  void distinguishesNullFromEmptyTextInCsv() {
+    createExecutor(RowFormat.CSV).executeScript(VALUE_QUERY);
+    assertThat(output.toString())
+        .isEqualToNormalizingNewlines(
+            "a,a,t,b,r,i\n,\"\",\"x,\"\"y\"\"\n\u001b\",x'00ff',Infinity,9007199254740993\n");
+  }
+
+  @Test
+  void alignsTableAndEscapesControlCharacters() {
+    createExecutor(RowFormat.TABLE).executeScript("SELECT 'a' || char(27) AS t, NULL AS n");
+    assertThat(output.toString().lines())
+        .containsExactly("t      n", "-----  ----", "a\\x1b  NULL");
+  }
+
+  @Test
+  void streamsMultiLineStatementsAndNamesTheFailedLine() {
+    String script =
+        """
+        CREATE TABLE t(v); -- comment
+        CREATE TRIGGER g AFTER DELETE ON t BEGIN
+          SELECT 1;
+        END;
+        INSERT INTO t VALUES ('a;\r\nb'); SELECT hex(v) AS h FROM t;
+        SELECT missing FROM t;
+        SELECT 'unreached';
+        """;
+    BufferedReader reader = new BufferedReader(new StringReader(script));
+    assertThatThrownBy(() -> createExecutor(RowFormat.CSV).executeStream(reader))
+        .hasMessageContainingAll("no such column: missing", "line 7");
+    assertThat(output.toString().lines()).containsExactly("h", "613B0D0A62");
+  }
+
+  @Test
+  void shellCompletesNamesContinuesLinesAndSurvivesErrors(@TempDir Path directory)
+      throws IOException {
+    SqlExecutor executor = createExecutor(RowFormat.TABLE);
+    executor.executeScript("CREATE TABLE work_order(title); INSERT INTO work_order VALUES ('a')");
+    String keys = "SELEKT;\n.mode csv\nSELECT tit\t\nFROM work_\t WHERE 1 != 2;\n.tables\n.quit\n";
+    Path historyFile = directory.resolve("history");
+    try (Terminal terminal =
+        new DumbTerminal(
+            "test",
+            "ansi",
+            new ByteArrayInputStream(keys.getBytes(StandardCharsets.UTF_8)),
+            OutputStream.nullOutputStream(),
+            StandardCharsets.UTF_8)) {
+      new SqlShell(terminal, executor, new PrintWriter(output), historyFile).runUntilExit("> ");
+    }
+    assertThat(output.toString()).contains("syntax error");
+    assertThat(output.toString().lines()).endsWith("title", "a", "work_order");
+    assertThat(historyFile).content().contains("FROM work_order");
+  }
+
+  private SqlExecutor createExecutor(RowFormat format) {
+    return new SqlExecutor(connection, new PrintWriter(output), format);
+  }
+}
