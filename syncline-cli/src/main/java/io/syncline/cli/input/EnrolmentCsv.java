@@ -55,7 +55,7 @@ public final class EnrolmentCsv {
           }
         }
       } catch (UncheckedIOException exception) {
-        syntaxError = " (" + exception.getCause().getMessage() + ")";
+        syntaxError = " (" + exception.getMessage() + ")";
       }
     }
     throw new SynclineException(
