@@ -1,0 +1,165 @@
+package io.syncline.core.clock;
+
+import static io.syncline.core.Clock.MAX_SKEW_MILLIS;
+import static io.syncline.core.clock.ClockCorrection.UNKNOWN_ERROR;
+
+import io.syncline.core.clock.ClockEvent.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Infers the wall clock's error at each unsealed edit from the evidence around it.
+ *
+ * <p>Events divide the edits into ranges of constant error. A forward pass carries each refusal's
+ * offset to later edits until the clock is seen to go back. A backward pass carries the error at a
+ * check to earlier edits, across steps. A range takes the larger estimate, so an edit in doubt can
+ * lose a conflict but cannot win one by the error.
+ */
+public final class ClockHistory {
+  /** Two measurements of one error differ by at most this much, from latency and drift. */
+  public static final long MATCH_TOLERANCE_MILLIS = 10_000;
+
+  /** 2020-01-01. An earlier wall time comes from a clock that was reset. */
+  private static final long MIN_PLAUSIBLE_MILLIS = 1_577_836_800_000L;
+
+  private static final long NO_TIME = Long.MIN_VALUE;
+
+  /** An event that ends a range, and the forward pass's state within that range. */
+  private record Boundary(ClockEvent event, long carriedErrorMillis, long floorMillis) {}
+
+  private final List<Boundary> boundaries = new ArrayList<>();
+  private final List<Long> forwardStepMillis = new ArrayList<>();
+  private long carriedErrorMillis;
+  private long floorMillis;
+  private long previousWallMillis = NO_TIME;
+
+  /** Adds the wall time of the edit at {@code sequence}. Edits and events are added in order. */
+  public void addEditTime(long sequence, long wallMillis) {
+    if (!isClockSlow(wallMillis)) {
+      addWallTime(sequence - 1, wallMillis);
+    }
+  }
+
+  public void addEvent(ClockEvent event) {
+    if (event.kind() == Kind.STEP) {
+      addStep(event);
+      return;
+    }
+    boolean isSlow = isClockSlow(event.wallMillis());
+    if (!isSlow || event.kind() == Kind.ACCEPTANCE) {
+      addWallTime(event.sequence(), event.wallMillis());
+    }
+    if (event.kind() != Kind.READING) {
+      addBoundary(event);
+      carriedErrorMillis = event.kind() == Kind.REFUSAL ? Math.max(0, event.amountMillis()) : 0;
+      floorMillis = event.wallMillis() - event.amountMillis();
+      forwardStepMillis.clear();
+    }
+  }
+
+  /** Returns corrections in sequence order. The last one covers all remaining sequences. */
+  public List<ClockCorrection> computeCorrections() {
+    List<ClockCorrection> corrections = new ArrayList<>();
+    corrections.add(new ClockCorrection(Long.MAX_VALUE, carriedErrorMillis, floorMillis));
+    List<Long> unexplainedSteps = new ArrayList<>();
+    long errorMillis = 0;
+    for (int index = boundaries.size() - 1; index >= 0; index--) {
+      Boundary boundary = boundaries.get(index);
+      errorMillis = computeEarlierError(boundary, errorMillis, unexplainedSteps);
+      corrections.add(
+          new ClockCorrection(
+              boundary.event.sequence(),
+              Math.max(errorMillis, boundary.carriedErrorMillis),
+              boundary.floorMillis));
+    }
+    Collections.reverse(corrections);
+    return corrections;
+  }
+
+  /** A time before a verified one shows a slow clock, and says nothing against earlier edits. */
+  private boolean isClockSlow(long wallMillis) {
+    return floorMillis == 0
+        ? wallMillis < MIN_PLAUSIBLE_MILLIS && previousWallMillis >= MIN_PLAUSIBLE_MILLIS
+        : wallMillis < floorMillis - MAX_SKEW_MILLIS;
+  }
+
+  private void addStep(ClockEvent step) {
+    if (step.amountMillis() > 0) {
+      forwardStepMillis.add(step.amountMillis());
+      addBoundary(step);
+    } else if (!isClockSlow(step.wallMillis())) {
+      addBoundary(step);
+      carriedErrorMillis = Math.max(0, carriedErrorMillis + step.amountMillis());
+      previousWallMillis = NO_TIME;
+    }
+  }
+
+  /** A time that runs backward becomes a READING boundary whose amount is the estimated step. */
+  private void addWallTime(long sequence, long wallMillis) {
+    if (wallMillis < previousWallMillis) {
+      long regressionMillis = previousWallMillis - wallMillis;
+      addBoundary(
+          new ClockEvent(sequence, Kind.READING, wallMillis, -estimateStep(regressionMillis)));
+      if (regressionMillis > MAX_SKEW_MILLIS) {
+        carriedErrorMillis = 0;
+      }
+    }
+    previousWallMillis = wallMillis;
+  }
+
+  /**
+   * A regression understates the step by the unknown time between its two readings. A small one is
+   * taken as routine adjustment. A large one needs an earlier measurement of the error.
+   */
+  private long estimateStep(long regressionMillis) {
+    if (regressionMillis <= MAX_SKEW_MILLIS) {
+      return regressionMillis;
+    } else if (carriedErrorMillis + MATCH_TOLERANCE_MILLIS >= regressionMillis) {
+      return carriedErrorMillis;
+    }
+    for (long stepMillis : forwardStepMillis) {
+      long excessMillis = stepMillis - regressionMillis;
+      if (excessMillis >= -MATCH_TOLERANCE_MILLIS && excessMillis <= MAX_SKEW_MILLIS) {
+        return stepMillis;
+      }
+    }
+    return UNKNOWN_ERROR;
+  }
+
+  private void addBoundary(ClockEvent event) {
+    boundaries.add(new Boundary(event, carriedErrorMillis, floorMillis));
+  }
+
+  /** Returns the error before {@code boundary}, given the error after it. Negative means slow. */
+  private static long computeEarlierError(
+      Boundary boundary, long errorMillis, List<Long> unexplainedSteps) {
+    ClockEvent event = boundary.event;
+    long amountMillis = event.amountMillis();
+    if (event.kind() == Kind.ACCEPTANCE || event.kind() == Kind.REFUSAL) {
+      unexplainedSteps.clear();
+      return event.kind() == Kind.REFUSAL ? amountMillis : 0;
+    } else if (amountMillis > 0) {
+      // A sleep also looks like a forward step, so only a step of the error's size dates its start.
+      if (errorMillis > 0 && isMatch(errorMillis, amountMillis)) {
+        return 0;
+      }
+      unexplainedSteps.add(amountMillis);
+      return errorMillis;
+    } else if (amountMillis == -UNKNOWN_ERROR) {
+      // A regression into a time that was measured as slow is the start of that slowness.
+      return errorMillis < -MAX_SKEW_MILLIS ? 0 : UNKNOWN_ERROR;
+    }
+    for (int index = 0; index < unexplainedSteps.size(); index++) {
+      if (-amountMillis > MAX_SKEW_MILLIS && isMatch(unexplainedSteps.get(index), -amountMillis)) {
+        unexplainedSteps.remove(index); // The clock was set back, and later forward again.
+        return errorMillis;
+      }
+    }
+    return Math.min(UNKNOWN_ERROR, errorMillis - amountMillis);
+  }
+
+  private static boolean isMatch(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) <= MATCH_TOLERANCE_MILLIS;
+  }
+}

@@ -1,0 +1,152 @@
+package io.syncline.storage.capture;
+
+import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
+import static io.syncline.storage.sqlite.Sql.quoteText;
+
+import java.util.List;
+
+/**
+ * Generates the objects that make SQLite assign this site's own keys to an INTEGER PRIMARY KEY.
+ *
+ * <p>A key is 32 bits of seconds since 2020, 18 bits of site id and 13 bits of fraction. Without
+ * the site id that is a 45-bit <i>position</i>, which follows the clock at 8,192 per second and
+ * advances by a random step, so that copies of one site diverge.
+ *
+ * <p>SQLite assigns one more than the AUTOINCREMENT counter, and a trigger can advance that counter
+ * only by inserting. So a BEFORE trigger inserts a <i>marker</i> row just below the next key. The
+ * table's CHECK rejects the marker, after the counter has advanced, and no AFTER trigger sees it.
+ * The marker is recognized by {@code last_insert_rowid()}, which SQLite restores after a trigger.
+ */
+final class AssignedKeys {
+  static final long MARKER_ROWID = -6148914691236517206L;
+  static final String IS_NOT_MARKER = "last_insert_rowid() <> " + MARKER_ROWID;
+
+  private static final int FRACTION_BITS = 13;
+  private static final int SECOND_SHIFT = 31;
+  private static final long FRACTION_MASK = (1L << FRACTION_BITS) - 1;
+  private static final long SITE_AND_FRACTION_MASK = (1L << SECOND_SHIFT) - 1;
+  private static final long MAX_POSITION = (1L << 45) - 1;
+  private static final long RANDOM_STEP_MASK = 4095;
+  private static final double EPOCH_JULIAN_DAY = 2458849.5;
+
+  /** Bounds on the clock, so that a wrong one neither yields small keys nor exhausts them. */
+  private static final long MIN_SECOND = 1L << 27;
+
+  private static final long MAX_SECOND = 3L << 30;
+
+  private final CapturedTable table;
+  private final String keyName;
+  private final String stateTable;
+
+  AssignedKeys(CapturedTable table) {
+    this.table = table;
+    keyName = quoteIdentifier(table.table().getKeyColumns().get(0).name());
+    stateTable = table.getObjectName("key");
+  }
+
+  /** Returns whether the key of a BEFORE INSERT trigger's row is yet to be assigned. */
+  String getAssignmentTest() {
+    return "NEW." + keyName + " = -1";
+  }
+
+  /** Returns the key that the row of a BEFORE INSERT trigger will get. */
+  String getFinalKey() {
+    return "CASE WHEN %s THEN (SELECT last_key FROM %s) ELSE NEW.%s END"
+        .formatted(getAssignmentTest(), stateTable, keyName);
+  }
+
+  /**
+   * Returns the state table and its trigger. {@code last_key} is at least the AUTOINCREMENT counter
+   * of the running statement, which sqlite_sequence shows only after the statement.
+   */
+  List<String> createHelperObjects(int siteId) {
+    return List.of(
+        "CREATE TABLE %s(id INTEGER PRIMARY KEY, last_key, next_key)".formatted(stateTable),
+        "INSERT INTO %s VALUES(1, 0, 0)".formatted(stateTable),
+        // A DELETE does not pass the application's conflict clause on, so OR IGNORE stays in force.
+        "CREATE TRIGGER %s AFTER DELETE ON %s BEGIN %s; END"
+            .formatted(
+                table.getObjectName("key_advance"),
+                stateTable,
+                String.join("; ", createAdvanceStatements(siteId))));
+  }
+
+  /** Returns the BEFORE INSERT triggers in firing order. */
+  List<String> createTriggers(int siteId) {
+    // No marker is needed directly after this connection's previous key, which a clone never is.
+    String continueRun =
+        """
+        UPDATE %s SET last_key = last_key + 1 WHERE last_key = last_insert_rowid()
+        AND (last_key & %d) - %d BETWEEN 0 AND %d AND last_key = %s AND last_key >= %s"""
+            .formatted(
+                stateTable,
+                SITE_AND_FRACTION_MASK,
+                (long) siteId << FRACTION_BITS,
+                FRACTION_MASK - 1,
+                getMaxKey(),
+                getStoredCounter());
+    return List.of(
+        table.createTrigger(
+            "key_assign",
+            "BEFORE INSERT",
+            getAssignmentTest(),
+            List.of(
+                continueRun,
+                "INSERT INTO %s(id) SELECT %d WHERE changes() = 0"
+                    .formatted(stateTable, MARKER_ROWID),
+                "DELETE FROM %s WHERE id = %d".formatted(stateTable, MARKER_ROWID))),
+        table.createTrigger(
+            "key_track",
+            "BEFORE INSERT",
+            "NEW.%s >= %d".formatted(keyName, MIN_SECOND << SECOND_SHIFT),
+            List.of(
+                "UPDATE %1$s SET last_key = NEW.%2$s WHERE last_key < NEW.%2$s"
+                    .formatted(stateTable, keyName))));
+  }
+
+  private List<String> createAdvanceStatements(int siteId) {
+    long siteBase = (long) siteId << FRACTION_BITS;
+    String setNextKey = "UPDATE " + stateTable + " SET next_key = ";
+    String clockPosition =
+        "min(max(CAST((julianday() - %s) * %d AS INTEGER), %d), %d)"
+            .formatted(
+                EPOCH_JULIAN_DAY,
+                86_400L << FRACTION_BITS,
+                MIN_SECOND << FRACTION_BITS,
+                MAX_SECOND << FRACTION_BITS);
+    String usedPosition =
+        "(next_key >> %d << %d) + min(max((next_key & %d) - %d, -1), %d)"
+            .formatted(
+                SECOND_SHIFT, FRACTION_BITS, SITE_AND_FRACTION_MASK, siteBase, FRACTION_MASK);
+    return List.of(
+        setNextKey + "max(last_key, %s, %s)".formatted(getMaxKey(), getStoredCounter()),
+        setNextKey
+            + "max(%s, %s) + 2 + (random() & %d)"
+                .formatted(clockPosition, usedPosition, RANDOM_STEP_MASK),
+        raiseError("no 63-bit key is left above the table's largest; give the key explicitly")
+            + " FROM %s WHERE next_key > %d".formatted(stateTable, MAX_POSITION),
+        setNextKey
+            + "(next_key >> %d << %d) + %d + (next_key & %d)"
+                .formatted(FRACTION_BITS, SECOND_SHIFT, siteBase, FRACTION_MASK),
+        "INSERT OR IGNORE INTO %s(%s) VALUES((SELECT next_key - 1 FROM %s))"
+            .formatted(table.getQuotedName(), keyName, stateTable),
+        raiseError("turn PRAGMA ignore_check_constraints off") + " WHERE changes() > 0",
+        "UPDATE %s SET last_key = next_key WHERE last_key = next_key - 1".formatted(stateTable),
+        raiseError("a BEFORE INSERT trigger needs the condition WHEN " + IS_NOT_MARKER)
+            + " WHERE changes() = 0");
+  }
+
+  private String getMaxKey() {
+    return "coalesce((SELECT max(%s) FROM %s), 0)".formatted(keyName, table.getQuotedName());
+  }
+
+  private String getStoredCounter() {
+    return "coalesce((SELECT seq FROM sqlite_sequence WHERE name = %s), 0)"
+        .formatted(quoteText(table.table().getName()));
+  }
+
+  private String raiseError(String reason) {
+    return "SELECT RAISE(ABORT, %s)"
+        .formatted(quoteText("cannot assign a key in " + table.table().getName() + ": " + reason));
+  }
+}

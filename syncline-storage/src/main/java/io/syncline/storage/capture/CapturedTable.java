@@ -1,0 +1,152 @@
+package io.syncline.storage.capture;
+
+import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
+
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.sql.Token;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A catalog table together with its stored definition, and the SQL fragments that name its row. */
+record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKind) {
+  private static final List<String> ROWID_NAMES = List.of("rowid", "_rowid_", "oid");
+
+  /** How the rowid relates to the primary key. */
+  enum RowidKind {
+    /** An INTEGER PRIMARY KEY, which the database can assign. */
+    KEY,
+    /** A rowid beside the key. It differs between sites and does not replicate. */
+    HIDDEN,
+    /** WITHOUT ROWID. */
+    NONE
+  }
+
+  static CapturedTable load(Database database, Table table) {
+    String sql =
+        database
+            .queryFirst(
+                "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE",
+                row -> row.getString(0),
+                table.getName())
+            .orElseThrow(() -> new IllegalStateException("missing table " + table.getName()));
+    RowidKind rowidKind =
+        database
+            .queryFirst(
+                "SELECT EXISTS(SELECT 1 FROM pragma_index_xinfo(list.name) WHERE cid = -1)"
+                    + " FROM pragma_index_list(?) AS list WHERE origin = 'pk'",
+                row -> row.getBoolean(0) ? RowidKind.HIDDEN : RowidKind.NONE,
+                table.getName())
+            .orElse(RowidKind.KEY);
+    return new CapturedTable(table, TableDefinition.parse(sql), rowidKind);
+  }
+
+  /** Returns a query for a row's cells, with one parameter per key column. */
+  static String createSelectRowSql(Table table) {
+    String tableName = quoteIdentifier(table.getName());
+    List<String> cells = new ArrayList<>(qualifyColumns(tableName, table.getCellColumns()));
+    cells.add("1"); // A table can consist of its key alone.
+    return "SELECT %s FROM %s WHERE %s"
+        .formatted(String.join(",", cells), tableName, matchKey(table, tableName, column -> "?"));
+  }
+
+  static String qualifyColumn(String qualifier, Column column) {
+    return qualifier + "." + quoteIdentifier(column.name());
+  }
+
+  static List<String> qualifyColumns(String qualifier, List<Column> columns) {
+    return columns.stream().map(column -> qualifyColumn(qualifier, column)).toList();
+  }
+
+  /** Joins {@code terms} as a balanced tree, because SQLite limits an expression's depth. */
+  static String joinTerms(String operator, List<String> terms) {
+    if (terms.size() <= 8) {
+      return "(" + String.join(" " + operator + " ", terms) + ")";
+    }
+    int middle = terms.size() / 2;
+    return joinTerms(
+        operator,
+        List.of(
+            joinTerms(operator, terms.subList(0, middle)),
+            joinTerms(operator, terms.subList(middle, terms.size()))));
+  }
+
+  private static String matchKey(Table table, String alias, Function<Column, String> value) {
+    return joinTerms(
+        "AND",
+        table.getKeyColumns().stream()
+            .map(
+                column ->
+                    "%s = %s COLLATE %s"
+                        .formatted(
+                            qualifyColumn(alias, column),
+                            value.apply(column),
+                            column.keyCollation().name()))
+            .toList());
+  }
+
+  int getId() {
+    return table.getId();
+  }
+
+  String getQuotedName() {
+    return quoteIdentifier(table.getName());
+  }
+
+  List<String> getKeyValues(String qualifier) {
+    return qualifyColumns(qualifier, table.getKeyColumns());
+  }
+
+  List<String> getCellValues(String qualifier) {
+    return qualifyColumns(qualifier, table.getCellColumns());
+  }
+
+  /** Returns the condition that the rows {@code alias} and {@code otherAlias} have equal keys. */
+  String matchKey(String alias, String otherAlias) {
+    return matchKey(table, alias, column -> qualifyColumn(otherAlias, column));
+  }
+
+  /** Returns {@code expression} as it applies to the row {@code alias}. */
+  String qualifyExpression(List<Token> expression, String alias) {
+    List<String> names = definition.columns().stream().map(ColumnDefinition::name).toList();
+    return SqlText.qualifyColumns(SqlText.normalizeExpression(expression, names), alias, names);
+  }
+
+  /** Returns the names of the rowid that no column shadows. */
+  Stream<String> streamRowidNames() {
+    return rowidKind == RowidKind.NONE
+        ? Stream.empty()
+        : ROWID_NAMES.stream().filter(name -> definition.findColumn(name).isEmpty());
+  }
+
+  Optional<String> findHiddenRowidName() {
+    return rowidKind == RowidKind.HIDDEN ? streamRowidNames().findFirst() : Optional.empty();
+  }
+
+  /**
+   * Returns a CREATE TRIGGER statement on this table.
+   *
+   * @param event the timing and the event, such as {@code BEFORE DELETE}
+   * @param condition the WHEN expression, or an empty string
+   */
+  String createTrigger(String purpose, String event, String condition, List<String> body) {
+    return "CREATE TRIGGER %s %s ON %s%s BEGIN %s; END"
+        .formatted(
+            getObjectName(purpose),
+            event,
+            getQuotedName(),
+            condition.isEmpty() ? "" : " WHEN " + condition,
+            String.join("; ", body));
+  }
+
+  String getObjectName(String purpose) {
+    return Capture.NAME_PREFIX + getId() + "_" + purpose;
+  }
+}

@@ -1,0 +1,93 @@
+package io.syncline.storage.capture;
+
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+
+/**
+ * The outbox positions that are known to lie between transactions. Each carries the state under
+ * which the following edits were made. The first one precedes every record.
+ */
+final class CommitPoints {
+  private static final String COPY_SQL =
+      """
+      INSERT INTO _syncline_commit_point
+      SELECT %1$s, max(clock, %2$s), %3$s FROM _syncline_commit_point
+      WHERE sequence <= %1$s ORDER BY sequence DESC LIMIT 1
+      ON CONFLICT DO UPDATE SET clock = excluded.clock, schema_version = excluded.schema_version""";
+  static final String RECORD_SQL = COPY_SQL.formatted(OutboxSql.LAST_SEQUENCE, 0, "schema_version");
+  private static final String RECORD_CLOCK_SQL = COPY_SQL.formatted("?1", "?2", "schema_version");
+
+  /**
+   * One commit point.
+   *
+   * @param clock a received or sealed clock value that the following edits are later than
+   */
+  record Point(long sequence, long clock, int schemaVersion) {}
+
+  /** Looks up the points around non-decreasing sequences. */
+  static final class Cursor {
+    private final List<Point> points;
+    private int index;
+
+    private Cursor(List<Point> points) {
+      this.points = points;
+    }
+
+    /** Returns the last point before the record at {@code sequence}. */
+    Point findPrecedingPoint(long sequence) {
+      while (index + 1 < points.size() && points.get(index + 1).sequence < sequence) {
+        index++;
+      }
+      return points.get(index);
+    }
+  }
+
+  private final Database database;
+
+  CommitPoints(Database database) {
+    this.database = database;
+  }
+
+  static void createTable(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_commit_point(
+          sequence INTEGER PRIMARY KEY, clock INTEGER NOT NULL, schema_version INTEGER NOT NULL);
+        INSERT INTO _syncline_commit_point VALUES(0, 0, 0)""");
+  }
+
+  Cursor openCursor() {
+    return new Cursor(
+        database.queryList(
+            "SELECT sequence, max(clock) OVER (ORDER BY sequence), schema_version"
+                + " FROM _syncline_commit_point ORDER BY sequence",
+            row -> new Point(row.getLong(0), row.getLong(1), row.getInt(2))));
+  }
+
+  void recordClock(long sequence, long clock) {
+    database.execute(RECORD_CLOCK_SQL, sequence, clock);
+  }
+
+  void recordSchemaVersion(int schemaVersion) {
+    database.execute(COPY_SQL.formatted(OutboxSql.LAST_SEQUENCE, 0, "?"), schemaVersion);
+  }
+
+  /** Replaces the points up to {@code sequence} by one that is at least at {@code clock}. */
+  void collapseThrough(long sequence, long clock) {
+    long maxClock =
+        database.queryLong(
+            "SELECT max(clock) FROM _syncline_commit_point WHERE sequence <= ?", sequence);
+    recordClock(sequence, Math.max(maxClock, clock));
+    database.execute("DELETE FROM _syncline_commit_point WHERE sequence < ?", sequence);
+  }
+
+  /** Joins the transactions after {@code sequence}, keeping points that change the state. */
+  void removeAfter(long sequence) {
+    database.execute(
+        """
+        DELETE FROM _syncline_commit_point WHERE sequence > ?1 AND (clock, schema_version) = (
+          SELECT clock, schema_version FROM _syncline_commit_point
+          WHERE sequence <= ?1 ORDER BY sequence DESC LIMIT 1)""",
+        sequence);
+  }
+}

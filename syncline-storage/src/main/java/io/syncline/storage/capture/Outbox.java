@@ -1,0 +1,226 @@
+package io.syncline.storage.capture;
+
+import io.syncline.core.Clock;
+import io.syncline.core.clock.ClockCorrection;
+import io.syncline.core.clock.ClockEvent;
+import io.syncline.core.clock.EditStamper;
+import io.syncline.core.schema.Catalog;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The local edits that are not sealed yet. Triggers store values and raw wall times; timestamps are
+ * derived on reading, so that restamping never rewrites an edit. An edit's timestamp is later than
+ * every clock value that was received or sealed before the edit was made.
+ *
+ * <p>Confined to the thread of its {@link Database}.
+ */
+public final class Outbox {
+  /** Marks the end of the outbox as a commit point. Run it last in a transaction, or alone. */
+  public static final String RECORD_COMMIT_POINT_SQL = CommitPoints.RECORD_SQL;
+
+  private final Database database;
+  private final int siteId;
+  private final Clock clock;
+  private final CommitPoints commitPoints;
+  private final ClockEvidence clockEvidence;
+  private final RestampLog restampLog;
+
+  /** The corrections behind the latest {@link #readEdits}, which a seal then makes final. */
+  private List<ClockCorrection> corrections = List.of();
+
+  public Outbox(Database database, int siteId, Clock clock) {
+    this.database = database;
+    this.siteId = siteId;
+    this.clock = clock;
+    commitPoints = new CommitPoints(database);
+    clockEvidence = new ClockEvidence(database, clock);
+    restampLog = new RestampLog(database);
+  }
+
+  public static void createTables(Database database) {
+    // No constraint: under OR IGNORE, a violated one would discard the record silently.
+    database.executeScript(
+        """
+        CREATE TABLE %s(sequence INTEGER PRIMARY KEY, operation, %s);
+        CREATE TABLE _syncline_outbox_state(reconciled_sequence INTEGER NOT NULL);
+        INSERT INTO _syncline_outbox_state VALUES(0)"""
+            .formatted(OutboxSql.TABLE, OutboxSql.listSlots(RecordKind.SLOT_COUNT)));
+    CommitPoints.createTable(database);
+    ClockEvidence.createTables(database);
+    RestampLog.createTable(database);
+  }
+
+  /** Returns a number that grows with every attempted local write and is never reused. O(1). */
+  public long getLastSequence() {
+    return clockEvidence.getLastSequence();
+  }
+
+  /** Returns the number of unsealed row-level edits. A key change counts as two. */
+  public long getEditCount() {
+    return database.queryLong(OutboxSql.COUNT_EDITS);
+  }
+
+  /** Returns the uncorrected wall time of the latest unsealed write, or 0. */
+  public long getLastEditMillis() {
+    return clockEvidence.getLastEditMillis();
+  }
+
+  /**
+   * Appends the edits that the triggers missed or recorded out of order. It compares the outbox
+   * with the tables, so it must be the first step of each transaction that merges, seals or
+   * migrates.
+   *
+   * @return the number of appended edits
+   */
+  public int reconcile(Catalog catalog) {
+    long reconciledSequence =
+        database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
+    if (reconciledSequence == getLastSequence()) {
+      return 0;
+    }
+    int appendedCount =
+        new Reconciler(database, catalog, reconciledSequence, getLastEditMillis()).repairRows();
+    if (appendedCount > 0) {
+      commitPoints.removeAfter(
+          reconciledSequence); // A repair belongs to one of those transactions.
+    }
+    markReconciled();
+    try (EditCursor edits = openCursor(0, catalog, List.of())) {
+      if (edits.hasNext()) {
+        return appendedCount;
+      }
+    }
+    removeRecords(getLastSequence(), 0); // Writes that changed nothing; no seal would remove them.
+    return appendedCount;
+  }
+
+  /**
+   * Returns the edits after {@code afterSequence}. Use it inside a transaction or a snapshot. The
+   * last edit, and the last one of each schema version, are commit points. The cost is that of the
+   * whole outbox unless nothing follows {@code afterSequence}.
+   */
+  public EditCursor readEdits(long afterSequence, Catalog catalog) {
+    if (afterSequence >= getLastSequence()) {
+      return openCursor(afterSequence, catalog, List.of());
+    }
+    corrections = clockEvidence.computeCorrections();
+    EditCursor edits = openCursor(0, catalog, corrections);
+    edits.skipThrough(afterSequence);
+    return edits;
+  }
+
+  /**
+   * Removes sealed edits, in the transaction that read and sealed them.
+   *
+   * @param sequence a commit point
+   * @param lastClock the clock value of the last sealed edit
+   */
+  public void removeThrough(long sequence, long lastClock) {
+    restampLog.recordSeal(corrections, sequence, clock.getEpochMillis());
+    removeRecords(sequence, lastClock);
+  }
+
+  /** Discards all edits and clock evidence, for a copy of the file that becomes another site. */
+  public void clear() {
+    removeRecords(getLastSequence(), 0);
+    markReconciled();
+    clockEvidence.clear();
+    restampLog.clear();
+  }
+
+  /** Makes later edits follow {@code receivedClock}. Call it inside each merge transaction. */
+  public void recordReceivedClock(long receivedClock) {
+    commitPoints.recordClock(getLastSequence(), receivedClock);
+  }
+
+  /** Sets the version of later edits. Call it inside each migration transaction. */
+  public void recordSchemaVersion(int schemaVersion) {
+    commitPoints.recordSchemaVersion(schemaVersion);
+  }
+
+  /** Lets a batch end at the present end of the outbox. */
+  public void recordCommitPoint() {
+    database.execute(RECORD_COMMIT_POINT_SQL);
+  }
+
+  /**
+   * Compares the wall clock with the monotonic clock since this instance's previous call, and
+   * stores a step if there was one. Without a step it is one point read, so call it often.
+   */
+  public void recordClockSample() {
+    clockEvidence.recordSample();
+  }
+
+  /**
+   * Records a failed clock check.
+   *
+   * @param offsetMillis this site's clock minus the depot's
+   * @param isDepotClockTrusted false if the depot's clock has not agreed with its peers; the
+   *     refusal is then reported but moves no edit
+   */
+  public void recordClockRefusal(long offsetMillis, boolean isDepotClockTrusted) {
+    database.runInTransaction(
+        () -> {
+          clockEvidence.setRefusal(offsetMillis);
+          if (isDepotClockTrusted) {
+            clockEvidence.recordCheck(ClockEvent.Kind.REFUSAL, offsetMillis);
+          }
+        });
+  }
+
+  /**
+   * Records a passed clock check. Call it before sealing.
+   *
+   * @param offsetMillis this site's clock minus the depot's
+   */
+  public void recordClockAccepted(long offsetMillis) {
+    database.runInTransaction(
+        () -> {
+          clockEvidence.clearRefusal();
+          clockEvidence.recordCheck(ClockEvent.Kind.ACCEPTANCE, offsetMillis);
+          clockEvidence.removeThrough(
+              database.queryLong(
+                  "SELECT coalesce((SELECT sequence - 1 FROM %s WHERE operation <> 0 LIMIT 1), %s)"
+                      .formatted(OutboxSql.TABLE, OutboxSql.LAST_SEQUENCE)));
+        });
+  }
+
+  public Optional<ClockRefusal> findClockRefusal() {
+    return clockEvidence.findRefusal();
+  }
+
+  /** Returns the latest restampings, newest first. */
+  public List<Restamping> listRestampings() {
+    return restampLog.listEntries();
+  }
+
+  private EditCursor openCursor(
+      long afterSequence, Catalog catalog, List<ClockCorrection> clockCorrections) {
+    return new EditCursor(
+        new WriteReader(database, catalog, afterSequence),
+        commitPoints.openCursor(),
+        new EditStamper(clockCorrections),
+        siteId);
+  }
+
+  private void markReconciled() {
+    database.execute(
+        "UPDATE _syncline_outbox_state SET reconciled_sequence = ?", getLastSequence());
+  }
+
+  private void removeRecords(long sequence, long lastClock) {
+    if (sequence == getLastSequence()) {
+      database.execute("DELETE FROM " + OutboxSql.TABLE); // Frees pages without visiting rows.
+      database.execute(
+          "INSERT INTO " + OutboxSql.TABLE + "(sequence, operation) VALUES(?, ?)",
+          sequence,
+          RecordKind.CONTINUATION.code);
+    } else {
+      database.execute("DELETE FROM " + OutboxSql.TABLE + " WHERE sequence <= ?", sequence);
+    }
+    commitPoints.collapseThrough(sequence, lastClock);
+    clockEvidence.removeThrough(sequence);
+  }
+}

@@ -1,0 +1,68 @@
+package io.syncline.storage.capture;
+
+import static io.syncline.storage.capture.RecordKind.KIND_SQL;
+import static io.syncline.storage.capture.RecordKind.SLOT_COUNT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The SQL that reads and writes the outbox table. */
+public final class OutboxSql {
+  static final String TABLE = "_syncline_outbox";
+
+  /** An expression for the sequence of the newest record. */
+  static final String LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM " + TABLE + ")";
+
+  /** An update that ends directly after its start changed no column, and is not an edit. */
+  static final String COUNT_EDITS =
+      """
+      SELECT count(*) FROM %1$s AS record WHERE %2$s >= %3$d AND (%2$s <> %4$d OR (
+        SELECT %2$s FROM %1$s WHERE sequence < record.sequence AND operation <> 0
+        ORDER BY sequence DESC LIMIT 1) <> %5$d)"""
+          .formatted(
+              TABLE,
+              KIND_SQL,
+              RecordKind.INSERT_END.code,
+              RecordKind.UPDATE_END.code,
+              RecordKind.UPDATE_START.code);
+
+  /** An expression for the number of unsealed edits. */
+  public static final String EDIT_COUNT = "(" + COUNT_EDITS + ")";
+
+  /** The wall time of a start record. */
+  static final String WALL_MILLIS = JulianDay.toEpochMillisSql("v0");
+
+  private OutboxSql() {}
+
+  /** Returns the names of the first {@code count} value columns, which have no affinity. */
+  static String listSlots(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> "v" + index)
+        .collect(Collectors.joining(","));
+  }
+
+  /**
+   * Returns the statements that append one record.
+   *
+   * @param clauses the FROM and WHERE clauses of the values, or an empty string
+   */
+  static List<String> createAppends(RecordKind kind, int id, List<String> values, String clauses) {
+    List<String> statements = new ArrayList<>();
+    for (int start = 0; start == 0 || start < values.size(); start += SLOT_COUNT) {
+      List<String> slots = values.subList(start, Math.min(values.size(), start + SLOT_COUNT));
+      String separator = slots.isEmpty() ? "" : ",";
+      long operation = start == 0 ? kind.toOperation(id) : RecordKind.CONTINUATION.code;
+      String row = operation + separator + String.join(",", slots);
+      statements.add(
+          "INSERT INTO %s(operation%s%s) %s"
+              .formatted(
+                  TABLE,
+                  separator,
+                  listSlots(slots.size()),
+                  clauses.isEmpty() ? "VALUES(" + row + ")" : "SELECT " + row + " " + clauses));
+    }
+    return statements;
+  }
+}

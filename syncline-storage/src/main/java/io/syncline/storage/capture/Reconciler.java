@@ -1,0 +1,213 @@
+package io.syncline.storage.capture;
+
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.capture.CapturedWrite.ColumnValue;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repairs the outbox from the tables. A write whose end record directly follows its start record is
+ * exact. Any other write was ignored, lost its AFTER trigger, or had other writes nested in it, so
+ * its row is compared with what the outbox predicts, and the difference is appended as an edit.
+ */
+final class Reconciler {
+  /** Bounds memory: more rows are repaired in several passes. */
+  private static final int MAX_SUSPECT_COUNT = 50_000;
+
+  private static final int SCAN_ROW_COUNT = 1_000_000;
+
+  private record RowId(int tableId, RowKey key) {}
+
+  private final Database database;
+  private final Catalog catalog;
+  private final long afterSequence;
+  private final Value julianDay;
+
+  /** Appended edits take {@code lastEditMillis}, so that wall times do not run backward. */
+  Reconciler(Database database, Catalog catalog, long afterSequence, long lastEditMillis) {
+    this.database = database;
+    this.catalog = catalog;
+    this.afterSequence = afterSequence;
+    julianDay = Value.ofReal(JulianDay.fromEpochMillis(lastEditMillis));
+  }
+
+  /** Returns the number of appended edits. */
+  int repairRows() {
+    if (areAllWritesExact()) {
+      return 0;
+    }
+    int appendedCount = 0;
+    for (long sequence = afterSequence; sequence != Long.MAX_VALUE; ) {
+      Map<RowId, ExpectedRow> suspects = new LinkedHashMap<>();
+      sequence = collectSuspects(sequence, suspects);
+      replayWrites(suspects);
+      for (Map.Entry<RowId, ExpectedRow> suspect : suspects.entrySet()) {
+        appendedCount += repairRow(suspect.getKey(), suspect.getValue()) ? 1 : 0;
+      }
+    }
+    return appendedCount;
+  }
+
+  /** Checks that starts and ends alternate, reading one digit per record and no values. */
+  private boolean areAllWritesExact() {
+    long lastSequence = database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE);
+    RecordKind openKind = null;
+    for (long sequence = afterSequence; sequence < lastSequence; sequence += SCAN_ROW_COUNT) {
+      for (byte digit : readKindDigits(sequence)) {
+        RecordKind kind = RecordKind.fromOperation(digit - '0');
+        if (kind == RecordKind.PRIOR_CELL
+            || (kind.isStart() && openKind != null)
+            || (kind.isEnd() && kind.getStartKind() != openKind)) {
+          return false;
+        } else if (kind.isStart() || kind.isEnd()) {
+          openKind = kind.isStart() ? kind : null;
+        }
+      }
+    }
+    return openKind == null;
+  }
+
+  private byte[] readKindDigits(long sequence) {
+    return database
+        .queryFirst(
+            "SELECT group_concat(%s, '') FROM %s WHERE sequence BETWEEN ? AND ?"
+                .formatted(RecordKind.KIND_SQL, OutboxSql.TABLE),
+            row -> row.getBytes(0),
+            sequence + 1,
+            sequence + SCAN_ROW_COUNT)
+        .orElseThrow();
+  }
+
+  /** Returns the sequence to continue after, or {@code Long.MAX_VALUE} at the end. */
+  private long collectSuspects(long sequence, Map<RowId, ExpectedRow> suspects) {
+    try (WriteReader reader = new WriteReader(database, catalog, sequence)) {
+      CapturedWrite previous = null;
+      CapturedWrite write = reader.readWrite();
+      while (write != null) {
+        CapturedWrite next = reader.readWrite();
+        if (write.kind().isStart() ? !isExactStart(write, next) : !isPair(previous, write)) {
+          suspects.putIfAbsent(new RowId(write.table().getId(), write.key()), new ExpectedRow());
+          if (suspects.size() == MAX_SUSPECT_COUNT) {
+            return write.sequence();
+          }
+        }
+        previous = write;
+        write = next;
+      }
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private static boolean isExactStart(CapturedWrite start, @Nullable CapturedWrite next) {
+    if (next == null) {
+      return false;
+    }
+    boolean hasPriorValues = start.priorValues() != null && !start.priorValues().isEmpty();
+    return isPair(start, next) && !(start.kind() == RecordKind.UPDATE_START && hasPriorValues);
+  }
+
+  private static boolean isPair(@Nullable CapturedWrite start, CapturedWrite end) {
+    return start != null
+        && end.kind().isEnd()
+        && end.kind().getStartKind() == start.kind()
+        && end.hasSameRow(start);
+  }
+
+  private void replayWrites(Map<RowId, ExpectedRow> suspects) {
+    try (WriteReader reader = new WriteReader(database, catalog, afterSequence)) {
+      for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
+        ExpectedRow row = suspects.get(new RowId(write.table().getId(), write.key()));
+        if (row != null) {
+          row.applyWrite(write);
+        }
+      }
+    }
+  }
+
+  /** Returns whether an edit was appended. */
+  private boolean repairRow(RowId rowId, ExpectedRow expected) {
+    Table table = catalog.getTable(rowId.tableId);
+    List<Value> key = rowId.key.getValues();
+    Optional<List<ColumnValue>> stored;
+    try {
+      stored =
+          database.queryFirst(
+              CapturedTable.createSelectRowSql(table), row -> readCells(table, row), key.toArray());
+    } catch (StorageException e) {
+      if (e.isStatementError()) {
+        return false; // The table was altered outside a migration, which is reported as drift.
+      }
+      throw e;
+    }
+    if (stored.isEmpty()) {
+      if (expected.isExpectedToExist()) {
+        appendEdit(RecordKind.DELETE_END, table, key, List.of());
+      }
+      return expected.isExpectedToExist();
+    } else if (expected.isInsertMissing()) {
+      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+      return true;
+    }
+    List<ColumnValue> unrecordedValues = expected.findUnrecordedValues(stored.get());
+    if (unrecordedValues.isEmpty()) {
+      return false;
+    }
+    // Only an insert may write the spelling of an ambiguous key.
+    boolean isKeyRespelled =
+        table.getKeyColumns().stream()
+            .anyMatch(
+                column ->
+                    unrecordedValues.stream().anyMatch(value -> value.columnId() == column.id()));
+    if (isKeyRespelled) {
+      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+    } else {
+      appendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
+    }
+    return true;
+  }
+
+  private static List<ColumnValue> readCells(Table table, Statement row) {
+    List<ColumnValue> values = new ArrayList<>();
+    table
+        .getCellColumns()
+        .forEach(column -> values.add(new ColumnValue(column.id(), row.getValue(values.size()))));
+    return values;
+  }
+
+  private void appendEdit(
+      RecordKind endKind, Table table, List<Value> key, List<ColumnValue> cells) {
+    List<Value> startValues = new ArrayList<>(key);
+    startValues.add(0, julianDay);
+    appendRecord(endKind.getStartKind(), table.getId(), startValues);
+    List<Value> endValues = new ArrayList<>(key);
+    for (ColumnValue cell : cells) {
+      if (endKind == RecordKind.UPDATE_END) {
+        appendRecord(RecordKind.CELL, cell.columnId(), List.of(cell.value()));
+      } else {
+        endValues.add(cell.value());
+      }
+    }
+    appendRecord(endKind, table.getId(), endValues);
+  }
+
+  private void appendRecord(RecordKind kind, int id, List<Value> values) {
+    int start = 0;
+    for (String sql :
+        OutboxSql.createAppends(kind, id, Collections.nCopies(values.size(), "?"), "")) {
+      int end = Math.min(values.size(), start + RecordKind.SLOT_COUNT);
+      database.execute(sql, values.subList(start, end).toArray());
+      start = end;
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package io.syncline.storage.capture;
+
+import static io.syncline.storage.capture.CapturedTable.joinTerms;
+import static io.syncline.storage.capture.CapturedTable.qualifyColumn;
+import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
+import static io.syncline.storage.sqlite.Sql.quoteText;
+
+import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.Column;
+import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.Constraint;
+import io.syncline.storage.capture.CapturedTable.RowidKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Generates the triggers that append one table's writes to the outbox. See {@link RecordKind}. */
+final class RowTriggers {
+  /** The size of the running update's cells, for those that are large enough to need a check. */
+  static final String CREATE_UPDATE_SIZE_VIEW =
+      """
+      CREATE VIEW %1$supdate_size AS SELECT sum(length(CAST(v0 AS BLOB))) AS byte_count FROM %2$s
+      WHERE %3$s = %4$d AND sequence > (
+        SELECT sequence FROM %2$s WHERE %5$s ORDER BY sequence DESC LIMIT 1)"""
+          .formatted(
+              Capture.NAME_PREFIX,
+              OutboxSql.TABLE,
+              RecordKind.KIND_SQL,
+              RecordKind.CELL.code,
+              RecordKind.IS_START_SQL);
+
+  private static final int MAX_UNCHECKED_CELL_BYTES = 512;
+  private static final String RAISE_TOO_LARGE =
+      "SELECT RAISE(ABORT,'an edit is limited to %d MiB; split the value across rows') WHERE "
+          .formatted(Capture.MAX_EDIT_BYTES >> 20);
+
+  private final CapturedTable table;
+  private final List<Column> keyColumns;
+  private final String isKeyChanged;
+
+  RowTriggers(CapturedTable table) {
+    this.table = table;
+    keyColumns = table.table().getKeyColumns();
+    isKeyChanged = joinTerms("OR", keyColumns.stream().map(this::createChangeTest).toList());
+  }
+
+  /** Returns the BEFORE triggers in firing order. */
+  List<String> createStartTriggers() {
+    List<String> triggers = new ArrayList<>();
+    triggers.add(createInsertStartTrigger());
+    triggers.add(
+        table.createTrigger(
+            "delete_start", "BEFORE DELETE", "", appendStart(RecordKind.DELETE_START, "OLD", "")));
+    table
+        .findHiddenRowidName()
+        .ifPresent(
+            rowid ->
+                triggers.add(
+                    table.createTrigger(
+                        "rowid_change",
+                        "BEFORE UPDATE OF " + listNames(table.streamRowidNames()),
+                        "NEW.%1$s <> OLD.%1$s".formatted(rowid),
+                        appendRowidConflict(rowid, "1"))));
+    List<String> keyChange = new ArrayList<>(appendStart(RecordKind.DELETE_START, "OLD", ""));
+    keyChange.addAll(appendInsertStart(table.getKeyValues("NEW"), "1"));
+    triggers.add(
+        table.createTrigger("key_start", "BEFORE " + getKeyUpdateEvent(), isKeyChanged, keyChange));
+    triggers.add(
+        table.createTrigger(
+            "update_start",
+            "BEFORE UPDATE",
+            "NOT " + isKeyChanged,
+            appendStart(RecordKind.UPDATE_START, "NEW", "")));
+    table.table().getCellColumns().stream()
+        .filter(column -> !keyColumns.contains(column))
+        .forEach(column -> triggers.add(createCellTrigger(column)));
+    return triggers;
+  }
+
+  /** Returns the AFTER triggers. */
+  List<String> createEndTriggers() {
+    List<String> insertEnd =
+        append(
+            RecordKind.INSERT_END,
+            concat(table.getKeyValues("NEW"), table.getCellValues("NEW")),
+            "");
+    List<String> deleteEnd = append(RecordKind.DELETE_END, table.getKeyValues("OLD"), "");
+    List<String> updateEnd = append(RecordKind.UPDATE_END, table.getKeyValues("NEW"), "");
+    return List.of(
+        table.createTrigger("insert_end", "AFTER INSERT", "", insertEnd),
+        table.createTrigger("delete_end", "AFTER DELETE", "", deleteEnd),
+        table.createTrigger("update_end", "AFTER UPDATE", "NOT " + isKeyChanged, updateEnd),
+        table.createTrigger(
+            "key_end", "AFTER " + getKeyUpdateEvent(), isKeyChanged, concat(deleteEnd, insertEnd)));
+  }
+
+  private String createInsertStartTrigger() {
+    if (table.rowidKind() == RowidKind.KEY) {
+      AssignedKeys keys = new AssignedKeys(table);
+      return table.createTrigger(
+          "insert_start",
+          "BEFORE INSERT",
+          AssignedKeys.IS_NOT_MARKER,
+          appendInsertStart(List.of(keys.getFinalKey()), "NOT " + keys.getAssignmentTest()));
+    }
+    List<String> body = new ArrayList<>();
+    table
+        .findHiddenRowidName()
+        .ifPresent(rowid -> body.addAll(appendRowidConflict(rowid, "NEW." + rowid + " <> -1")));
+    body.addAll(appendInsertStart(table.getKeyValues("NEW"), "1"));
+    return table.createTrigger("insert_start", "BEFORE INSERT", "", body);
+  }
+
+  private List<String> appendInsertStart(List<String> keyValues, String canKeyExist) {
+    List<String> body = new ArrayList<>();
+    for (Column column : keyColumns) {
+      if (table.rowidKind() == RowidKind.HIDDEN
+          && !hasConstraint(column, Constraint.Kind.NOT_NULL)) {
+        String message =
+            "NOT NULL constraint failed: %s.%s (a replicated primary key cannot be NULL)"
+                .formatted(table.table().getName(), column.name());
+        body.add(
+            "SELECT RAISE(ABORT,%s) WHERE %s IS NULL"
+                .formatted(quoteText(message), qualifyColumn("NEW", column)));
+      }
+    }
+    List<String> sizes =
+        table.table().getColumns().stream()
+            .filter(column -> !column.isDropped())
+            .map(column -> createSizeExpression(qualifyColumn("NEW", column)))
+            .toList();
+    body.add(RAISE_TOO_LARGE + joinTerms("+", sizes) + ">" + Capture.MAX_EDIT_BYTES);
+    body.addAll(append(RecordKind.INSERT_START, concat(List.of("julianday()"), keyValues), ""));
+    String priorRow =
+        "FROM %s AS t WHERE %s AND %s"
+            .formatted(table.getQuotedName(), canKeyExist, table.matchKey("t", "NEW"));
+    body.addAll(append(RecordKind.PRIOR_ROW, table.getCellValues("t"), priorRow));
+    return body;
+  }
+
+  /** REPLACE deletes the row that has the same hidden rowid without firing a trigger. */
+  private List<String> appendRowidConflict(String rowid, String condition) {
+    return appendStart(
+        RecordKind.DELETE_START,
+        "t",
+        "FROM %1$s AS t WHERE %2$s AND t.%3$s = NEW.%3$s"
+            .formatted(table.getQuotedName(), condition, rowid));
+  }
+
+  /** One trigger per column keeps the cost of an update independent of the table's width. */
+  private String createCellTrigger(Column column) {
+    String newValue = qualifyColumn("NEW", column);
+    String oldValue = qualifyColumn("OLD", column);
+    String condition = createChangeTest(column);
+    List<String> values = List.of(newValue);
+    if (column.affinity() == Affinity.BLOB) {
+      condition += " OR %1$s=0 AND typeof(%1$s)='real'".formatted(newValue);
+      values = List.of(newValue, "CASE %1$s WHEN 0 THEN %1$s END".formatted(oldValue));
+    }
+    List<String> body = new ArrayList<>();
+    if (hasConstraint(column, Constraint.Kind.NOT_NULL)
+        && hasConstraint(column, Constraint.Kind.DEFAULT)) {
+      // REPLACE turns NULL into the default after this trigger, so the reconciler reads the result.
+      body.addAll(appendCell(RecordKind.CELL, column, values, "WHERE " + newValue + " NOTNULL"));
+      body.addAll(
+          appendCell(
+              RecordKind.PRIOR_CELL, column, List.of(oldValue), "WHERE " + newValue + " ISNULL"));
+    } else {
+      body.addAll(appendCell(RecordKind.CELL, column, values, ""));
+    }
+    body.add(
+        RAISE_TOO_LARGE
+            + "%s>%d AND (SELECT byte_count FROM %supdate_size)>%d"
+                .formatted(
+                    createSizeExpression(newValue),
+                    MAX_UNCHECKED_CELL_BYTES,
+                    Capture.NAME_PREFIX,
+                    Capture.MAX_EDIT_BYTES));
+    return table.createTrigger(
+        "cell_" + column.id(),
+        "BEFORE UPDATE OF " + quoteIdentifier(column.name()),
+        condition,
+        body);
+  }
+
+  /** Plain IS NOT misses changes that a collation ignores, and 1 against 1.0. */
+  private String createChangeTest(Column column) {
+    boolean hasOneNumericType =
+        column.affinity() == Affinity.TEXT
+            || column.affinity() == Affinity.REAL
+            || (table.rowidKind() == RowidKind.KEY && keyColumns.contains(column));
+    return ("%1$s IS NOT %2$s COLLATE BINARY"
+            + (hasOneNumericType ? "" : " OR typeof(%1$s)<>typeof(%2$s)"))
+        .formatted(qualifyColumn("NEW", column), qualifyColumn("OLD", column));
+  }
+
+  /** Only text and blobs sort at or after ''. The test avoids converting numbers to text. */
+  private static String createSizeExpression(String value) {
+    return "CASE WHEN %1$s>='' THEN length(CAST(%1$s AS BLOB)) ELSE 0 END".formatted(value);
+  }
+
+  private String getKeyUpdateEvent() {
+    Stream<String> rowidNames =
+        table.rowidKind() == RowidKind.KEY ? table.streamRowidNames() : Stream.empty();
+    return "UPDATE OF "
+        + listNames(Stream.concat(keyColumns.stream().map(Column::name), rowidNames));
+  }
+
+  private boolean hasConstraint(Column column, Constraint.Kind kind) {
+    ColumnDefinition definition = table.definition().findColumn(column.name()).orElseThrow();
+    return definition.hasConstraint(kind);
+  }
+
+  private List<String> appendStart(RecordKind kind, String qualifier, String clauses) {
+    return append(kind, concat(List.of("julianday()"), table.getKeyValues(qualifier)), clauses);
+  }
+
+  private List<String> append(RecordKind kind, List<String> values, String clauses) {
+    return OutboxSql.createAppends(kind, table.getId(), values, clauses);
+  }
+
+  private static List<String> appendCell(
+      RecordKind kind, Column column, List<String> values, String clauses) {
+    return OutboxSql.createAppends(kind, column.id(), values, clauses);
+  }
+
+  private static String listNames(Stream<String> names) {
+    return names.map(name -> quoteIdentifier(name)).collect(Collectors.joining(","));
+  }
+
+  private static List<String> concat(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

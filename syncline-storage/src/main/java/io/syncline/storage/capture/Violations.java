@@ -1,0 +1,182 @@
+package io.syncline.storage.capture;
+
+import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
+
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.capture.Violation.Kind;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the rows that break a UNIQUE, FOREIGN KEY or CHECK constraint. Nothing is stored, so a case
+ * disappears as soon as an edit resolves it. Each constraint costs a scan of its index or table.
+ */
+public final class Violations {
+  /** The rows {@code t} of a table that satisfy {@code clauses}, and the values to report. */
+  private record Query(
+      Kind kind, CapturedTable table, String constraint, List<String> values, String clauses) {}
+
+  private record ForeignKeyColumn(int id, String parentTable, String name, String parentName) {}
+
+  private final Database database;
+  private final Catalog catalog;
+  private final List<UniqueConstraint> uniqueConstraints;
+
+  public Violations(Database database, Catalog catalog, List<UniqueConstraint> uniqueConstraints) {
+    this.database = database;
+    this.catalog = catalog;
+    this.uniqueConstraints = uniqueConstraints;
+  }
+
+  /** Returns up to {@code maxCount} violations by table. Rows of one clash are adjacent. */
+  public List<Violation> listViolations(int maxCount) {
+    return database.callInSnapshot(
+        () -> {
+          List<Violation> violations = new ArrayList<>();
+          for (Query query : createQueries()) {
+            violations.addAll(runQuery(query, maxCount - violations.size()));
+          }
+          return violations;
+        });
+  }
+
+  /** Returns the number of rows that break a constraint, once for each constraint. */
+  public long countViolations() {
+    return database.callInSnapshot(
+        () ->
+            createQueries().stream()
+                .mapToLong(query -> database.queryLong("SELECT count(*) " + query.clauses))
+                .sum());
+  }
+
+  private List<Violation> runQuery(Query query, int maxCount) {
+    List<String> columns = new ArrayList<>(query.table.getKeyValues("t"));
+    int keyCount = columns.size();
+    String order = String.join(",", columns);
+    if (query.kind == Kind.UNIQUE) {
+      order = String.join(",", query.values) + "," + order;
+    }
+    columns.addAll(query.values);
+    return database.queryList(
+        "SELECT %s %s ORDER BY %s LIMIT ?"
+            .formatted(String.join(",", columns), query.clauses, order),
+        row ->
+            new Violation(
+                query.kind,
+                query.table.table().getName(),
+                query.constraint,
+                readValues(row, 0, keyCount),
+                readValues(row, keyCount, columns.size())),
+        maxCount);
+  }
+
+  private List<Query> createQueries() {
+    List<Query> queries = new ArrayList<>();
+    for (Table table : catalog.getLiveTables()) {
+      CapturedTable captured = CapturedTable.load(database, table);
+      UniqueIndex.loadAll(database, captured, uniqueConstraints)
+          .forEach(index -> queries.add(createUniqueQuery(index)));
+      List<ForeignKeyColumn> columns = readForeignKeyColumns(table);
+      for (int id : columns.stream().mapToInt(ForeignKeyColumn::id).distinct().toArray()) {
+        queries.add(
+            createForeignKeyQuery(
+                captured, columns.stream().filter(column -> column.id == id).toList()));
+      }
+      for (Constraint check : captured.definition().getConstraints(Constraint.Kind.CHECK)) {
+        String expression = SqlText.getSource(captured.definition().sql(), check.operand());
+        if (!expression.equals(AssignedKeys.IS_NOT_MARKER)) {
+          queries.add(createCheckQuery(captured, check, expression));
+        }
+      }
+    }
+    return queries;
+  }
+
+  /** Finds the duplicated values in one pass over the index, and then their rows. */
+  private static Query createUniqueQuery(UniqueIndex index) {
+    List<String> terms = index.getTerms("t");
+    List<String> groupTerms = index.getTerms("member");
+    List<String> aliasedTerms = new ArrayList<>();
+    List<String> conditions = new ArrayList<>(List.of(index.getPredicate("t")));
+    for (int position = 0; position < terms.size(); position++) {
+      aliasedTerms.add(groupTerms.get(position) + " AS term" + position);
+      conditions.add(terms.get(position) + " = clash.term" + position);
+    }
+    String clauses =
+        """
+        FROM (SELECT %1$s FROM %2$s AS member WHERE %3$s GROUP BY %4$s HAVING count(*) > 1) AS clash
+        CROSS JOIN %2$s AS t WHERE %5$s"""
+            .formatted(
+                String.join(",", aliasedTerms),
+                index.table().getQuotedName(),
+                index.getPredicate("member"),
+                String.join(",", groupTerms),
+                String.join(" AND ", conditions));
+    return new Query(Kind.UNIQUE, index.table(), index.getDescription(), terms, clauses);
+  }
+
+  private List<ForeignKeyColumn> readForeignKeyColumns(Table table) {
+    return database.queryList(
+        """
+        SELECT id, "table", "from", coalesce("to", (
+          SELECT name FROM pragma_table_info(reference."table") WHERE pk = reference.seq + 1))
+        FROM pragma_foreign_key_list(?) AS reference ORDER BY id DESC, seq""",
+        row ->
+            new ForeignKeyColumn(
+                row.getInt(0), row.getString(1), row.getString(2), row.getString(3)),
+        table.getName());
+  }
+
+  private Query createForeignKeyQuery(CapturedTable table, List<ForeignKeyColumn> columns) {
+    String parentTable = columns.get(0).parentTable;
+    List<String> values = new ArrayList<>();
+    List<String> conditions = new ArrayList<>();
+    List<String> matches = new ArrayList<>();
+    for (ForeignKeyColumn column : columns) {
+      String value = "t." + quoteIdentifier(column.name);
+      values.add(value);
+      conditions.add(value + " IS NOT NULL");
+      // The unary plus makes the parent's affinity apply, as it does in SQLite's own check.
+      matches.add("parent." + quoteIdentifier(column.parentName) + " = +" + value);
+    }
+    if (catalog.findLiveTable(parentTable).isPresent()) {
+      conditions.add(
+          "NOT EXISTS(SELECT 1 FROM %s AS parent WHERE %s)"
+              .formatted(quoteIdentifier(parentTable), String.join(" AND ", matches)));
+    }
+    String description =
+        "(%s) REFERENCES %s"
+            .formatted(
+                String.join(", ", columns.stream().map(ForeignKeyColumn::name).toList()),
+                parentTable);
+    String clauses =
+        "FROM %s AS t WHERE %s".formatted(table.getQuotedName(), String.join(" AND ", conditions));
+    return new Query(Kind.FOREIGN_KEY, table, description, values, clauses);
+  }
+
+  private static Query createCheckQuery(CapturedTable table, Constraint check, String expression) {
+    List<String> names = table.definition().columns().stream().map(ColumnDefinition::name).toList();
+    var inputNames = table.definition().findInputColumns(check.operand());
+    List<String> values =
+        names.stream()
+            .filter(name -> inputNames.contains(SqlText.foldCase(name)))
+            .map(name -> "t." + quoteIdentifier(name))
+            .toList();
+    String clauses =
+        "FROM %s AS t WHERE NOT (%s)"
+            .formatted(table.getQuotedName(), table.qualifyExpression(check.operand(), "t"));
+    return new Query(Kind.CHECK, table, expression, values, clauses);
+  }
+
+  private static List<Value> readValues(Statement row, int startColumn, int endColumn) {
+    return IntStream.range(startColumn, endColumn).mapToObj(row::getValue).toList();
+  }
+}

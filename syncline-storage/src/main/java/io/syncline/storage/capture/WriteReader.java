@@ -1,0 +1,187 @@
+package io.syncline.storage.capture;
+
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Value;
+import io.syncline.core.row.Value.RealValue;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.capture.CapturedWrite.ColumnValue;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes outbox rows into the starts and ends of writes, in sequence order. */
+final class WriteReader implements AutoCloseable {
+  private static final String SELECT_SQL =
+      "SELECT sequence, operation, %s FROM %s WHERE sequence > ? ORDER BY sequence"
+          .formatted(OutboxSql.listSlots(RecordKind.SLOT_COUNT), OutboxSql.TABLE);
+  private static final int FIRST_SLOT_COLUMN = 2;
+  private static final long END_OF_ROWS = -1;
+
+  private final Statement rows;
+  private final Catalog catalog;
+  private final CommitPoints.Cursor commitPoints;
+  private final Map<Long, List<Column>> cellColumnsByTableAndVersion = new HashMap<>();
+
+  /** Updates of the current statement that have not ended, outermost first. */
+  private final List<CapturedWrite> openUpdates = new ArrayList<>();
+
+  private long operation;
+  private int slotIndex;
+  private long lastSequence;
+  private long wallMillis;
+
+  WriteReader(Database database, Catalog catalog, long afterSequence) {
+    this.catalog = catalog;
+    commitPoints = new CommitPoints(database).openCursor();
+    rows = database.prepare(SELECT_SQL);
+    rows.bindAll(afterSequence);
+    advanceRow();
+  }
+
+  /** Returns the next start or end, or null after the last. */
+  @Nullable CapturedWrite readWrite() {
+    while (operation != END_OF_ROWS) {
+      RecordKind kind = RecordKind.fromOperation(operation);
+      if (kind.isEnd()) {
+        return readEnd(kind, catalog.getTable(RecordKind.getId(operation)));
+      } else if (!kind.isStart()) {
+        advanceRow(); // A placeholder, or a cell of a key change, whose insert has every column.
+        continue;
+      }
+      CapturedWrite start = readStart(kind, catalog.getTable(RecordKind.getId(operation)));
+      if (start != null) {
+        return start;
+      }
+    }
+    return null;
+  }
+
+  /** Returns null for a NULL key, which SQLite then refused or replaced by its default. */
+  private @Nullable CapturedWrite readStart(RecordKind kind, Table table) {
+    long startMillis = toEpochMillis(readValue());
+    if (startMillis != wallMillis) {
+      openUpdates.clear(); // SQLite reads the clock once per statement.
+      wallMillis = startMillis;
+    }
+    List<Value> keyValues = readKey(table);
+    finishRecord();
+    List<ColumnValue> values = List.of();
+    List<ColumnValue> priorValues = null;
+    if (kind == RecordKind.UPDATE_START) {
+      values = new ArrayList<>(4);
+      priorValues = new ArrayList<>(0);
+      readUpdatedCells(values, priorValues);
+    } else if (isAt(RecordKind.PRIOR_ROW)) {
+      priorValues = readCells(table);
+      finishRecord();
+    }
+    if (keyValues.contains(Value.NULL)) {
+      return null;
+    }
+    RowKey key = RowKey.of(table, keyValues);
+    CapturedWrite start =
+        new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, priorValues);
+    if (kind == RecordKind.UPDATE_START) {
+      openUpdates.add(start);
+    }
+    return start;
+  }
+
+  private void readUpdatedCells(List<ColumnValue> values, List<ColumnValue> priorValues) {
+    while (isAt(RecordKind.CELL) || isAt(RecordKind.PRIOR_CELL)) {
+      Value value = readValue();
+      // SQL cannot tell 0.0 from -0.0 without optional functions, so the trigger records both.
+      boolean isUnchanged =
+          value instanceof RealValue real && real.value() == 0 && value.equals(readValue());
+      if (!isUnchanged) {
+        (isAt(RecordKind.CELL) ? values : priorValues)
+            .add(new ColumnValue(RecordKind.getId(operation), value));
+      }
+      finishRecord();
+    }
+  }
+
+  private CapturedWrite readEnd(RecordKind kind, Table table) {
+    RowKey key = RowKey.of(table, readKey(table));
+    List<ColumnValue> values =
+        switch (kind) {
+          case INSERT_END -> readCells(table);
+          case UPDATE_END -> closeUpdate(table, key);
+          default -> List.of();
+        };
+    finishRecord();
+    return new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, null);
+  }
+
+  /** Returns the cells of the row's innermost open update. Updates nested in it never end. */
+  private List<ColumnValue> closeUpdate(Table table, RowKey key) {
+    for (int index = openUpdates.size() - 1; index >= 0; index--) {
+      CapturedWrite start = openUpdates.get(index);
+      if (start.table().getId() == table.getId() && start.key().equals(key)) {
+        while (openUpdates.size() > index) {
+          openUpdates.remove(openUpdates.size() - 1);
+        }
+        return start.values();
+      }
+    }
+    return List.of();
+  }
+
+  private List<Value> readKey(Table table) {
+    int columnCount = table.getKeyColumns().size();
+    List<Value> values = new ArrayList<>(columnCount);
+    while (values.size() < columnCount) {
+      values.add(readValue());
+    }
+    return values;
+  }
+
+  private List<ColumnValue> readCells(Table table) {
+    int schemaVersion = commitPoints.findPrecedingPoint(rows.getLong(0)).schemaVersion();
+    List<Column> columns =
+        cellColumnsByTableAndVersion.computeIfAbsent(
+            (long) table.getId() << Integer.SIZE | schemaVersion,
+            unused -> table.getCellColumnsAt(schemaVersion));
+    List<ColumnValue> values = new ArrayList<>(columns.size());
+    for (Column column : columns) {
+      values.add(new ColumnValue(column.id(), readValue()));
+    }
+    return values;
+  }
+
+  private Value readValue() {
+    if (slotIndex == RecordKind.SLOT_COUNT) {
+      advanceRow();
+    }
+    return rows.getValue(FIRST_SLOT_COLUMN + slotIndex++);
+  }
+
+  private boolean isAt(RecordKind kind) {
+    return operation != END_OF_ROWS && RecordKind.fromOperation(operation) == kind;
+  }
+
+  private void finishRecord() {
+    lastSequence = rows.getLong(0);
+    advanceRow();
+  }
+
+  private void advanceRow() {
+    operation = rows.step() ? rows.getLong(1) : END_OF_ROWS;
+    slotIndex = 0;
+  }
+
+  private static long toEpochMillis(Value julianDay) {
+    return JulianDay.toEpochMillis(((RealValue) julianDay).value());
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}
