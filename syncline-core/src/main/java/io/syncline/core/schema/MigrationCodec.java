@@ -6,8 +6,6 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Value.StorageClass;
 import io.syncline.core.row.ValueCodec;
-import io.syncline.core.schema.UniqueConstraint.ConflictAction;
-import io.syncline.core.schema.UniqueConstraint.Term;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +24,7 @@ import java.util.function.Function;
  *            list of unique
  * column     id, name, affinity, keyCollation, strictType (NULL: none), isNotNull, defaultValue,
  *            addedVersion, droppedVersion
- * unique     indexName, list of (expression, collation), predicate (empty: none), onConflict,
- *            list of column id
+ * unique     indexName, conflictAction
  * </pre>
  */
 final class MigrationCodec {
@@ -136,28 +133,11 @@ final class MigrationCodec {
 
   private static void writeUniqueConstraint(ByteWriter writer, UniqueConstraint constraint) {
     writeText(writer, constraint.indexName());
-    writeList(
-        writer,
-        constraint.terms(),
-        (output, term) -> {
-          writeText(output, term.expression());
-          writeText(output, term.collation());
-        });
-    writeText(writer, Objects.requireNonNullElse(constraint.predicate(), ""));
-    writeEnum(writer, constraint.onConflict());
-    writeList(writer, constraint.columnIds(), (output, columnId) -> output.writeVarint(columnId));
+    writeText(writer, constraint.conflictAction());
   }
 
   private static UniqueConstraint readUniqueConstraint(ByteReader reader) {
-    String indexName = readText(reader);
-    List<Term> terms = readList(reader, input -> new Term(readText(input), readText(input)));
-    String predicate = readText(reader);
-    return new UniqueConstraint(
-        indexName,
-        terms,
-        predicate.isEmpty() ? null : predicate,
-        readEnum(reader, ConflictAction.values()),
-        readList(reader, MigrationCodec::readColumnId));
+    return new UniqueConstraint(readText(reader), readText(reader));
   }
 
   private static int readColumnId(ByteReader reader) {

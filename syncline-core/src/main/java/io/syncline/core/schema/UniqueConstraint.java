@@ -1,31 +1,9 @@
 package io.syncline.core.schema;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 /**
- * A UNIQUE constraint that capture triggers enforce on local writes. Its index is a plain one, so
- * that a merge can store duplicates. Expressions are SQL over unqualified, current column names.
+ * A UNIQUE constraint other than the primary key. It is stored as a plain index, so that a merge
+ * can keep duplicates, and triggers enforce it on local writes.
  *
- * @param predicate the WHERE expression of a partial index
- * @param onConflict the action when the statement has no OR clause
- * @param columnIds the stored columns that the terms and the predicate depend on, ascending
+ * @param conflictAction the keyword of its ON CONFLICT clause in lower case, "abort" by default
  */
-public record UniqueConstraint(
-    String indexName,
-    List<Term> terms,
-    @Nullable String predicate,
-    ConflictAction onConflict,
-    List<Integer> columnIds) {
-  /** An indexed column or expression, and the name of the collation that compares it. */
-  public record Term(String expression, String collation) {}
-
-  /** The algorithms of SQLite's ON CONFLICT clause. */
-  public enum ConflictAction {
-    ABORT,
-    FAIL,
-    ROLLBACK,
-    IGNORE,
-    REPLACE
-  }
-}
+public record UniqueConstraint(String indexName, String conflictAction) {}

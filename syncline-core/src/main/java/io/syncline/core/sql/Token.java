@@ -44,6 +44,11 @@ public record Token(Type type, String text, int start, int line) {
     return type == Type.WORD || type == Type.QUOTED_NAME;
   }
 
+  /** Returns whether this is a number with a fraction or an exponent. */
+  public boolean isRealLiteral() {
+    return type == Type.NUMBER && text.matches("[0-9_]*[.eE].*");
+  }
+
   /** Returns the text without its quotes and escapes. */
   public String getName() {
     if (type != Type.QUOTED_NAME && type != Type.STRING) {

@@ -1,0 +1,160 @@
+package io.syncline.core.schema;
+
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.Expressions;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.sql.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Checks the expressions that every site evaluates on its own rows: generated columns, index
+ * expressions and index predicates. They must give each client the same result and must not fail.
+ */
+public final class ExpressionRules {
+  private static final Set<String> TEXT_FUNCTIONS =
+      Set.of(
+          "format",
+          "glob",
+          "hex",
+          "instr",
+          "json_array",
+          "json_object",
+          "json_quote",
+          "json_set",
+          "length",
+          "like",
+          "lower",
+          "ltrim",
+          "printf",
+          "quote",
+          "replace",
+          "rtrim",
+          "substr",
+          "substring",
+          "trim",
+          "upper");
+  private static final Set<String> INFALLIBLE_JSON_FUNCTIONS = Set.of("json_valid");
+
+  private final TableDefinition table;
+  private final Predicate<String> canHoldReal;
+
+  /** Creates the rules for one table; {@code canHoldReal} takes a case-folded column name. */
+  public ExpressionRules(TableDefinition table, Predicate<String> canHoldReal) {
+    this.table = table;
+    this.canHoldReal = canHoldReal;
+  }
+
+  /**
+   * Returns the obstacles in {@code expression}.
+   *
+   * @param isTextResult whether the result is stored with TEXT affinity
+   * @param hasOlderRows whether a site can hold rows that were written without the expression
+   */
+  public List<Obstacle> findObstacles(
+      String object, List<Token> expression, boolean isTextResult, boolean hasOlderRows) {
+    List<Token> tokens = expandGeneratedColumns(expression);
+    List<Obstacle> obstacles = new ArrayList<>();
+    if (convertsRealToText(tokens, isTextResult)) {
+      obstacles.add(
+          new Obstacle(
+              object,
+              "the expression can convert a real number to text, and SQLite 3.40 and 3.54 produce"
+                  + " different digits",
+              "declare its inputs INTEGER or TEXT, or compute the text in a view"));
+    }
+    // A write evaluates the expression at its author, which proves nothing about older rows or
+    // about a combination of values that only a merge produces.
+    if (hasOlderRows || countStoredInputs(expression) > 1) {
+      findFallibleOperation(tokens, hasOlderRows)
+          .map(operation -> createFallibleObstacle(object, operation))
+          .ifPresent(obstacles::add);
+    }
+    return obstacles;
+  }
+
+  /** Returns the number of stored columns that {@code expression} depends on. */
+  public long countStoredInputs(List<Token> expression) {
+    return table.findInputColumns(expression).stream()
+        .filter(name -> findGeneratedExpression(name).isEmpty())
+        .count();
+  }
+
+  private static Obstacle createFallibleObstacle(String object, String operation) {
+    return new Obstacle(
+        object,
+        operation + " raises an error on some values, so the result depends on a site's rows",
+        "guard it, as in CASE WHEN json_valid(c) THEN ... END, or compute it in a view");
+  }
+
+  private List<Token> expandGeneratedColumns(List<Token> expression) {
+    List<Token> tokens = new ArrayList<>(expression);
+    table
+        .findInputColumns(expression)
+        .forEach(name -> findGeneratedExpression(name).ifPresent(tokens::addAll));
+    return tokens;
+  }
+
+  private Optional<List<Token>> findGeneratedExpression(String columnName) {
+    return table
+        .findColumn(columnName)
+        .flatMap(column -> column.findConstraint(Constraint.Kind.GENERATED))
+        .map(Constraint::operand);
+  }
+
+  private boolean convertsRealToText(List<Token> tokens, boolean isTextResult) {
+    boolean hasConcatenation = tokens.stream().anyMatch(token -> token.matches("||"));
+    // In a CASE, a real number usually only selects between other results.
+    boolean isTextValue = isTextResult && !tokens.get(0).matchesAny("CASE", "IIF");
+    if ((hasConcatenation || isTextValue) && hasRealOperand(tokens)) {
+      return true;
+    }
+    return Expressions.findCalls(tokens).stream()
+        .filter(call -> TEXT_FUNCTIONS.contains(call.name()) || isCastToText(call))
+        .anyMatch(call -> hasRealOperand(call.arguments()));
+  }
+
+  private static boolean isCastToText(Expressions.Call call) {
+    return call.name().equals("cast")
+        && call.getTopLevelTokens().stream()
+            .dropWhile(token -> !token.matches("AS"))
+            .anyMatch(token -> SqlText.foldCase(token.text()).matches(".*(text|char|clob|blob).*"));
+  }
+
+  private boolean hasRealOperand(List<Token> tokens) {
+    return tokens.stream().anyMatch(Token::isRealLiteral)
+        || Expressions.findColumnNames(tokens).stream().anyMatch(canHoldReal);
+  }
+
+  private static Optional<String> findFallibleOperation(List<Token> tokens, boolean hasOlderRows) {
+    List<String> names =
+        Expressions.findCalls(tokens).stream().map(Expressions.Call::name).toList();
+    boolean isGuarded = tokens.get(0).matchesAny("CASE", "IIF");
+    if (!(isGuarded && names.contains("json_valid"))) {
+      Optional<String> jsonOperation =
+          names.stream()
+              .filter(name -> name.startsWith("json") && !INFALLIBLE_JSON_FUNCTIONS.contains(name))
+              .map(name -> name + "()")
+              .findFirst()
+              .or(
+                  () ->
+                      tokens.stream()
+                          .filter(token -> token.matchesAny("->", "->>"))
+                          .map(Token::text)
+                          .findFirst());
+      if (jsonOperation.isPresent()) {
+        return jsonOperation;
+      }
+    }
+    // abs() fails on the smallest integer, and the time functions on the text 'now'.
+    return names.stream()
+        .filter(name -> hasOlderRows && !isGuarded)
+        .filter(name -> name.equals("abs") || PortabilityRules.TIME_FUNCTIONS.contains(name))
+        .map(name -> name + "()")
+        .findFirst();
+  }
+}

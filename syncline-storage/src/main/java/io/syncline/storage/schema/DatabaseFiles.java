@@ -1,0 +1,91 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Copies, creates and deletes SQLite files. */
+final class DatabaseFiles {
+  private DatabaseFiles() {}
+
+  /** Creates a database that is complete in its one file after each commit. */
+  static Database createWithRollbackJournal(Path file) {
+    Database database = Database.create(file, Clock.SYSTEM);
+    database.executeScript("PRAGMA journal_mode = DELETE");
+    return database;
+  }
+
+  /** Copies one snapshot of {@code source} page by page, while other processes may write to it. */
+  static void copyPages(Database source, Path target) {
+    source.callInSnapshot(
+        () -> {
+          source.queryLong("SELECT count(*) FROM sqlite_schema");
+          try {
+            int resultCode =
+                source.getConnection().getDatabase().backup("main", target.toString(), null);
+            if (resultCode != 0) {
+              throw new SQLException("cannot copy " + source.getFile(), null, resultCode);
+            }
+            return true;
+          } catch (SQLException e) {
+            throw new StorageException(target, e);
+          }
+        });
+  }
+
+  /**
+   * Copies one snapshot of {@code source} durably, as a plain file copy if its WAL is empty. The
+   * read transaction keeps writers and checkpoints out of the main file meanwhile.
+   *
+   * <p>Closing the copied file releases this process's POSIX locks on it, so no other connection of
+   * this process may have {@code source} open.
+   */
+  static void copyFile(Database source, Path target) {
+    source.callInSnapshot(
+        () -> {
+          source.queryLong("SELECT count(*) FROM sqlite_schema");
+          try {
+            Path wal = Path.of(source.getFile().toRealPath() + "-wal");
+            if (Files.exists(wal) && Files.size(wal) > 0) {
+              copyPages(source, target);
+            } else {
+              transferBytes(source.getFile(), target);
+            }
+            return true;
+          } catch (IOException e) {
+            throw new SynclineException(
+                "cannot copy %s to %s: %s".formatted(source.getFile(), target, e), e);
+          }
+        });
+  }
+
+  static void deleteDatabase(Path file) {
+    for (String suffix : List.of("", "-wal", "-shm", "-journal")) {
+      try {
+        Files.deleteIfExists(Path.of(file + suffix));
+      } catch (IOException e) {
+        throw new SynclineException("cannot delete %s%s: %s".formatted(file, suffix, e), e);
+      }
+    }
+  }
+
+  /** Unlike Files.copy, does not give the target the permissions of a read-only source. */
+  private static void transferBytes(Path source, Path target) throws IOException {
+    try (FileChannel input = FileChannel.open(source);
+        FileChannel output =
+            FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      for (long offset = 0; offset < input.size(); ) {
+        offset += input.transferTo(offset, input.size() - offset, output);
+      }
+      output.force(true);
+    }
+  }
+}

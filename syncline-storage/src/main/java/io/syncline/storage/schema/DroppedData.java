@@ -1,0 +1,102 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The stored data that a migration removes from one table, under the replica's present names. */
+record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
+  /** Returns what of {@code present} the migration to {@code target} drops. */
+  static List<DroppedData> findAll(Catalog present, Catalog target) {
+    List<DroppedData> drops = new ArrayList<>();
+    for (Table table : present.getLiveTables()) {
+      Table targetTable = target.getTable(table.getId());
+      boolean isWholeTable = targetTable.getDroppedVersion() == target.getVersion();
+      List<Column> columns =
+          table.getColumns().stream()
+              .filter(column -> !column.isDropped())
+              .filter(
+                  column ->
+                      isWholeTable
+                          || Objects.requireNonNull(targetTable.findColumn(column.id()))
+                                  .droppedVersion()
+                              == target.getVersion())
+              .toList();
+      if (!columns.isEmpty()) {
+        drops.add(new DroppedData(table, columns, isWholeTable));
+      }
+    }
+    return drops;
+  }
+
+  /** Writes {@code drops} to a new SQLite file, which is durable when this method returns. */
+  static void writeArchive(Database source, List<DroppedData> drops, Path file) {
+    try {
+      Files.createDirectories(file.toAbsolutePath().getParent());
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      throw new SynclineException("cannot create the archive %s: %s".formatted(file, e), e);
+    }
+    try (Database archive = DatabaseFiles.createWithRollbackJournal(file)) {
+      archive.runInTransaction(() -> drops.forEach(drop -> drop.copyRows(source, archive)));
+    }
+  }
+
+  /** Counts the rows or values, which scans the table. */
+  List<String> describeAmount(Database database) {
+    String tableName = quoteIdentifier(table.getName());
+    if (isWholeTable) {
+      long rowCount = database.queryLong("SELECT count(*) FROM " + tableName);
+      return List.of("%,d rows of table %s".formatted(rowCount, table.getName()));
+    }
+    List<String> lines = new ArrayList<>();
+    for (Column column : columns) {
+      database.forEachRow(
+          "SELECT count(%1$s), sum(octet_length(%1$s)) FROM %2$s"
+              .formatted(quoteIdentifier(column.name()), tableName),
+          row ->
+              lines.add(
+                  "%,d values (%,d bytes) of column %s.%s"
+                      .formatted(row.getLong(0), row.getLong(1), table.getName(), column.name())));
+    }
+    return lines;
+  }
+
+  /** The archive's columns are untyped, so every value keeps its storage class. */
+  private void copyRows(Database source, Database archive) {
+    List<String> names =
+        Stream.concat(table.getKeyColumns().stream(), columns.stream())
+            .distinct()
+            .map(column -> quoteIdentifier(column.name()))
+            .toList();
+    String tableName = quoteIdentifier(table.getName());
+    String columnList = names.stream().collect(Collectors.joining(", "));
+    archive.executeScript("CREATE TABLE %s(%s)".formatted(tableName, columnList));
+    String parameters = String.join(", ", Collections.nCopies(names.size(), "?"));
+    try (Statement insert =
+        archive.prepare("INSERT INTO %s VALUES (%s)".formatted(tableName, parameters))) {
+      source.forEachRow(
+          "SELECT %s FROM %s".formatted(columnList, tableName),
+          row -> {
+            for (int index = 0; index < names.size(); index++) {
+              insert.bindValue(index + 1, row.getValue(index));
+            }
+            insert.execute();
+          });
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Collects what planning finds: obstacles, changes, and notes for application developers. */
+final class Findings {
+  private final Set<Obstacle> obstacles = new LinkedHashSet<>();
+  private final List<String> changes = new ArrayList<>();
+  private final Set<String> notes = new LinkedHashSet<>();
+  private String location = "";
+
+  /** Returns SQLite's own message, without the file name and the driver's decoration. */
+  static String describeError(StorageException error) {
+    String message = String.valueOf(error.getMessage());
+    int start = message.indexOf('(', Math.max(0, message.indexOf("[SQLITE_")));
+    return start >= 0 && message.endsWith(")")
+        ? message.substring(start + 1, message.length() - 1)
+        : message;
+  }
+
+  /** Sets the line or object to which later obstacles are attributed. */
+  void setLocation(String location) {
+    this.location = location;
+  }
+
+  String getLocation() {
+    return location;
+  }
+
+  void addObstacle(String problem, String fix) {
+    obstacles.add(new Obstacle(location, problem, fix));
+  }
+
+  void addObstacles(List<Obstacle> moreObstacles) {
+    obstacles.addAll(moreObstacles);
+  }
+
+  void addChange(String change) {
+    changes.add(change);
+  }
+
+  void addNote(String note) {
+    notes.add(note);
+  }
+
+  boolean hasObstacles() {
+    return !obstacles.isEmpty();
+  }
+
+  List<Obstacle> getObstacles() {
+    return List.copyOf(obstacles);
+  }
+
+  List<String> getChanges() {
+    return List.copyOf(changes);
+  }
+
+  List<String> getNotes() {
+    return List.copyOf(notes);
+  }
+}

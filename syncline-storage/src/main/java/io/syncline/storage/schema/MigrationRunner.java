@@ -1,0 +1,147 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.capture.Capture;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.UniqueConstraint;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Executes a migration on a replica. The DDL runs without capture, so it generates no edits. */
+final class MigrationRunner {
+  private final Database database;
+  private final int siteId;
+  private final Outbox outbox;
+  private final SchemaBaseline baseline;
+
+  MigrationRunner(Database database, int siteId, Clock clock) {
+    this.database = database;
+    this.siteId = siteId;
+    this.outbox = new Outbox(database, siteId, clock);
+    this.baseline = new SchemaBaseline(database);
+  }
+
+  /**
+   * Runs {@code work} in one write transaction. Foreign keys are enforced only for data statements,
+   * and the pragma has no effect inside a transaction.
+   */
+  <T> T callInTransaction(boolean hasDataStatements, Supplier<T> work) {
+    long foreignKeys = database.queryLong("PRAGMA foreign_keys");
+    long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
+    database.executeScript("PRAGMA foreign_keys = " + hasDataStatements);
+    try {
+      return database.callInTransaction(work);
+    } finally {
+      database.executeScript(
+          "PRAGMA foreign_keys = "
+              + foreignKeys
+              + "; PRAGMA ignore_check_constraints = "
+              + ignoresChecks);
+    }
+  }
+
+  /** Moves the replica from {@code previous} to the migration's version. Needs a transaction. */
+  void runMigration(Catalog previous, Migration migration, List<DataStatement> dataStatements) {
+    runDataStatements(dataStatements, 0);
+    outbox.reconcile(previous);
+    List<String> statements = migration.getStatements();
+    if (isAlreadyInPlace(migration)) {
+      baseline.replaceEntries(SchemaObject.readAll(database));
+      statements = List.of();
+    }
+    List<String> pendingStatements = statements;
+    baseline.recordChange(
+        () -> runStatements(migration.getCatalog(), pendingStatements, dataStatements));
+    checkLocalTriggers(migration.getCatalog());
+  }
+
+  /** Replaces the capture objects. Needs a transaction. */
+  void reinstallCapture(Catalog catalog) {
+    baseline.recordChange(() -> installCapture(catalog));
+  }
+
+  void installCapture(Catalog catalog) {
+    Capture.install(database, catalog, siteId, listUniqueConstraints(catalog));
+  }
+
+  static List<UniqueConstraint> listUniqueConstraints(Catalog catalog) {
+    return catalog.getLiveTables().stream()
+        .flatMap(table -> table.getUniqueConstraints().stream())
+        .map(unique -> new UniqueConstraint(unique.indexName(), unique.conflictAction()))
+        .toList();
+  }
+
+  void reconcileOutbox(Catalog catalog) {
+    outbox.reconcile(catalog);
+  }
+
+  /** An adopted file already has the objects of version 1. */
+  private boolean isAlreadyInPlace(Migration migration) {
+    return migration.getVersion() == 1
+        && migration.getHeader().isAdopted()
+        && SchemaObject.readApplicationObjects(database).stream()
+            .anyMatch(object -> !object.isLocal());
+  }
+
+  private void runStatements(
+      Catalog catalog, List<String> statements, List<DataStatement> dataStatements) {
+    Capture.uninstall(database);
+    outbox.recordSchemaVersion(catalog.getVersion());
+    for (int index = 0; index < statements.size(); index++) {
+      // ADD COLUMN verifies every CHECK of the table, which merged rows may violate.
+      database.executeScript("PRAGMA ignore_check_constraints = ON");
+      database.executeScript(statements.get(index));
+      int position = index + 1;
+      if (dataStatements.stream().anyMatch(statement -> statement.position() == position)) {
+        installCapture(catalog);
+        runDataStatements(dataStatements, position);
+        outbox.reconcile(catalog);
+        Capture.uninstall(database);
+      }
+    }
+    installCapture(catalog);
+  }
+
+  private void runDataStatements(List<DataStatement> statements, int position) {
+    for (DataStatement statement : statements) {
+      if (statement.position() == position) {
+        runDataStatement(statement);
+      }
+    }
+  }
+
+  private void runDataStatement(DataStatement statement) {
+    try {
+      database.executeScript("PRAGMA ignore_check_constraints = OFF");
+      database.executeScript(statement.sql());
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      throw new SynclineException(
+          "the data statement at line %d fails on this site's rows: %s"
+              .formatted(statement.line(), Findings.describeError(e)),
+          e);
+    }
+  }
+
+  /** SQLite lets a drop break a trigger, which would then fail every write to its table. */
+  private void checkLocalTriggers(Catalog catalog) {
+    List<SchemaObject> localTriggers =
+        SchemaObject.readApplicationObjects(database).stream()
+            .filter(object -> object.isTrigger() && object.isLocal())
+            .filter(trigger -> catalog.findLiveTable(trigger.tableName()).isPresent())
+            .toList();
+    List<Obstacle> obstacles = ReferenceRules.findBrokenObjects(database, localTriggers);
+    if (!obstacles.isEmpty()) {
+      throw new SynclineException(
+          "after it, " + obstacles.get(0).object() + " fails: " + obstacles.get(0).problem());
+    }
+  }
+}

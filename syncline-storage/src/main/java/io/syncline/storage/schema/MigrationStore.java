@@ -1,0 +1,121 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.schema.Migration;
+import io.syncline.storage.sqlite.Database;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The migrations that a replica knows, and the data statements staged at headquarters. */
+final class MigrationStore {
+  private final Database database;
+
+  /** Keyed by hash, so an entry stays right after a rollback or a write by another process. */
+  private final Map<Hash, Migration> migrationsByHash = new HashMap<>();
+
+  MigrationStore(Database database) {
+    this.database = database;
+  }
+
+  static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_migration(
+          version INTEGER PRIMARY KEY, is_applied INTEGER NOT NULL, hash BLOB NOT NULL,
+          content BLOB NOT NULL);
+        CREATE TABLE _syncline_staged_statement(
+          id INTEGER PRIMARY KEY, version INTEGER NOT NULL, migration_hash BLOB NOT NULL,
+          position INTEGER NOT NULL, line INTEGER NOT NULL, sql TEXT NOT NULL);
+        """);
+  }
+
+  int getAppliedVersion() {
+    return (int)
+        database.queryLong(
+            "SELECT version FROM _syncline_migration WHERE is_applied ORDER BY 1 DESC LIMIT 1");
+  }
+
+  int getLatestVersion() {
+    return (int) database.queryLong("SELECT max(version) FROM _syncline_migration");
+  }
+
+  Optional<Hash> findHash(int version) {
+    return database.queryFirst(
+        "SELECT hash FROM _syncline_migration WHERE version = ?", row -> row.getHash(0), version);
+  }
+
+  Optional<Migration> findMigration(int version) {
+    return findHash(version)
+        .map(hash -> migrationsByHash.computeIfAbsent(hash, missing -> readMigration(version)));
+  }
+
+  void addMigration(Migration migration) {
+    int version = migration.getVersion();
+    Optional<Hash> knownHash = findHash(version);
+    if (knownHash.equals(Optional.of(migration.getHash()))) {
+      return;
+    }
+    if (version > getLatestVersion() + 1) {
+      throw new SynclineException(
+          "cannot add migration %s at latestVersion=%d; fetch the versions between first"
+              .formatted(migration, getLatestVersion()));
+    }
+    if (knownHash.isPresent()
+        || version < 1
+        || !migration.getHeader().previousHash().equals(findHash(version - 1).orElse(Hash.ZERO))) {
+      throw new SynclineException(
+          "migration %s does not continue this site's schema history; plan it again from the"
+                  .formatted(migration)
+              + " published versions");
+    }
+    database.execute(
+        "INSERT INTO _syncline_migration VALUES (?, 0, ?, ?)",
+        version,
+        migration.getHash(),
+        migration.encode());
+  }
+
+  /** Also deletes the staged statements of every attempt to publish this version. */
+  void markApplied(int version) {
+    database.execute("UPDATE _syncline_migration SET is_applied = 1 WHERE version = ?", version);
+    database.execute("DELETE FROM _syncline_staged_statement WHERE version <= ?", version);
+  }
+
+  void stageStatements(Migration migration, List<DataStatement> statements) {
+    database.execute(
+        "DELETE FROM _syncline_staged_statement WHERE migration_hash = ?", migration.getHash());
+    for (DataStatement statement : statements) {
+      database.execute(
+          "INSERT INTO _syncline_staged_statement VALUES (NULL, ?, ?, ?, ?, ?)",
+          migration.getVersion(),
+          migration.getHash(),
+          statement.position(),
+          statement.line(),
+          statement.sql());
+    }
+  }
+
+  List<DataStatement> readStagedStatements(Migration migration) {
+    return database.queryList(
+        "SELECT position, line, sql FROM _syncline_staged_statement"
+            + " WHERE migration_hash = ? ORDER BY id",
+        row -> new DataStatement(row.getInt(0), row.getInt(1), row.getString(2)),
+        migration.getHash());
+  }
+
+  void clearStagedStatements() {
+    database.execute("DELETE FROM _syncline_staged_statement");
+  }
+
+  private Migration readMigration(int version) {
+    return database
+        .queryFirst(
+            "SELECT content FROM _syncline_migration WHERE version = ?",
+            row -> Migration.decode(row.getBytes(0)),
+            version)
+        .orElseThrow();
+  }
+}

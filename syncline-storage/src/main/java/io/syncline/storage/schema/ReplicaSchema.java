@@ -1,0 +1,292 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.capture.UniqueConstraint;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schema state of one replica: its migrations, version, pin and drift. All state is in the
+ * database, so several instances and processes can share it. Confined to the database's thread; the
+ * connection must see every trigger.
+ */
+public final class ReplicaSchema {
+  /** A failing migration holds the write lock for at most a tenth of the time. */
+  private static final int RETRY_DELAY_FACTOR = 10;
+
+  private final Database database;
+  private final int siteId;
+  private final Clock clock;
+  private final MigrationStore store;
+  private final MigrationRunner runner;
+  private @Nullable SchemaInspection inspection;
+  private long inspectedSchemaCookie;
+  private long failedSchemaCookie = -1;
+  private long retryTimeNanos;
+
+  public ReplicaSchema(Database database, int siteId, Clock clock) {
+    this.database = database;
+    this.siteId = siteId;
+    this.clock = clock;
+    this.store = new MigrationStore(database);
+    this.runner = new MigrationRunner(database, siteId, clock);
+  }
+
+  /** Creates the internal tables of a replica at version 0. */
+  public static void createTables(Database database) {
+    MigrationStore.createTables(database);
+    SchemaBaseline.createTables(database);
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_schema_state(pin INTEGER, migration_failure TEXT);
+        INSERT INTO _syncline_schema_state DEFAULT VALUES;
+        """);
+  }
+
+  /** Returns the applied version. */
+  public int getVersion() {
+    return store.getAppliedVersion();
+  }
+
+  /** Returns the catalog of the applied version. */
+  public Catalog getCatalog() {
+    return store.findMigration(getVersion()).map(Migration::getCatalog).orElse(Catalog.EMPTY);
+  }
+
+  /** Returns the UNIQUE constraints of the applied version. */
+  public List<UniqueConstraint> getUniqueConstraints() {
+    return MigrationRunner.listUniqueConstraints(getCatalog());
+  }
+
+  /** Returns the newest known version, applied or not. */
+  public int getLatestVersion() {
+    return store.getLatestVersion();
+  }
+
+  public Optional<Migration> findMigration(int version) {
+    return store.findMigration(version);
+  }
+
+  /** Returns every known migration in version order. */
+  public List<Migration> getMigrations() {
+    return IntStream.rangeClosed(1, getLatestVersion())
+        .mapToObj(version -> store.findMigration(version).orElseThrow())
+        .toList();
+  }
+
+  /** Returns 64 bits of the hash of a known version, or 0 for version 0 and unknown versions. */
+  public long getSchemaHash(int version) {
+    return store.findHash(version).map(hash -> hash.high()).orElse(0L);
+  }
+
+  /** Stores the next migration without applying it. A known migration is ignored. */
+  public void addMigration(Migration migration) {
+    if (!store.findHash(migration.getVersion()).equals(Optional.of(migration.getHash()))) {
+      database.runInTransaction(() -> store.addMigration(migration));
+    }
+  }
+
+  /**
+   * Applies the known migrations up to the pin, each in its own transaction, and returns their
+   * number. If one fails, the replica stays on the preceding version, {@link #getMigrationFailure}
+   * says why, and a later call tries again.
+   */
+  public int applyPendingMigrations() {
+    int appliedCount = 0;
+    while (findNextMigration().isPresent() && isRetryDue() && tryNextMigration()) {
+      appliedCount++;
+    }
+    if (appliedCount == 0 && needsTriggerReordering()) {
+      database.runInTransaction(this::reorderTriggers);
+    }
+    return appliedCount;
+  }
+
+  public OptionalInt getPin() {
+    return database
+        .queryFirst(
+            "SELECT pin FROM _syncline_schema_state WHERE pin IS NOT NULL",
+            row -> OptionalInt.of(row.getInt(0)))
+        .orElse(OptionalInt.empty());
+  }
+
+  /** Keeps the replica from migrating beyond {@code version}, which it must not have passed. */
+  public void setPin(int version) {
+    if (getPin().equals(OptionalInt.of(version))) {
+      return;
+    }
+    database.runInTransaction(
+        () -> {
+          if (version < getVersion()) {
+            throw new SynclineException(
+                "cannot pin to version %d: the site is at version %d and migrations are not"
+                        .formatted(version, getVersion())
+                    + " reversible; pin to that version or a later one");
+          }
+          database.execute("UPDATE _syncline_schema_state SET pin = ?", version);
+        });
+  }
+
+  public void clearPin() {
+    database.execute("UPDATE _syncline_schema_state SET pin = NULL");
+  }
+
+  /** Returns why the next migration failed, with the remedy, while it is still due. */
+  public Optional<String> getMigrationFailure() {
+    return findNextMigration().flatMap(migration -> readFailure());
+  }
+
+  /** Returns the schema changes made outside migrations. While there are any, nothing may merge. */
+  public List<Obstacle> findDrift() {
+    return inspectSchema().getDrift();
+  }
+
+  /** Returns the tables that are neither replicated nor named local_*. They do not stop merges. */
+  public List<String> findUnreplicatedTables() {
+    return inspectSchema().getUnreplicatedTables();
+  }
+
+  /** Regenerates capture for this site id, for example in a file copied from a snapshot. */
+  public void reinstallCapture() {
+    database.runInTransaction(() -> runner.reinstallCapture(getCatalog()));
+  }
+
+  /** Removes what must not pass to another site: pin, failure and staged data statements. */
+  public void clearSiteState() {
+    database.execute("UPDATE _syncline_schema_state SET pin = NULL, migration_failure = NULL");
+    store.clearStagedStatements();
+  }
+
+  Database getDatabase() {
+    return database;
+  }
+
+  int getSiteId() {
+    return siteId;
+  }
+
+  Clock getClock() {
+    return clock;
+  }
+
+  MigrationStore getStore() {
+    return store;
+  }
+
+  MigrationRunner getRunner() {
+    return runner;
+  }
+
+  /** Reads sqlite_schema only after it has changed. */
+  SchemaInspection inspectSchema() {
+    return database.callInSnapshot(
+        () -> {
+          long schemaCookie = readSchemaCookie();
+          if (inspection == null || inspectedSchemaCookie != schemaCookie) {
+            inspection = new SchemaInspection(database, getCatalog());
+            inspectedSchemaCookie = schemaCookie;
+          }
+          return inspection;
+        });
+  }
+
+  /** Applies {@code migration}, the next version, in the caller's transaction. */
+  void runMigration(Migration migration, List<DataStatement> dataStatements) {
+    Catalog previous = getCatalog();
+    if (previous.getVersion() > 0 && !findDrift().isEmpty()) {
+      throw new SynclineException(
+          "the schema was changed outside a migration: " + findDrift().get(0));
+    }
+    runner.runMigration(previous, migration, dataStatements);
+    store.markApplied(migration.getVersion());
+    database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
+    inspection = null;
+  }
+
+  private Optional<Migration> findNextMigration() {
+    int nextVersion = getVersion() + 1;
+    return nextVersion > getPin().orElse(nextVersion)
+        ? Optional.empty()
+        : store.findMigration(nextVersion);
+  }
+
+  private boolean tryNextMigration() {
+    Migration migration = findNextMigration().orElse(null);
+    if (migration == null) {
+      return false;
+    }
+    List<DataStatement> dataStatements = store.readStagedStatements(migration);
+    long startNanos = clock.getMonotonicNanos();
+    try {
+      return runner.callInTransaction(
+          !dataStatements.isEmpty(),
+          () -> {
+            // Another process may have applied it, or set a pin, before this one had the lock.
+            if (findNextMigration().map(Migration::getVersion).orElse(0)
+                == migration.getVersion()) {
+              runMigration(migration, dataStatements);
+            }
+            return true;
+          });
+    } catch (SynclineException e) {
+      if (e instanceof StorageException storageError && storageError.isBusy()) {
+        throw e;
+      }
+      long endNanos = clock.getMonotonicNanos();
+      retryTimeNanos = endNanos + RETRY_DELAY_FACTOR * (endNanos - startNanos);
+      failedSchemaCookie = readSchemaCookie();
+      recordFailure(migration, e);
+      return false;
+    }
+  }
+
+  private boolean isRetryDue() {
+    return failedSchemaCookie != readSchemaCookie()
+        || clock.getMonotonicNanos() - retryTimeNanos >= 0;
+  }
+
+  private void recordFailure(Migration migration, SynclineException error) {
+    String cause =
+        error instanceof StorageException storageError && storageError.isStatementError()
+            ? Findings.describeError(storageError)
+            : error.getMessage();
+    String failure =
+        "migration %s failed on this site: %s. Correct or drop the object that causes this; the"
+                .formatted(migration, cause)
+            + " next sync tries again";
+    if (!readFailure().equals(Optional.of(failure))) {
+      database.execute("UPDATE _syncline_schema_state SET migration_failure = ?", failure);
+    }
+  }
+
+  private Optional<String> readFailure() {
+    return database.queryFirst(
+        "SELECT migration_failure FROM _syncline_schema_state WHERE migration_failure IS NOT NULL",
+        row -> row.getString(0));
+  }
+
+  private boolean needsTriggerReordering() {
+    SchemaInspection current = inspectSchema();
+    return current.hasTriggerAheadOfCapture() && current.getDrift().isEmpty();
+  }
+
+  private void reorderTriggers() {
+    if (needsTriggerReordering()) {
+      runner.reconcileOutbox(getCatalog());
+      runner.reinstallCapture(getCatalog());
+    }
+  }
+
+  private long readSchemaCookie() {
+    return database.queryLong("PRAGMA schema_version");
+  }
+}

@@ -1,0 +1,84 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.sqlite.Database;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.CRC32C;
+
+/** The replicated and capture objects as Syncline last left them, each with a checksum. */
+final class SchemaBaseline {
+  private final Database database;
+
+  SchemaBaseline(Database database) {
+    this.database = database;
+  }
+
+  static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_schema_object(
+          key TEXT PRIMARY KEY, table_name TEXT NOT NULL, checksum INTEGER NOT NULL) WITHOUT ROWID;
+        """);
+  }
+
+  static boolean isCaptureObject(String key) {
+    String name = key.substring(key.indexOf(' ') + 1);
+    return name.startsWith("_syncline_capture_") || name.startsWith("_syncline_blob_guard_");
+  }
+
+  /** Returns the expected objects by {@link SchemaObject#getKey}. */
+  Map<String, Entry> readEntries() {
+    Map<String, Entry> entries = new LinkedHashMap<>();
+    database.forEachRow(
+        "SELECT key, table_name, checksum FROM _syncline_schema_object",
+        row -> entries.put(row.getString(0), new Entry(row.getString(1), row.getLong(2))));
+    return entries;
+  }
+
+  /** Runs {@code change} and adds its effect to the baseline, leaving unexpected objects out. */
+  void recordChange(Runnable change) {
+    Set<String> unexpectedKeys = new HashSet<>();
+    SchemaObject.readApplicationObjects(database)
+        .forEach(object -> unexpectedKeys.add(object.getKey()));
+    unexpectedKeys.removeAll(readEntries().keySet());
+    change.run();
+    replaceEntries(
+        SchemaObject.readAll(database).stream()
+            .filter(object -> !unexpectedKeys.contains(object.getKey()))
+            .toList());
+  }
+
+  /** Makes those of {@code objects} that are replicated or belong to capture the baseline. */
+  void replaceEntries(List<SchemaObject> objects) {
+    database.execute("DELETE FROM _syncline_schema_object");
+    for (SchemaObject object : objects) {
+      if (isCaptureObject(object.getKey())
+          || !(object.isLocal() || SqlText.isReservedName(object.name()))) {
+        database.execute(
+            "INSERT INTO _syncline_schema_object VALUES (?, ?, ?)",
+            object.getKey(),
+            object.tableName(),
+            computeChecksum(object));
+      }
+    }
+  }
+
+  /** Ignores quotes, which SQLite adds to names when a rename is undone. */
+  private static long computeChecksum(SchemaObject object) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(object.sql().replace("\"", "").getBytes(StandardCharsets.UTF_8));
+    return checksum.getValue();
+  }
+
+  /** An expected object. */
+  record Entry(String tableName, long checksum) {
+    boolean matches(SchemaObject object) {
+      return checksum == computeChecksum(object);
+    }
+  }
+}

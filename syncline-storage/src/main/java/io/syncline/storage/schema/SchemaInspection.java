@@ -1,0 +1,134 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A comparison of a replica's sqlite_schema with its baseline. */
+final class SchemaInspection {
+  private static final String REPAIR_FIX = "run `syncline repair`";
+
+  private final Map<String, SchemaBaseline.Entry> expectedEntries;
+  private final Map<String, SchemaObject> objectsByKey = new LinkedHashMap<>();
+  private final List<SchemaObject> unexpectedObjects = new ArrayList<>();
+  private final List<String> unreplicatedTables = new ArrayList<>();
+  private final Set<Obstacle> drift = new LinkedHashSet<>();
+  private final Map<Integer, String> newestTriggerKeys = new LinkedHashMap<>();
+  private final Catalog catalog;
+
+  SchemaInspection(Database database, Catalog catalog) {
+    this.catalog = catalog;
+    expectedEntries = new SchemaBaseline(database).readEntries();
+    List<SchemaObject> objects = SchemaObject.readAll(database);
+    objects.forEach(object -> objectsByKey.put(object.getKey(), object));
+    for (Table table : catalog.getLiveTables()) {
+      objects.stream()
+          .filter(object -> object.isTrigger() && object.belongsTo(table.getName()))
+          .forEach(trigger -> newestTriggerKeys.put(table.getId(), trigger.getKey()));
+    }
+    expectedEntries.forEach(this::checkExpectedObject);
+    List<SchemaObject> otherObjects =
+        objects.stream().filter(object -> !expectedEntries.containsKey(object.getKey())).toList();
+    otherObjects.forEach(this::checkOtherObject);
+    LocalObjectRules.findHarmfulObjects(otherObjects, catalog)
+        .forEach(
+            (object, obstacle) -> {
+              unexpectedObjects.add(object);
+              drift.add(obstacle);
+            });
+  }
+
+  List<Obstacle> getDrift() {
+    return List.copyOf(drift);
+  }
+
+  List<String> getUnreplicatedTables() {
+    return List.copyOf(unreplicatedTables);
+  }
+
+  /** Returns the indexes, views and triggers that must be removed to end the drift. */
+  List<SchemaObject> getUnexpectedObjects() {
+    return unexpectedObjects;
+  }
+
+  /** Returns whether the baseline has the object and its SQL has not changed. */
+  boolean isUnchanged(String key) {
+    SchemaObject object = objectsByKey.get(key);
+    SchemaBaseline.Entry entry = expectedEntries.get(key);
+    return object != null && entry != null && entry.matches(object);
+  }
+
+  /** Returns whether writes to the table may have gone unrecorded. ALTER TABLE keeps triggers. */
+  boolean hasCaptureGap(String tableName) {
+    boolean isTableUnchanged = isUnchanged("table " + tableName);
+    return findCaptureTriggerKeys(tableName).stream()
+        .anyMatch(key -> isTableUnchanged ? !isUnchanged(key) : !objectsByKey.containsKey(key));
+  }
+
+  /** Returns the table's present name; its capture triggers follow it through a rename. */
+  String findPresentName(String tableName) {
+    for (String key : findCaptureTriggerKeys(tableName)) {
+      SchemaObject trigger = objectsByKey.get(key);
+      if (trigger != null) {
+        return trigger.tableName();
+      }
+    }
+    return tableName;
+  }
+
+  /** Returns whether a local trigger is newer than a capture trigger, and so fires before it. */
+  boolean hasTriggerAheadOfCapture() {
+    return newestTriggerKeys.values().stream()
+        .anyMatch(key -> !SchemaBaseline.isCaptureObject(key));
+  }
+
+  private List<String> findCaptureTriggerKeys(String tableName) {
+    return expectedEntries.entrySet().stream()
+        .filter(entry -> SqlText.isSameName(entry.getValue().tableName(), tableName))
+        .map(Map.Entry::getKey)
+        .filter(key -> key.startsWith("trigger ") && SchemaBaseline.isCaptureObject(key))
+        .toList();
+  }
+
+  private void checkExpectedObject(String key, SchemaBaseline.Entry entry) {
+    if (isUnchanged(key)) {
+      return;
+    }
+    String change = objectsByKey.containsKey(key) ? "changed" : "dropped or renamed";
+    if (SchemaBaseline.isCaptureObject(key)) {
+      drift.add(
+          new Obstacle(
+              "table " + entry.tableName(),
+              "its capture objects were " + change + ", so edits may not be recorded",
+              REPAIR_FIX));
+    } else {
+      drift.add(new Obstacle(key, "it was " + change + " outside a migration", REPAIR_FIX));
+    }
+  }
+
+  private void checkOtherObject(SchemaObject object) {
+    if (object.isLocal() || SqlText.isReservedName(object.name())) {
+      return;
+    }
+    if (object.isTable()) {
+      unreplicatedTables.add(object.name());
+    } else if (object.isView()
+        || catalog.findLiveTable(object.tableName()).isPresent()
+        || expectedEntries.containsKey("view " + object.tableName())) {
+      unexpectedObjects.add(object);
+      drift.add(
+          new Obstacle(
+              object.getKey(),
+              "it was created outside a migration",
+              "drop it and create it as local_%s, or %s".formatted(object.name(), REPAIR_FIX)));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.Optional;
+
+/** A row of sqlite_schema that has SQL. A table or view is its own {@code tableName}. */
+record SchemaObject(String type, String name, String tableName, String sql) {
+  private static final String QUERY =
+      "SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE sql IS NOT NULL";
+
+  /** Returns all objects in creation order. */
+  static List<SchemaObject> readAll(Database database) {
+    return readWhere(database, "ORDER BY rowid");
+  }
+
+  /** Returns the objects that Syncline and SQLite did not create, in creation order. */
+  static List<SchemaObject> readApplicationObjects(Database database) {
+    return readWhere(database, "AND name NOT LIKE '\\_syncline\\_%' ESCAPE '\\' ORDER BY rowid")
+        .stream()
+        .filter(object -> !SqlText.isReservedName(object.name()))
+        .toList();
+  }
+
+  static Optional<SchemaObject> find(Database database, String type, String name) {
+    return readWhere(database, "AND type = ? AND name = ? COLLATE NOCASE", type, name).stream()
+        .findFirst();
+  }
+
+  private static List<SchemaObject> readWhere(
+      Database database, String clause, Object... parameters) {
+    return database.queryList(
+        QUERY + " " + clause,
+        row ->
+            new SchemaObject(
+                row.getString(0), row.getString(1), row.getString(2), row.getString(3)),
+        parameters);
+  }
+
+  boolean isTable() {
+    return type.equals("table");
+  }
+
+  boolean isIndex() {
+    return type.equals("index");
+  }
+
+  boolean isView() {
+    return type.equals("view");
+  }
+
+  boolean isTrigger() {
+    return type.equals("trigger");
+  }
+
+  /** Returns whether the object, or the table that it is attached to, is named local_*. */
+  boolean isLocal() {
+    return SqlText.isLocalName(name) || SqlText.isLocalName(tableName);
+  }
+
+  boolean belongsTo(String otherTableName) {
+    return SqlText.isSameName(tableName, otherTableName);
+  }
+
+  /** Returns a key that is unique in the schema; triggers have their own namespace. */
+  String getKey() {
+    return type + " " + name;
+  }
+
+  SqlStatement parseSql() {
+    return SqlStatement.parse(sql);
+  }
+
+  void drop(Database database) {
+    database.executeScript("DROP %s IF EXISTS main.%s".formatted(type, quoteIdentifier(name)));
+  }
+}

@@ -1,0 +1,105 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.ExpressionRules;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.IndexDefinition;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.sql.Token;
+import io.syncline.storage.schema.TableInfo.ColumnInfo;
+import io.syncline.storage.schema.TableInfo.IndexColumn;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.Set;
+
+/** Checks the key, the columns and the indexes of one table of a draft. */
+final class TableRules {
+  static final int MAX_COLUMN_COUNT = 1000;
+  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_", "oid");
+
+  private final TableInfo table;
+  private final TableDefinition definition;
+  private final ExpressionRules expressionRules;
+  private final Findings findings;
+
+  TableRules(Database database, TableInfo table, Findings findings) {
+    this.table = table;
+    this.findings = findings;
+    definition =
+        TableDefinition.parse(
+            SchemaObject.find(database, "table", table.name()).orElseThrow().sql());
+    expressionRules =
+        new ExpressionRules(
+            definition,
+            name -> table.findColumn(name).map(ColumnInfo::isDeclaredForReals).orElse(false));
+  }
+
+  TableDefinition getDefinition() {
+    return definition;
+  }
+
+  void checkNewTable() {
+    if (table.key().isEmpty()) {
+      findings.addObstacle(
+          "table %s has no primary key, so sites cannot identify its rows".formatted(table.name()),
+          "declare a PRIMARY KEY, or name the table local_" + table.name());
+    } else if (table.key().stream().map(IndexColumn::name).distinct().count()
+        < table.key().size()) {
+      findings.addObstacle("the primary key repeats a column", "list each column once");
+    }
+    table.columns().forEach(column -> checkColumn(column, false));
+  }
+
+  /** Checks a column of the table; {@code hasOlderRows} if any site may already hold rows. */
+  void checkColumn(ColumnInfo column, boolean hasOlderRows) {
+    if (table.columns().size() > MAX_COLUMN_COUNT) {
+      findings.addObstacle(
+          "table %s has %d columns, and the limit is %d"
+              .formatted(table.name(), table.columns().size(), MAX_COLUMN_COUNT),
+          "split it into tables that share the key");
+    }
+    checkColumnName(column);
+    if (column.isGenerated()) {
+      checkGeneratedColumn(column, hasOlderRows);
+    }
+  }
+
+  void checkColumnName(ColumnInfo column) {
+    boolean isRowidAlias = table.hasRowidAlias() && column.isKey();
+    if (column.name().isEmpty()
+        || (ROWID_NAMES.contains(SqlText.foldCase(column.name())) && !isRowidAlias)) {
+      findings.addObstacle(
+          "the column name '%s' is reserved".formatted(column.name()), "rename the column");
+    }
+  }
+
+  void checkIndex(IndexDefinition index, boolean hasOlderRows) {
+    index.terms().forEach(term -> checkExpression(term, false, hasOlderRows));
+    if (!index.predicate().isEmpty()) {
+      checkExpression(index.predicate(), false, hasOlderRows);
+    }
+  }
+
+  private void checkGeneratedColumn(ColumnInfo column, boolean hasOlderRows) {
+    List<Token> expression =
+        definition
+            .findColumn(column.name())
+            .flatMap(generated -> generated.findConstraint(Constraint.Kind.GENERATED))
+            .orElseThrow()
+            .operand();
+    checkExpression(expression, column.getAffinity() == Affinity.TEXT, hasOlderRows);
+    if (column.isNotNull() && (hasOlderRows || expressionRules.countStoredInputs(expression) > 1)) {
+      findings.addObstacle(
+          "NOT NULL on the generated column %s can fail on older or merged rows"
+              .formatted(column.name()),
+          "remove NOT NULL");
+    }
+  }
+
+  private void checkExpression(List<Token> expression, boolean isTextResult, boolean hasOlderRows) {
+    findings.addObstacles(
+        expressionRules.findObstacles(
+            findings.getLocation(), expression, isTextResult, hasOlderRows));
+  }
+}
