@@ -42,4 +42,17 @@ public final class Worker implements Executor {
     submit(task, future::complete, future::completeExceptionally);
     return future;
   }
+
+  /** Like {@link #submit(Supplier)} for a task without a result. */
+  public CompletableFuture<Void> submitAction(Runnable task) {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    submit(
+        () -> {
+          task.run();
+          return true;
+        },
+        unused -> future.complete(null),
+        future::completeExceptionally);
+    return future;
+  }
 }

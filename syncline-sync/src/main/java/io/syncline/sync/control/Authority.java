@@ -1,0 +1,232 @@
+package io.syncline.sync.control;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Migration;
+import io.syncline.sync.control.ControlProto.BallotBody;
+import io.syncline.sync.control.ControlProto.ChainEntry;
+import io.syncline.sync.control.ControlProto.RecordBody;
+import io.syncline.sync.control.ControlProto.Signed;
+import io.syncline.sync.control.ControlProto.SkipRecord;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.CertificateAuthority;
+import io.syncline.sync.security.Credentials;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.security.Signer;
+import io.syncline.sync.security.SiteCertificate;
+import io.syncline.sync.security.SiteIdentity;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Signs and stores the records that only headquarters may issue. Every method blocks. */
+public final class Authority {
+  private static final long RENEWAL_WINDOW_MILLIS = CertificateAuthority.LIFETIME_MILLIS / 2;
+
+  private final ControlStore store;
+  private final Signer signer;
+  private final Clock clock;
+  private final RandomGenerator random;
+
+  /** Fails if {@code store} is not that of headquarters. */
+  Authority(ControlStore store, Clock clock, RandomGenerator random) {
+    this.store = store;
+    this.signer = store.getAuthoritySigner();
+    this.clock = clock;
+    this.random = random;
+  }
+
+  /** Generates the keys of a new fleet and returns the identity of its headquarters. */
+  public static CredentialsFile generateFleetKeys(
+      String name, Clock clock, RandomGenerator random) {
+    Signer signer = Signer.generateKey(random);
+    SiteIdentity identity =
+        new SiteIdentity(SiteIdentity.HEADQUARTERS_SITE_ID, name, Role.HEADQUARTERS);
+    long nowMillis = clock.getEpochMillis();
+    Credentials credentials =
+        new CertificateAuthority(signer).issueCredentials(identity, nowMillis, random);
+    ControlRecord record = signCertificate(credentials.certificate(), nowMillis, signer);
+    return new CredentialsFile(credentials, record.signed().toByteString(), List.of(), signer);
+  }
+
+  /** Stores the first chain entry, which holds the adopted schema if there is one. */
+  public static void startChain(
+      ControlStore store, @Nullable Migration adoptedSchema, Clock clock, RandomGenerator random) {
+    Authority authority = new Authority(store, clock, random);
+    ChainEntry.Builder entry =
+        draftNextEntry(store.getView(), Incarnation.confirmIncarnation(store, random))
+            .setReservedIdBlocks(SiteIdBlocks.createInitialBlocks())
+            .setOwnedIdBlocks(SiteIdBlocks.createInitialBlocks());
+    if (adoptedSchema != null) {
+      setMigration(entry, adoptedSchema);
+    }
+    store.addRecords(List.of(authority.signChainEntry(entry.build())));
+  }
+
+  /** Returns an entry that follows the chain and changes nothing but the incarnation. */
+  static ChainEntry.Builder draftNextEntry(FleetView view, long incarnation) {
+    ChainEntry.Builder entry = view.getChainHead().toBuilder();
+    if (entry.getIncarnation() != incarnation) {
+      entry.setIncarnation(incarnation).clearOwnedIdBlocks();
+    }
+    return entry
+        .setPosition(view.getChainLength() + 1)
+        .setPreviousHash(ByteString.copyFrom(view.getChainHash().toBytes()));
+  }
+
+  static void setMigration(ChainEntry.Builder entry, Migration migration) {
+    entry
+        .setSchemaVersion(migration.getVersion())
+        .setMigration(ByteString.copyFrom(migration.encode()));
+  }
+
+  /**
+   * Starts an operation and returns the incarnation that it runs as. Renewal comes first, because
+   * any newer record of the authority makes peers enforce the expiries before it.
+   */
+  long beginOperation() {
+    renewCertificates();
+    return Incarnation.confirmIncarnation(store, random);
+  }
+
+  Signed signChainEntry(ChainEntry entry) {
+    return signRecord(RecordBody.newBuilder().setChainEntry(entry)).signed();
+  }
+
+  Ballot signBallot(BallotBody body) {
+    return Ballot.signBallot(body, signer);
+  }
+
+  /** Renews each unrevoked site's certificate in the second half of its life. */
+  int renewCertificates() {
+    return store.callInTransaction(
+        view -> {
+          long nowMillis = clock.getEpochMillis();
+          List<SiteCertificate> dueCertificates =
+              store.callWithTable(RecordTable::listCertificates).stream()
+                  .filter(due -> due.expiryMillis() - nowMillis < RENEWAL_WINDOW_MILLIS)
+                  .filter(due -> !view.isRevoked(due.identity().siteId()))
+                  .toList();
+          for (SiteCertificate due : dueCertificates) {
+            SiteCertificate renewed =
+                new CertificateAuthority(signer).renewCertificate(due, nowMillis);
+            store.appendOwnRecord(signCertificate(renewed, nowMillis, signer));
+          }
+          return dueCertificates.size();
+        });
+  }
+
+  /** Returns the ids that the proposer of {@code entry} may give to new sites. */
+  BitSet findFreeIds(ChainEntry.Builder entry) {
+    return SiteIdBlocks.findFreeIds(
+        entry.getOwnedIdBlocks(), store.callWithTable(RecordTable::readEnrolledSiteIds));
+  }
+
+  /** Refuses a name that is repeated or that an unrevoked site has. */
+  void checkNames(List<EnrolmentRequest> requests, FleetView view) {
+    Set<String> names = new HashSet<>();
+    for (EnrolmentRequest request : requests) {
+      if (!names.add(request.name())) {
+        throw new SynclineException("the site name '" + request.name() + "' is listed twice");
+      }
+      if (!findActiveSites(request.name(), view).isEmpty()) {
+        throw new SynclineException(
+            "a site named '%s' is already enrolled; choose another name, or revoke it first"
+                .formatted(request.name()));
+      }
+    }
+  }
+
+  /** Enrols all of {@code requests} or none. */
+  List<CredentialsFile> enrollSites(
+      List<EnrolmentRequest> requests, List<Address> depotAddresses, long incarnation) {
+    return store.callInTransaction(
+        view -> {
+          checkNames(requests, view);
+          BitSet freeIds = findFreeIds(draftNextEntry(view, incarnation));
+          if (freeIds.cardinality() < requests.size()) {
+            throw new SynclineException(
+                "a concurrent enrolment used the reserved site ids; run the command again");
+          }
+          List<CredentialsFile> files = new ArrayList<>();
+          int siteId = 0;
+          for (EnrolmentRequest request : requests) {
+            siteId = freeIds.nextSetBit(siteId + 1);
+            SiteIdentity identity = new SiteIdentity(siteId, request.name(), request.role());
+            files.add(enrollSite(identity, depotAddresses));
+          }
+          return files;
+        });
+  }
+
+  /** Revokes the sites named {@code name}. Revoking a site again changes nothing. */
+  SiteIdentity revokeSite(String name) {
+    SiteIdentity identity = findRequiredSite(name);
+    if (identity.role() == Role.HEADQUARTERS) {
+      throw new SynclineException("cannot revoke '" + name + "': it is headquarters");
+    }
+    return store.callInTransaction(
+        view -> {
+          for (int siteId : findActiveSites(name, view)) {
+            store.appendOwnRecord(signRecord(RecordBody.newBuilder().setRevokedSiteId(siteId)));
+          }
+          return identity;
+        });
+  }
+
+  SkippedPredecessor skipPredecessor(SkippedPredecessor skipped) {
+    SkipRecord.Builder skip =
+        SkipRecord.newBuilder()
+            .setSiteId(skipped.siteId())
+            .setBatchHash(ByteString.copyFrom(skipped.batchHash().toBytes()));
+    return store.callInTransaction(
+        view -> {
+          if (!view.getSkippedPredecessors().contains(skipped)) {
+            store.appendOwnRecord(signRecord(RecordBody.newBuilder().setSkip(skip)));
+          }
+          return skipped;
+        });
+  }
+
+  private SiteIdentity findRequiredSite(String name) {
+    return store
+        .findSite(name)
+        .orElseThrow(
+            () ->
+                new SynclineException(
+                    "no site named '" + name + "' is enrolled; 'syncline fleet' lists the sites"))
+        .identity();
+  }
+
+  private List<Integer> findActiveSites(String name, FleetView view) {
+    return store.callWithTable(table -> table.findCertificates(name)).stream()
+        .map(certificate -> certificate.identity().siteId())
+        .filter(siteId -> !view.isRevoked(siteId))
+        .toList();
+  }
+
+  private CredentialsFile enrollSite(SiteIdentity identity, List<Address> depotAddresses) {
+    long nowMillis = clock.getEpochMillis();
+    Credentials credentials =
+        new CertificateAuthority(signer).issueCredentials(identity, nowMillis, random);
+    ControlRecord record = signCertificate(credentials.certificate(), nowMillis, signer);
+    store.appendOwnRecord(record);
+    return new CredentialsFile(credentials, record.signed().toByteString(), depotAddresses, null);
+  }
+
+  private ControlRecord signRecord(RecordBody.Builder body) {
+    return ControlRecord.signRecord(body, clock.getEpochMillis(), signer);
+  }
+
+  private static ControlRecord signCertificate(
+      SiteCertificate certificate, long nowMillis, Signer signer) {
+    return ControlRecord.signRecord(
+        RecordBody.newBuilder().setCertificate(certificate.toProto()), nowMillis, signer);
+  }
+}

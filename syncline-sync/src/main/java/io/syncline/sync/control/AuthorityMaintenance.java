@@ -1,0 +1,93 @@
+package io.syncline.sync.control;
+
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.EventLoop.Timer;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.Role;
+import java.util.concurrent.TimeUnit;
+
+/** What a serving headquarters does unasked: it renews certificates and appoints voters. */
+final class AuthorityMaintenance {
+  private static final long RENEWAL_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(6);
+  private static final long MIN_RETRY_DELAY_MILLIS = 1000;
+  private static final long MAX_RETRY_DELAY_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  private final ControlService service;
+  private final EventLoop eventLoop;
+  private final Authority authority;
+  private Timer renewalTimer = () -> {};
+  private Timer retryTimer = () -> {};
+  private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private boolean isAppointing;
+  private boolean isClosed;
+
+  AuthorityMaintenance(ControlService service) {
+    Environment environment = service.getEnvironment();
+    this.service = service;
+    this.eventLoop = environment.getEventLoop();
+    this.authority =
+        new Authority(service.getStore(), environment.getClock(), environment.getRandom());
+  }
+
+  void start() {
+    renewCertificates();
+    service.addListener(this::appointVoters);
+    appointVoters();
+  }
+
+  void close() {
+    isClosed = true;
+    renewalTimer.cancel();
+    retryTimer.cancel();
+  }
+
+  private void renewCertificates() {
+    renewalTimer = eventLoop.schedule(RENEWAL_INTERVAL_MILLIS, this::renewCertificates);
+    Futures.handleOutcome(
+        service.submitTask(authority::renewCertificates),
+        renewedCount -> {},
+        failure -> service.logFailure("renew certificates", failure));
+  }
+
+  /** Voters are named as soon as depots serve, so that the next backup already knows them. */
+  private void appointVoters() {
+    if (isClosed || isAppointing || !hasVacancy()) {
+      return;
+    }
+    isAppointing = true;
+    retryTimer.cancel();
+    Futures.handleOutcome(
+        service
+            .submitTask(authority::beginOperation)
+            .thenCompose(
+                incarnation ->
+                    new ChainPublisher(service, authority, incarnation)
+                        .publishChange(
+                            (entry, view) -> entry.getVoterIdsCount() > view.getVoterIds().size())),
+        unused -> scheduleRetry(),
+        failure -> {
+          service.logFailure("appoint voters", failure);
+          scheduleRetry();
+        });
+  }
+
+  private void scheduleRetry() {
+    isAppointing = false;
+    if (isClosed || !hasVacancy()) {
+      retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+      return;
+    }
+    retryTimer = eventLoop.schedule(retryDelayMillis, this::appointVoters);
+    retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
+  }
+
+  private boolean hasVacancy() {
+    FleetView view = service.getView();
+    long candidateCount =
+        view.getDepots().stream()
+            .filter(depot -> depot.identity().role() == Role.DEPOT && depot.address() != null)
+            .count();
+    return view.getVoterIds().size() < Math.min(candidateCount, Quorum.MAX_VOTER_COUNT);
+  }
+}

@@ -1,0 +1,359 @@
+package io.syncline.sync.control;
+
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.sync.control.ControlProto.ControlFrame;
+import io.syncline.sync.control.ControlProto.Vote;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.ConnectionHandler;
+import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.EventLoop.Timer;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.runtime.TransportException.Reason;
+import io.syncline.sync.security.SiteCertificate;
+import io.syncline.sync.security.SiteIdentity;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection, shared by control and by the caller's handler. Frames are processed strictly in
+ * order: while the peer is being authorized or its records are being stored, reading pauses and
+ * later frames wait. That also bounds what a peer can queue.
+ */
+final class ControlChannel implements Connection, ConnectionHandler {
+  private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+
+  private final ControlService service;
+  private final RecordExchange exchange;
+  private final VoteExchange votes;
+  private final SnapshotExchange snapshots;
+  private final Queue<byte[]> waitingFrames = new ArrayDeque<>();
+
+  /** Null on an outgoing connection. */
+  private final @Nullable Supplier<ConnectionHandler> handlerFactory;
+
+  private @Nullable ConnectionHandler handler;
+  private @Nullable Connection connection;
+  private @Nullable RuntimeException failure;
+  private @Nullable Timer idleTimer;
+  private boolean isAuthorized;
+  private boolean isBusy;
+  private boolean isPausedByHandler;
+  private boolean isClosing;
+  private boolean isTransportClosed;
+  private boolean isFinished;
+
+  private ControlChannel(
+      ControlService service,
+      @Nullable ConnectionHandler handler,
+      @Nullable Supplier<ConnectionHandler> handlerFactory) {
+    this.service = service;
+    this.handler = handler;
+    this.handlerFactory = handlerFactory;
+    this.exchange = new RecordExchange(service, this);
+    this.votes = new VoteExchange(service, this);
+    this.snapshots = new SnapshotExchange(service, this);
+  }
+
+  static ControlChannel createOutgoing(
+      ControlService service, @Nullable ConnectionHandler handler) {
+    return new ControlChannel(service, handler, null);
+  }
+
+  static ControlChannel createIncoming(
+      ControlService service, Supplier<ConnectionHandler> handlerFactory) {
+    return new ControlChannel(service, null, handlerFactory);
+  }
+
+  void attachConnection(Connection transportConnection) {
+    connection = transportConnection;
+  }
+
+  RecordExchange getExchange() {
+    return exchange;
+  }
+
+  VoteExchange getVotes() {
+    return votes;
+  }
+
+  SnapshotExchange getSnapshots() {
+    return snapshots;
+  }
+
+  void sendControlFrame(ControlFrame.Builder frame) {
+    send(Messages.encodeFrame(frame.build()));
+  }
+
+  /** Holds later frames back until {@code task} has completed and its result is consumed. */
+  <T> void awaitTask(CompletableFuture<T> task, Consumer<T> onSuccess) {
+    setBusy(true);
+    Futures.handleOutcome(
+        task,
+        result -> {
+          if (!isClosing) {
+            onSuccess.accept(result);
+          }
+          resumeFrames();
+        },
+        cause -> {
+          abortChannel(cause);
+          resumeFrames();
+        });
+  }
+
+  /** Closes because of {@code cause}, which the peer and the handler both learn. */
+  void abortChannel(RuntimeException cause) {
+    if (!isClosing) {
+      sendControlFrame(ControlFrame.newBuilder().setRefusal(String.valueOf(cause.getMessage())));
+      if (handler == null && handlerFactory != null) {
+        service.logFailure("serve " + getRemoteAddress(), cause);
+      }
+      closeWithFailure(cause);
+    }
+  }
+
+  void onViewChange(FleetView view) {
+    if (!isAuthorized || isClosing) {
+      return;
+    }
+    if (view.isRevoked(getPeer().siteId())) {
+      abortChannel(createRefusal(PeerAuthorizer.describeRevocation(getPeer())));
+    } else {
+      exchange.forwardRecords(view);
+    }
+  }
+
+  @Override
+  public void onOpen(Connection transportConnection) {
+    connection = transportConnection;
+    if (isClosing) {
+      transportConnection.close();
+      return;
+    }
+    SiteCertificate certificate = getPeerCertificate();
+    awaitTask(service.submitTask(() -> authorizePeer(certificate)), this::startChannel);
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    waitingFrames.add(frame);
+    processFrames();
+  }
+
+  @Override
+  public void onWritable() {
+    if (isAuthorized && !isClosing) {
+      exchange.sendPendingRecords();
+      snapshots.onWritable();
+      if (handler != null) {
+        handler.onWritable();
+      }
+    }
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException transportFailure) {
+    isTransportClosed = true;
+    if (failure == null) {
+      failure = transportFailure;
+    }
+    processFrames();
+  }
+
+  @Override
+  public SiteCertificate getPeerCertificate() {
+    return getConnection().getPeerCertificate();
+  }
+
+  @Override
+  public Address getRemoteAddress() {
+    return getConnection().getRemoteAddress();
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    getConnection().send(frame);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return getConnection().isWritable();
+  }
+
+  @Override
+  public void setReadPaused(boolean isPaused) {
+    isPausedByHandler = isPaused;
+    setBusy(isBusy);
+  }
+
+  @Override
+  public long getSentByteCount() {
+    return getConnection().getSentByteCount();
+  }
+
+  @Override
+  public long getReceivedByteCount() {
+    return getConnection().getReceivedByteCount();
+  }
+
+  @Override
+  public void close() {
+    isClosing = true;
+    waitingFrames.clear();
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  /** Runs on the worker. Returns the vote that the summary carries to this peer. */
+  private Vote authorizePeer(SiteCertificate certificate) {
+    ControlStore store = service.getStore();
+    SiteIdentity peer = certificate.identity();
+    long nowMillis = service.getEnvironment().getClock().getEpochMillis();
+    String refusal =
+        handlerFactory == null && !peer.role().isDepot()
+            ? peer + " is not a depot"
+            : PeerAuthorizer.findRefusal(certificate, store, nowMillis);
+    if (refusal != null) {
+      throw createRefusal(refusal);
+    }
+    return peer.role().isDepot() && store.getIdentity().role().isDepot()
+        ? new Voter(store).readVote(store.getView())
+        : Vote.getDefaultInstance();
+  }
+
+  private void startChannel(Vote vote) {
+    isAuthorized = true;
+    exchange.sendSummary(vote);
+    if (handler != null) {
+      handler.onOpen(this);
+    } else {
+      scheduleIdleCheck(-1);
+    }
+    onViewChange(service.getView()); // A revocation can have arrived since the worker's check.
+  }
+
+  /** A handler keeps its own timeouts; a connection without one is closed once it is silent. */
+  private void scheduleIdleCheck(long previousByteCount) {
+    long byteCount = getReceivedByteCount();
+    if (byteCount == previousByteCount) {
+      closeWithFailure(createUnreachable("sent nothing for " + IDLE_TIMEOUT_MILLIS + " ms"));
+    } else if (handler == null) {
+      EventLoop eventLoop = service.getEnvironment().getEventLoop();
+      idleTimer = eventLoop.schedule(IDLE_TIMEOUT_MILLIS, () -> scheduleIdleCheck(byteCount));
+    }
+  }
+
+  private void resumeFrames() {
+    setBusy(false);
+    processFrames();
+  }
+
+  private void setBusy(boolean isNowBusy) {
+    isBusy = isNowBusy;
+    getConnection().setReadPaused(isBusy || isPausedByHandler);
+  }
+
+  private void processFrames() {
+    while (!isBusy && !isClosing && !waitingFrames.isEmpty()) {
+      byte[] frame = waitingFrames.remove();
+      try {
+        if (Messages.isControlFrame(frame)) {
+          dispatchControlFrame(frame);
+        } else {
+          deliverFrame(frame);
+        }
+      } catch (RuntimeException e) {
+        closeWithFailure(e);
+      }
+    }
+    if (isTransportClosed && !isBusy && !isFinished) {
+      finishChannel();
+    }
+  }
+
+  private void deliverFrame(byte[] frame) {
+    if (handler == null && handlerFactory != null) {
+      cancelIdleTimer();
+      handler = handlerFactory.get();
+      handler.onOpen(this);
+    }
+    if (handler != null && !isClosing) {
+      handler.onFrame(frame);
+    }
+  }
+
+  private void dispatchControlFrame(byte[] encoded) {
+    try {
+      ControlFrame frame = Messages.decodeFrame(encoded);
+      switch (frame.getKindCase()) {
+        case SUMMARY -> exchange.onSummary(frame.getSummary());
+        case BUCKET_DIGESTS -> exchange.onBucketDigests(frame.getBucketDigests());
+        case RECORD_IDS -> exchange.onRecordIds(frame.getRecordIds());
+        case RECORDS -> exchange.onRecords(frame.getRecords());
+        case IS_STORED -> exchange.onAcknowledgement();
+        case BALLOT -> votes.onBallot(frame.getBallot());
+        case VOTE -> votes.onVote(frame.getVote());
+        case SNAPSHOT_REQUEST -> snapshots.onRequest(frame.getSnapshotRequest());
+        case SNAPSHOT_RESPONSE -> snapshots.onResponse(frame.getSnapshotResponse());
+        case REFUSAL -> onRefusal(frame.getRefusal());
+        case KIND_NOT_SET -> throw new MalformedDataException("unknown kind of control frame");
+      }
+    } catch (RuntimeException e) {
+      abortChannel(e);
+    }
+  }
+
+  private void onRefusal(String reason) {
+    closeWithFailure(createRefusal(getRemoteAddress() + " refused the connection: " + reason));
+  }
+
+  private void closeWithFailure(RuntimeException cause) {
+    if (!isClosing) {
+      failure = cause;
+      close();
+    }
+  }
+
+  private void finishChannel() {
+    isFinished = true;
+    isClosing = true;
+    cancelIdleTimer();
+    service.removeChannel(this);
+    RuntimeException cause = failure != null ? failure : createUnreachable("closed the connection");
+    try {
+      if (handler != null) {
+        handler.onClose(failure);
+      }
+    } finally {
+      exchange.failWaiters(cause);
+      votes.failWaiters(cause);
+      snapshots.failTransfers(cause);
+    }
+  }
+
+  private void cancelIdleTimer() {
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+  }
+
+  private TransportException createUnreachable(String detail) {
+    return new TransportException(Reason.UNREACHABLE, getRemoteAddress() + " " + detail);
+  }
+
+  private static TransportException createRefusal(String message) {
+    return new TransportException(Reason.UNAUTHORIZED, message);
+  }
+
+  private Connection getConnection() {
+    return Objects.requireNonNull(connection);
+  }
+}

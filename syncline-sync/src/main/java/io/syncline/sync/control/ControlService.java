@@ -1,0 +1,241 @@
+package io.syncline.sync.control;
+
+import io.syncline.core.SynclineException;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.ConnectionHandler;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop.Timer;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.Transport.Listener;
+import io.syncline.sync.runtime.Worker;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.snapshot.SnapshotServer;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's connections, with everything that they do besides moving edits: authorization, the
+ * exchange of control records, votes and snapshots. The caller's handlers see only their own
+ * frames. Confined to the event loop, except the constructor and {@link #getView}.
+ */
+public final class ControlService implements AutoCloseable {
+  private static final long DEFAULT_POLL_INTERVAL_MILLIS = 1000;
+
+  private final Environment environment;
+  private final ControlStore store;
+  private final Worker worker;
+  private final long pollIntervalMillis;
+  private final Set<ControlChannel> channels = new LinkedHashSet<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final List<Listener> sockets = new ArrayList<>();
+  private final CompletableFuture<Void> votingEnabled = new CompletableFuture<>();
+  private volatile FleetView view;
+  private @Nullable SnapshotServer snapshotServer;
+  private @Nullable AuthorityMaintenance maintenance;
+  private @Nullable AddressAnnouncer announcer;
+  private @Nullable Timer pollTimer;
+  private boolean isClosed;
+
+  public ControlService(Environment environment, ControlStore store) {
+    this(environment, store, DEFAULT_POLL_INTERVAL_MILLIS);
+  }
+
+  /** Creates a service that, while listening, looks this often for other processes' records. */
+  public ControlService(Environment environment, ControlStore store, long pollIntervalMillis) {
+    this.environment = environment;
+    this.store = store;
+    this.worker = environment.createWorker("control");
+    this.pollIntervalMillis = pollIntervalMillis;
+    this.view = store.getView();
+  }
+
+  public FleetView getView() {
+    return view;
+  }
+
+  /** Calls {@code listener} after each change of {@link #getView}. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Connects to a depot. The handler's frames must not start with a zero byte. */
+  public Connection connect(Address address, ConnectionHandler handler) {
+    return openChannel(address, handler);
+  }
+
+  /** Listens. A handler is created when a peer sends its first frame that is not for control. */
+  public CompletableFuture<Listener> listen(
+      Address address, Supplier<ConnectionHandler> handlerFactory) {
+    return environment
+        .getTransport()
+        .listen(
+            () -> view.getCredentials(),
+            address,
+            () -> registerChannel(ControlChannel.createIncoming(this, handlerFactory)))
+        .thenApply(this::startServing);
+  }
+
+  /** Completes when this site holds every record that the peer had when they connected. */
+  public CompletableFuture<Void> awaitExchange(Connection connection) {
+    return ((ControlChannel) connection).getExchange().getCompletion();
+  }
+
+  /** Tells the fleet where this depot serves. */
+  public void announceAddress(Address address) {
+    announcer = new AddressAnnouncer(this, address);
+    announcer.announceIfChanged();
+  }
+
+  /** Answers ballots from now on. A depot calls it once it has tried to catch up. */
+  public void enableVoting() {
+    votingEnabled.complete(null);
+  }
+
+  /** Answers snapshot requests from now on. Closing this service closes {@code server}. */
+  public void serveSnapshots(SnapshotServer server) {
+    snapshotServer = server;
+  }
+
+  /** Downloads the peer's snapshot into {@code file}, keeping each chunk that it already holds. */
+  public CompletableFuture<Path> downloadSnapshot(
+      Connection connection, Path file, TransferProgress progress) {
+    return ((ControlChannel) connection).getSnapshots().startDownload(file, progress);
+  }
+
+  /** Connects for control records, votes or a snapshot only. Completes after the exchange. */
+  public CompletableFuture<Connection> openSession(Address address) {
+    ControlChannel channel = openChannel(address, null);
+    return channel.getExchange().getCompletion().thenApply(unused -> channel);
+  }
+
+  /** Closes the listeners and the connections. The store stays open. */
+  @Override
+  public void close() {
+    isClosed = true;
+    if (pollTimer != null) {
+      pollTimer.cancel();
+    }
+    if (maintenance != null) {
+      maintenance.close();
+    }
+    sockets.forEach(Listener::close);
+    List.copyOf(channels).forEach(ControlChannel::close);
+    if (snapshotServer != null) {
+      snapshotServer.close();
+    }
+  }
+
+  ControlChannel openChannel(Address address, @Nullable ConnectionHandler handler) {
+    ControlChannel channel = registerChannel(ControlChannel.createOutgoing(this, handler));
+    channel.attachConnection(
+        environment.getTransport().connect(view.getCredentials(), address, channel));
+    return channel;
+  }
+
+  void removeChannel(ControlChannel channel) {
+    channels.remove(channel);
+  }
+
+  /** Runs a task on the store, then adopts the records that it added or noticed. */
+  <T> CompletableFuture<T> submitTask(Supplier<T> task) {
+    return submitTask(task, result -> {});
+  }
+
+  /** Also calls {@code beforeAdoption} with the result, before any record is forwarded. */
+  <T> CompletableFuture<T> submitTask(Supplier<T> task, Consumer<T> beforeAdoption) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new SynclineException("the node is shutting down"));
+    }
+    return worker
+        .submit(task)
+        .thenApply(
+            result -> {
+              beforeAdoption.accept(result);
+              adoptView(store.getView());
+              return result;
+            });
+  }
+
+  /** Logs the failure of work that no caller awaits and that is retried. */
+  void logFailure(String activity, RuntimeException failure) {
+    if (!isClosed) {
+      LoggerFactory.getLogger(ControlService.class)
+          .warn("cannot {}: {}", activity, failure.getMessage());
+    }
+  }
+
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  ControlStore getStore() {
+    return store;
+  }
+
+  CompletableFuture<Void> awaitVotingEnabled() {
+    return votingEnabled;
+  }
+
+  @Nullable SnapshotServer getSnapshotServer() {
+    return snapshotServer;
+  }
+
+  private ControlChannel registerChannel(ControlChannel channel) {
+    channels.add(channel);
+    return channel;
+  }
+
+  private Listener startServing(Listener socket) {
+    sockets.add(socket);
+    if (isClosed) {
+      socket.close();
+    } else if (pollTimer == null) {
+      schedulePoll();
+      if (store.getIdentity().role() == Role.HEADQUARTERS) {
+        maintenance = new AuthorityMaintenance(this);
+        maintenance.start();
+      }
+    }
+    return socket;
+  }
+
+  private void schedulePoll() {
+    if (!isClosed) {
+      pollTimer = environment.getEventLoop().schedule(pollIntervalMillis, this::pollStore);
+    }
+  }
+
+  private void pollStore() {
+    Futures.handleOutcome(
+        submitTask(store::refreshView).whenComplete((result, failure) -> schedulePoll()),
+        latest -> announceIfChanged(),
+        failure -> logFailure("read the control records", failure));
+  }
+
+  private void announceIfChanged() {
+    if (announcer != null) {
+      announcer.announceIfChanged();
+    }
+  }
+
+  private void adoptView(FleetView latest) {
+    if (isClosed || latest.getPosition().sequence() <= view.getPosition().sequence()) {
+      return;
+    }
+    view = latest;
+    for (ControlChannel channel : List.copyOf(channels)) {
+      channel.onViewChange(latest);
+    }
+    List.copyOf(listeners).forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,230 @@
+package io.syncline.sync.control;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Migration;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.control.ControlProto.Records;
+import io.syncline.sync.control.ControlProto.Signed;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Signer;
+import io.syncline.sync.security.SiteCertificate;
+import io.syncline.sync.security.SiteIdentity;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * A site's signed records, in {@code control.db}. Thread-safe, and safe across processes. Every
+ * method but the getters blocks on the file.
+ */
+public final class ControlStore implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Database database;
+  private final RecordTable table;
+  private final CredentialsFile identityFile;
+  private volatile FleetView view;
+
+  private ControlStore(Database database, CredentialsFile identityFile) {
+    this.database = database;
+    this.table = new RecordTable(database);
+    this.identityFile = identityFile;
+    this.view = new FleetView(identityFile.credentials());
+  }
+
+  /** Creates a store that holds the site's own enrolment. */
+  public static ControlStore create(Path file, CredentialsFile identityFile, Clock clock) {
+    try (Database database = Database.create(file, clock)) {
+      database.runInTransaction(
+          () -> {
+            RecordTable.createTable(database);
+            database.executeScript(
+                "CREATE TABLE local_state(name TEXT PRIMARY KEY, value BLOB NOT NULL);"
+                    + "PRAGMA user_version = "
+                    + FORMAT_VERSION);
+            byte[] enrolment = identityFile.enrolmentRecord().toByteArray();
+            new RecordTable(database).appendRecord(ControlRecord.decodeRecord(enrolment));
+          });
+    }
+    return open(file, identityFile, clock);
+  }
+
+  public static ControlStore open(Path file, CredentialsFile identityFile, Clock clock) {
+    Database database = Database.open(file, clock);
+    try {
+      int version = (int) database.queryLong("PRAGMA user_version");
+      FileFailures.checkFormatVersion(file, version, FORMAT_VERSION);
+      ControlStore store = new ControlStore(database, identityFile);
+      store.refreshView();
+      return store;
+    } catch (RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  /** Returns the view as of this object's last write or {@link #refreshView}. */
+  public FleetView getView() {
+    return view;
+  }
+
+  public SiteIdentity getIdentity() {
+    return identityFile.getIdentity();
+  }
+
+  /** Reads what other processes have stored. Costs one lookup if there is nothing. */
+  public synchronized FleetView refreshView() {
+    view = database.callInSnapshot(() -> table.advanceView(view));
+    return view;
+  }
+
+  /** Returns the addresses given at enrolment, then those that other depots announced. */
+  public List<Address> getDepotAddresses() {
+    Set<Address> addresses = new LinkedHashSet<>(identityFile.depotAddresses());
+    for (DepotInfo depot : view.getDepots()) {
+      if (depot.address() != null && !depot.identity().equals(getIdentity())) {
+        addresses.add(depot.address());
+      }
+    }
+    return List.copyOf(addresses);
+  }
+
+  /** Returns every enrolled site, by site id. */
+  public synchronized List<EnrolledSite> listSites() {
+    refreshView();
+    return table.listCertificates().stream().map(this::describeSite).toList();
+  }
+
+  public synchronized Optional<EnrolledSite> findSite(int siteId) {
+    refreshView();
+    return table.findCertificate(siteId).map(this::describeSite);
+  }
+
+  /** Finds a site by name. A revoked site's name can be enrolled again; the new site wins. */
+  public synchronized Optional<EnrolledSite> findSite(String name) {
+    refreshView();
+    return table.findCertificates(name).stream()
+        .map(this::describeSite)
+        .min(Comparator.comparing(EnrolledSite::isRevoked));
+  }
+
+  /** Returns the published migrations above {@code afterVersion}, in order. */
+  public synchronized List<Migration> listMigrations(int afterVersion) {
+    List<Migration> migrations = new ArrayList<>();
+    for (ControlRecord record : table.readMigrations(afterVersion)) {
+      migrations.add(Migration.decode(record.body().getChainEntry().getMigration().toByteArray()));
+    }
+    return migrations;
+  }
+
+  /** Encodes all records for {@link #importRecords}. */
+  public synchronized byte[] exportRecords() {
+    Records.Builder records = Records.newBuilder();
+    table.readAllRecords().forEach(record -> records.addRecords(record.signed()));
+    return records.build().toByteArray();
+  }
+
+  /** Verifies and stores the records that another site exported. */
+  public void importRecords(byte[] encoded) {
+    addRecords(Messages.parseMessage(Records.parser(), encoded).getRecordsList());
+  }
+
+  @Override
+  public synchronized void close() {
+    database.close();
+  }
+
+  /** Verifies and stores all of {@code records} or none. Returns their sequences. */
+  BitSet addRecords(List<Signed> records) {
+    return callInTransaction(
+        initialView -> {
+          BitSet sequences = new BitSet();
+          FleetView currentView = initialView;
+          for (Signed signed : records) {
+            ControlRecord record = ControlRecord.fromSigned(signed);
+            long sequence = table.findSequence(record);
+            if (sequence == 0) {
+              // Advancing the view is not free, and only these kinds depend on earlier records.
+              if (record.getKind().isChainEntry() || isFromUnknownDepot(record, currentView)) {
+                currentView = table.advanceView(currentView);
+              }
+              sequence = appendVerifiedRecord(record, currentView);
+            }
+            sequences.set(Math.toIntExact(sequence));
+          }
+          return sequences;
+        });
+  }
+
+  /** Runs {@code work} on the latest view, excluding every other writer of any process. */
+  synchronized <T> T callInTransaction(Function<FleetView, T> work) {
+    T result = database.callInTransaction(() -> work.apply(table.advanceView(view)));
+    refreshView();
+    return result;
+  }
+
+  synchronized <T> T callWithTable(Function<RecordTable, T> work) {
+    return work.apply(table);
+  }
+
+  /** Stores a record that this site has just signed. Call it inside a transaction. */
+  synchronized void appendOwnRecord(ControlRecord record) {
+    if (table.findSequence(record) == 0) {
+      table.appendRecord(record);
+    }
+  }
+
+  /** Returns a value that is not replicated, or an empty array. */
+  synchronized byte[] readLocalState(String name) {
+    return database
+        .queryFirst("SELECT value FROM local_state WHERE name = ?", row -> row.getBytes(0), name)
+        .orElse(new byte[0]);
+  }
+
+  synchronized void writeLocalState(String name, byte[] value) {
+    database.execute("INSERT OR REPLACE INTO local_state VALUES (?, ?)", name, value);
+  }
+
+  Path getDirectory() {
+    return DurableFiles.getParentDirectory(database.getFile());
+  }
+
+  Signer getAuthoritySigner() {
+    Signer authority = identityFile.authority();
+    if (authority == null) {
+      throw new SynclineException(
+          "%s is %s and has no authority key; run this command on the directory of headquarters"
+              .formatted(getDirectory(), getIdentity()));
+    }
+    return authority;
+  }
+
+  private static boolean isFromUnknownDepot(ControlRecord record, FleetView view) {
+    return record.getKind() == RecordKind.ADDRESS
+        && view.findDepotKey(record.getSubject()).isEmpty();
+  }
+
+  private long appendVerifiedRecord(ControlRecord record, FleetView currentView) {
+    RecordVerifier.verifyRecord(record, currentView);
+    if (record.getKind().isChainEntry()) {
+      RecordVerifier.checkChainLink(record, currentView);
+    }
+    return table.appendRecord(record);
+  }
+
+  private EnrolledSite describeSite(SiteCertificate certificate) {
+    SiteIdentity identity = certificate.identity();
+    return new EnrolledSite(
+        identity, view.isRevoked(identity.siteId()), certificate.expiryMillis());
+  }
+}

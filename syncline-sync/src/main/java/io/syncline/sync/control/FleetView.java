@@ -1,0 +1,160 @@
+package io.syncline.sync.control;
+
+import io.syncline.core.codec.Hash;
+import io.syncline.sync.control.ControlProto.ChainEntry;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.Credentials;
+import io.syncline.sync.security.SiteCertificate;
+import io.syncline.sync.security.VerifyingKey;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the control records say at one moment. It holds no device but the site itself, so its size
+ * follows the depots and the revocations. Immutable once constructed.
+ */
+public final class FleetView {
+  private final SortedMap<Integer, SiteCertificate> depotCertificates = new TreeMap<>();
+  private final Map<Integer, ControlRecord> addressRecords = new HashMap<>();
+  private final Set<Integer> revokedSiteIds = new HashSet<>();
+  private final List<SkippedPredecessor> skippedPredecessors = new ArrayList<>();
+  private final List<DepotInfo> depots = new ArrayList<>();
+  private final StorePosition position;
+  private Credentials credentials;
+  private ChainEntry chainHead = ChainEntry.getDefaultInstance();
+  private Hash chainHash = Hash.ZERO;
+
+  FleetView(Credentials credentials) {
+    this.credentials = credentials;
+    this.position = StorePosition.EMPTY;
+  }
+
+  /** Creates the view that {@code previous} becomes with {@code records}. */
+  FleetView(FleetView previous, List<ControlRecord> records, StorePosition position) {
+    this.position = position;
+    credentials = previous.credentials;
+    chainHead = previous.chainHead;
+    chainHash = previous.chainHash;
+    depotCertificates.putAll(previous.depotCertificates);
+    addressRecords.putAll(previous.addressRecords);
+    revokedSiteIds.addAll(previous.revokedSiteIds);
+    skippedPredecessors.addAll(previous.skippedPredecessors);
+    for (ControlRecord record : records) {
+      applyRecord(record);
+    }
+    for (SiteCertificate certificate : depotCertificates.values()) {
+      int siteId = certificate.identity().siteId();
+      if (!isRevoked(siteId)) {
+        depots.add(
+            new DepotInfo(certificate.identity(), certificate.verifyingKey(), findAddress(siteId)));
+      }
+    }
+  }
+
+  /** Returns the unrevoked depots, headquarters included, by site id. */
+  public List<DepotInfo> getDepots() {
+    return Collections.unmodifiableList(depots);
+  }
+
+  /** Finds a depot's key. A revoked depot keeps it, since others still relay its streams. */
+  public Optional<VerifyingKey> findDepotKey(int siteId) {
+    SiteCertificate certificate = depotCertificates.get(siteId);
+    return certificate == null ? Optional.empty() : Optional.of(certificate.verifyingKey());
+  }
+
+  public boolean isRevoked(int siteId) {
+    return revokedSiteIds.contains(siteId);
+  }
+
+  /** Returns the latest published schema version that this site knows. */
+  public int getSchemaVersion() {
+    return chainHead.getSchemaVersion();
+  }
+
+  public List<SkippedPredecessor> getSkippedPredecessors() {
+    return Collections.unmodifiableList(skippedPredecessors);
+  }
+
+  /** Returns the unrevoked depots that vote on the next publication, besides headquarters. */
+  public List<Integer> getVoterIds() {
+    return chainHead.getVoterIdsList().stream().filter(siteId -> !isRevoked(siteId)).toList();
+  }
+
+  /** Returns this site's credentials with its newest certificate. */
+  public Credentials getCredentials() {
+    return credentials;
+  }
+
+  ChainEntry getChainHead() {
+    return chainHead;
+  }
+
+  int getChainLength() {
+    return chainHead.getPosition();
+  }
+
+  Hash getChainHash() {
+    return chainHash;
+  }
+
+  StorePosition getPosition() {
+    return position;
+  }
+
+  @Nullable Address findAddress(int siteId) {
+    ControlRecord record = addressRecords.get(siteId);
+    return record == null ? null : Address.parse(record.body().getDepotAddress().getAddress());
+  }
+
+  long getAddressVersion(int siteId) {
+    ControlRecord record = addressRecords.get(siteId);
+    return record == null ? 0 : record.body().getDepotAddress().getVersion();
+  }
+
+  private void applyRecord(ControlRecord record) {
+    switch (record.getKind()) {
+      case MIGRATION, MEMBERSHIP -> {
+        chainHead = record.body().getChainEntry().toBuilder().clearMigration().build();
+        chainHash = record.hash();
+      }
+      case DEVICE_CERTIFICATE -> applyOwnRenewal(record.getCertificate());
+      case DEPOT_CERTIFICATE -> {
+        SiteCertificate certificate = record.getCertificate();
+        depotCertificates.putIfAbsent(record.getSubject(), certificate);
+        applyOwnRenewal(certificate);
+      }
+      case REVOCATION -> revokedSiteIds.add(record.getSubject());
+      case ADDRESS -> applyAddress(record);
+      case SKIP -> {
+        Hash batchHash = Hash.fromBytes(record.body().getSkip().getBatchHash().toByteArray());
+        skippedPredecessors.add(new SkippedPredecessor(record.getSubject(), batchHash));
+      }
+    }
+  }
+
+  private void applyOwnRenewal(SiteCertificate certificate) {
+    if (certificate.isRenewalOf(credentials.certificate())) {
+      credentials = credentials.replaceCertificate(certificate);
+    }
+  }
+
+  /** A restored depot can sign one version twice; the hash then decides, alike on every site. */
+  private void applyAddress(ControlRecord record) {
+    ControlRecord current = addressRecords.get(record.getSubject());
+    int order =
+        Long.compare(
+            record.body().getDepotAddress().getVersion(), getAddressVersion(record.getSubject()));
+    if (current == null || order > 0 || (order == 0 && record.getId() > current.getId())) {
+      addressRecords.put(record.getSubject(), record);
+    }
+  }
+}

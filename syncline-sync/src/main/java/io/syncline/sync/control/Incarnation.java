@@ -1,0 +1,62 @@
+package io.syncline.sync.control;
+
+import io.syncline.core.codec.Hash;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * Tells headquarters whether its directory is the one that it last wrote, or a copy.
+ *
+ * <p>Each operation replaces a marker file and stores that file's content, file key and change time
+ * in {@code control.db}. No file-level copy or restore reproduces all three. A mismatch starts a
+ * new incarnation, which trusts neither its own vote nor the previous one's site ids.
+ */
+final class Incarnation {
+  private static final String MARKER_FILE_NAME = "incarnation";
+  private static final String ID_STATE_NAME = "incarnation_id";
+  private static final String FINGERPRINT_STATE_NAME = "incarnation_fingerprint";
+
+  private Incarnation() {}
+
+  /** Returns the id of this copy, and makes every copy taken earlier detectably stale. */
+  static long confirmIncarnation(ControlStore store, RandomGenerator random) {
+    Path markerFile = store.getDirectory().resolve(MARKER_FILE_NAME);
+    return store.callInTransaction(
+        view -> {
+          if (!Files.exists(markerFile)
+              || !Arrays.equals(
+                  computeFingerprint(markerFile), store.readLocalState(FINGERPRINT_STATE_NAME))) {
+            store.writeLocalState(ID_STATE_NAME, generateToken(random));
+          }
+          DurableFiles.writePrivateFile(markerFile, output -> output.write(generateToken(random)));
+          store.writeLocalState(FINGERPRINT_STATE_NAME, computeFingerprint(markerFile));
+          return ByteBuffer.wrap(store.readLocalState(ID_STATE_NAME)).getLong();
+        });
+  }
+
+  private static byte[] generateToken(RandomGenerator random) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(random.nextLong()).array();
+  }
+
+  private static byte[] computeFingerprint(Path file) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      String location =
+          file.getFileSystem().supportedFileAttributeViews().contains("unix")
+              ? Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "unix:ctime")
+              : file.toRealPath() + " " + attributes.creationTime();
+      return (location + " " + Hash.compute(Files.readAllBytes(file)))
+          .getBytes(StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("read", file, e);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.syncline.sync.control;
+
+import io.syncline.sync.security.SiteCertificate;
+import io.syncline.sync.security.SiteIdentity;
+import java.time.Instant;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a peer with a certificate of this fleet may use a connection. */
+final class PeerAuthorizer {
+  private PeerAuthorizer() {}
+
+  /**
+   * Returns why {@code certificate} is refused, or null. Blocks on the store.
+   *
+   * <p>A certificate has expired only if the local clock and the authority's newest record both say
+   * so. Neither a wrong clock nor an absent headquarters can then lock sites out. A site that was
+   * offline during its renewal is accepted on the renewal record.
+   */
+  static @Nullable String findRefusal(
+      SiteCertificate certificate, ControlStore store, long nowMillis) {
+    FleetView view = store.refreshView();
+    SiteIdentity peer = certificate.identity();
+    if (view.isRevoked(peer.siteId())) {
+      return describeRevocation(peer);
+    }
+    Optional<SiteCertificate> known =
+        store.callWithTable(table -> table.findCertificate(peer.siteId()));
+    if (known.isPresent() && !known.get().verifyingKey().equals(certificate.verifyingKey())) {
+      return "%s has the site id of %s; enrol it again and join with the new credentials"
+          .formatted(peer, known.get().identity());
+    }
+    long expiryMillis =
+        Math.max(certificate.expiryMillis(), known.orElse(certificate).expiryMillis());
+    if (expiryMillis < Math.min(nowMillis, view.getPosition().authorityMillis())) {
+      return "the certificate of %s expired at %s and headquarters has not renewed it; enrol it again"
+          .formatted(peer, Instant.ofEpochMilli(expiryMillis));
+    }
+    return null;
+  }
+
+  static String describeRevocation(SiteIdentity site) {
+    return site + " has been revoked; enrol it again and join with the new credentials";
+  }
+}

@@ -1,0 +1,273 @@
+package io.syncline.sync.control;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.SynclineException;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.sync.control.ControlProto.BucketDigests;
+import io.syncline.sync.control.ControlProto.ControlFrame;
+import io.syncline.sync.control.ControlProto.RecordIds;
+import io.syncline.sync.control.ControlProto.Records;
+import io.syncline.sync.control.ControlProto.Signed;
+import io.syncline.sync.control.ControlProto.Summary;
+import io.syncline.sync.control.ControlProto.Vote;
+import io.syncline.sync.runtime.Futures;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of the symmetric exchange of control records.
+ *
+ * <p>Both ends send a summary of constant size. Equal summaries end the exchange. Otherwise the end
+ * with the longer chain sends the rest of it, and differing sets go through {@link SetReconciler}.
+ * Records that arrive later are forwarded. They leave in store order, so dependencies come first.
+ */
+final class RecordExchange {
+  private static final int PROTOCOL_VERSION = 1;
+  private static final int TARGET_FRAME_BYTES = 128 << 10;
+
+  private final ControlService service;
+  private final ControlStore store;
+  private final ControlChannel channel;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final ReplyQueue<Boolean> acknowledgements = new ReplyQueue<>();
+
+  /** The store sequences that the peer is believed to lack. */
+  private final BitSet pendingSequences = new BitSet();
+
+  /** The store sequences that came from the peer and that forwarding has not passed yet. */
+  private final BitSet receivedSequences = new BitSet();
+
+  private Summary ownSummary = Summary.getDefaultInstance();
+  private Phase phase = Phase.AWAITING_SUMMARY;
+  private int forwardedSequence;
+  private int unsentAcknowledgementRequestCount;
+  private boolean isLastFrameOwed;
+  private boolean isReading;
+
+  private enum Phase {
+    AWAITING_SUMMARY,
+    AWAITING_DIGESTS,
+    AWAITING_IDS,
+    FORWARDING
+  }
+
+  RecordExchange(ControlService service, ControlChannel channel) {
+    this.service = service;
+    this.store = service.getStore();
+    this.channel = channel;
+  }
+
+  CompletableFuture<Void> getCompletion() {
+    return completion;
+  }
+
+  /** Completes once the peer has stored every record of the service's current view. */
+  CompletableFuture<Boolean> flushRecords() {
+    CompletableFuture<Boolean> acknowledgement = acknowledgements.expectReply();
+    unsentAcknowledgementRequestCount++;
+    sendPendingRecords();
+    return acknowledgement;
+  }
+
+  void sendSummary(Vote vote) {
+    FleetView view = service.getView();
+    forwardedSequence = Math.toIntExact(view.getPosition().sequence());
+    Summary.Builder summary =
+        Summary.newBuilder()
+            .setProtocolVersion(PROTOCOL_VERSION)
+            .setChainLength(view.getChainLength())
+            .setChainHash(ByteString.copyFrom(view.getChainHash().toBytes()))
+            .setSetDigest(view.getPosition().setDigest());
+    ownSummary = (vote.hasPromised() ? summary.setVote(vote) : summary).build();
+    channel.sendControlFrame(ControlFrame.newBuilder().setSummary(ownSummary));
+  }
+
+  void onSummary(Summary peer) {
+    checkPhase(Phase.AWAITING_SUMMARY);
+    checkProtocolVersion(peer.getProtocolVersion());
+    if (peer.equals(ownSummary)) {
+      phase = Phase.FORWARDING;
+      completion.complete(null);
+      sendPendingRecords();
+    } else {
+      channel.awaitTask(
+          service.submitTask(() -> compareSummary(peer)),
+          difference -> startReconciliation(peer, difference));
+    }
+  }
+
+  void onBucketDigests(BucketDigests digests) {
+    checkPhase(Phase.AWAITING_DIGESTS);
+    phase = Phase.AWAITING_IDS;
+    channel.awaitTask(
+        queryTable(table -> SetReconciler.listDifferingIds(table, digests)),
+        ids -> channel.sendControlFrame(ControlFrame.newBuilder().setRecordIds(ids)));
+  }
+
+  void onRecordIds(RecordIds ids) {
+    checkPhase(Phase.AWAITING_IDS);
+    channel.awaitTask(
+        queryTable(table -> SetReconciler.findMissingSequences(table, ids)),
+        sequences -> {
+          pendingSequences.or(sequences);
+          startForwarding();
+        });
+  }
+
+  void onRecords(Records records) {
+    checkPhase(Phase.FORWARDING);
+    if (records.getRecordsCount() == 0) {
+      finishRecords(records);
+      return;
+    }
+    channel.awaitTask(
+        service.submitTask(() -> store.addRecords(records.getRecordsList()), this::markReceived),
+        sequences -> finishRecords(records));
+  }
+
+  void onAcknowledgement() {
+    acknowledgements.deliverReply(true);
+  }
+
+  void forwardRecords(FleetView view) {
+    int lastSequence = Math.toIntExact(view.getPosition().sequence());
+    if (lastSequence > forwardedSequence) {
+      pendingSequences.set(forwardedSequence + 1, lastSequence + 1);
+      pendingSequences.andNot(receivedSequences);
+      forwardedSequence = lastSequence;
+      sendPendingRecords();
+    }
+  }
+
+  /** Sends one frame at a time, so that a slow peer holds at most one in memory. */
+  void sendPendingRecords() {
+    boolean hasWork =
+        !pendingSequences.isEmpty() || isLastFrameOwed || unsentAcknowledgementRequestCount > 0;
+    if (phase != Phase.FORWARDING || isReading || !hasWork) {
+      return;
+    }
+    if (pendingSequences.isEmpty()) {
+      sendRecords(Map.of());
+    } else if (channel.isWritable()) {
+      isReading = true;
+      BitSet sequences = (BitSet) pendingSequences.clone();
+      Futures.handleOutcome(
+          queryTable(table -> readRecords(table, sequences)),
+          this::sendRecords,
+          channel::abortChannel);
+    }
+  }
+
+  void failWaiters(RuntimeException cause) {
+    completion.completeExceptionally(cause);
+    acknowledgements.failWaiters(cause);
+  }
+
+  /** Runs on the worker. */
+  private Difference compareSummary(Summary peer) {
+    if (channel.getPeer().role().isDepot()) {
+      new Voter(store).learnVote(peer.getVote());
+    }
+    return store.callWithTable(
+        table -> {
+          Hash peerHash = Hash.fromBytes(peer.getChainHash().toByteArray());
+          if (table
+              .findChainEntry(peer.getChainLength())
+              .filter(entry -> !entry.hash().equals(peerHash))
+              .isPresent()) {
+            throw RecordVerifier.createForkError(peer.getChainLength());
+          }
+          boolean isSetEqual = peer.getSetDigest() == ownSummary.getSetDigest();
+          return new Difference(
+              table.listChainSequences(peer.getChainLength()),
+              isSetEqual ? null : SetReconciler.computeDigests(table));
+        });
+  }
+
+  private void startReconciliation(Summary peer, Difference difference) {
+    difference.chainSequences().forEach(next -> pendingSequences.set(Math.toIntExact(next)));
+    if (difference.digests() != null) {
+      phase = Phase.AWAITING_DIGESTS;
+      channel.sendControlFrame(ControlFrame.newBuilder().setBucketDigests(difference.digests()));
+      return;
+    }
+    startForwarding();
+    if (peer.getChainLength() <= ownSummary.getChainLength()) {
+      completion.complete(null);
+    }
+  }
+
+  private void startForwarding() {
+    phase = Phase.FORWARDING;
+    isLastFrameOwed = true;
+    sendPendingRecords();
+  }
+
+  private void markReceived(BitSet sequences) {
+    receivedSequences.or(sequences);
+    pendingSequences.andNot(sequences);
+  }
+
+  private void finishRecords(Records records) {
+    if (records.getRequestsAcknowledgement()) {
+      channel.sendControlFrame(ControlFrame.newBuilder().setIsStored(true));
+    }
+    if (records.getIsLast()) {
+      completion.complete(null);
+    }
+  }
+
+  private static Map<Integer, Signed> readRecords(RecordTable table, BitSet sequences) {
+    Map<Integer, Signed> records = new LinkedHashMap<>();
+    int byteCount = 0;
+    int sequence = sequences.nextSetBit(0);
+    while (sequence >= 0 && byteCount < TARGET_FRAME_BYTES) {
+      Signed record = table.readRecord(sequence).signed();
+      records.put(sequence, record);
+      byteCount += record.getSerializedSize();
+      sequence = sequences.nextSetBit(sequence + 1);
+    }
+    return records;
+  }
+
+  private void sendRecords(Map<Integer, Signed> recordsBySequence) {
+    isReading = false;
+    recordsBySequence.keySet().forEach(pendingSequences::clear);
+    Records.Builder records = Records.newBuilder().addAllRecords(recordsBySequence.values());
+    if (pendingSequences.isEmpty()) {
+      records.setIsLast(true).setRequestsAcknowledgement(unsentAcknowledgementRequestCount > 0);
+      unsentAcknowledgementRequestCount = Math.max(0, unsentAcknowledgementRequestCount - 1);
+      isLastFrameOwed = false;
+    }
+    channel.sendControlFrame(ControlFrame.newBuilder().setRecords(records));
+    sendPendingRecords();
+  }
+
+  private <T> CompletableFuture<T> queryTable(Function<RecordTable, T> query) {
+    return service.submitTask(() -> store.callWithTable(query));
+  }
+
+  private void checkPhase(Phase expectedPhase) {
+    if (phase != expectedPhase) {
+      throw new MalformedDataException(
+          "received a control frame for phase %s in phase %s".formatted(expectedPhase, phase));
+    }
+  }
+
+  private static void checkProtocolVersion(int peerVersion) {
+    if (peerVersion != PROTOCOL_VERSION) {
+      throw new SynclineException(
+          "the sites speak control protocol versions %d and %d; upgrade the older Syncline"
+              .formatted(PROTOCOL_VERSION, peerVersion));
+    }
+  }
+
+  /** What a peer's summary shows. The digests are null if the sets are equal. */
+  private record Difference(List<Long> chainSequences, @Nullable BucketDigests digests) {}
+}

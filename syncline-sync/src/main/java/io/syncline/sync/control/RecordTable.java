@@ -1,0 +1,161 @@
+package io.syncline.sync.control;
+
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.control.ControlProto.RecordBody;
+import io.syncline.sync.security.SiteCertificate;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/** The SQL of the {@code records} table. Rows are only appended, dependencies first. */
+final class RecordTable {
+  private static final String IN_CHAIN = "kind IN ('MIGRATION', 'MEMBERSHIP')";
+  private static final String IS_CERTIFICATE =
+      "kind IN ('DEVICE_CERTIFICATE', 'DEPOT_CERTIFICATE')";
+
+  private final Database database;
+
+  RecordTable(Database database) {
+    this.database = database;
+  }
+
+  static void createTable(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE records(
+          sequence INTEGER PRIMARY KEY, id INTEGER NOT NULL UNIQUE, kind TEXT NOT NULL,
+          subject INTEGER NOT NULL, name TEXT, schema_version INTEGER,
+          set_digest INTEGER NOT NULL, authority_millis INTEGER NOT NULL, encoded BLOB NOT NULL);
+        CREATE INDEX records_by_subject ON records(kind, subject, id);
+        CREATE INDEX records_by_name ON records(name) WHERE name IS NOT NULL;
+        """);
+  }
+
+  StorePosition readPosition() {
+    return database
+        .queryFirst(
+            "SELECT sequence, set_digest, authority_millis FROM records"
+                + " ORDER BY sequence DESC LIMIT 1",
+            row -> new StorePosition(row.getLong(0), row.getLong(1), row.getLong(2)))
+        .orElse(StorePosition.EMPTY);
+  }
+
+  /** Returns the record's sequence, or 0 if it is not stored. */
+  long findSequence(ControlRecord record) {
+    return database.queryLong("SELECT sequence FROM records WHERE id = ?", record.getId());
+  }
+
+  /** Appends a record that is not stored yet, and returns its sequence. */
+  long appendRecord(ControlRecord record) {
+    StorePosition position = readPosition().addRecord(record);
+    RecordBody body = record.body();
+    database.execute(
+        "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        position.sequence(),
+        record.getId(),
+        record.getKind().name(),
+        record.getSubject(),
+        body.hasCertificate() ? body.getCertificate().getName() : null,
+        body.hasChainEntry() ? body.getChainEntry().getSchemaVersion() : null,
+        position.setDigest(),
+        position.authorityMillis(),
+        record.signed().toByteArray());
+    return position.sequence();
+  }
+
+  /** Returns {@code view} with all later records applied. Call it inside a transaction. */
+  FleetView advanceView(FleetView view) {
+    StorePosition position = readPosition();
+    long sequence = view.getPosition().sequence();
+    if (position.sequence() == sequence) {
+      return view;
+    }
+    List<ControlRecord> records =
+        queryRecords(
+            """
+            sequence IN (
+              SELECT sequence FROM records INDEXED BY records_by_subject
+                WHERE kind IN ('DEPOT_CERTIFICATE', 'REVOCATION', 'ADDRESS', 'SKIP')
+              UNION ALL SELECT sequence FROM records
+                WHERE kind = 'DEVICE_CERTIFICATE' AND subject = ?
+              UNION ALL SELECT max(sequence) FROM records INDEXED BY records_by_subject WHERE %s)
+            AND +sequence > ?"""
+                .formatted(IN_CHAIN),
+            view.getCredentials().getIdentity().siteId(),
+            sequence);
+    return new FleetView(view, records, position);
+  }
+
+  ControlRecord readRecord(long sequence) {
+    return queryRecords("sequence = ?", sequence).get(0);
+  }
+
+  List<ControlRecord> readAllRecords() {
+    return queryRecords("true");
+  }
+
+  Optional<ControlRecord> findChainEntry(int position) {
+    return queryRecords(IN_CHAIN + " AND subject = ?", position).stream().findFirst();
+  }
+
+  List<Long> listChainSequences(int afterPosition) {
+    return database.queryList(
+        "SELECT sequence FROM records WHERE " + IN_CHAIN + " AND subject > ?",
+        row -> row.getLong(0),
+        afterPosition);
+  }
+
+  List<ControlRecord> readMigrations(int afterVersion) {
+    return queryRecords("kind = 'MIGRATION' AND schema_version > ?", afterVersion);
+  }
+
+  /** Calls {@code consumer} with the id and the sequence of each record outside the chain. */
+  void forEachSetMember(BiConsumer<Long, Long> consumer) {
+    database.forEachRow(
+        "SELECT id, sequence FROM records INDEXED BY records_by_subject WHERE NOT " + IN_CHAIN,
+        row -> consumer.accept(row.getLong(0), row.getLong(1)));
+  }
+
+  BitSet readEnrolledSiteIds() {
+    BitSet siteIds = new BitSet();
+    database.forEachRow(
+        "SELECT subject FROM records WHERE " + IS_CERTIFICATE, row -> siteIds.set(row.getInt(0)));
+    return siteIds;
+  }
+
+  /** Returns each site's newest certificate, by site id. */
+  List<SiteCertificate> listCertificates() {
+    return selectNewest(queryRecords(IS_CERTIFICATE));
+  }
+
+  List<SiteCertificate> findCertificates(String name) {
+    return selectNewest(queryRecords("name = ?", name));
+  }
+
+  Optional<SiteCertificate> findCertificate(int siteId) {
+    return selectNewest(queryRecords(IS_CERTIFICATE + " AND subject = ?", siteId)).stream()
+        .findFirst();
+  }
+
+  private static List<SiteCertificate> selectNewest(List<ControlRecord> records) {
+    Map<Integer, SiteCertificate> newest = new TreeMap<>();
+    for (ControlRecord record : records) {
+      newest.merge(
+          record.getSubject(),
+          record.getCertificate(),
+          (first, second) -> second.isRenewalOf(first) ? second : first);
+    }
+    return List.copyOf(newest.values());
+  }
+
+  /** The unary plus keeps the planner from scanning the table to avoid a sort. */
+  private List<ControlRecord> queryRecords(String condition, Object... parameters) {
+    return database.queryList(
+        "SELECT encoded FROM records WHERE " + condition + " ORDER BY +sequence",
+        row -> ControlRecord.decodeRecord(row.getBytes(0)),
+        parameters);
+  }
+}

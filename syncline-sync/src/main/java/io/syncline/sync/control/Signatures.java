@@ -1,0 +1,25 @@
+package io.syncline.sync.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.syncline.sync.control.ControlProto.Signed;
+import io.syncline.sync.security.Signer;
+import io.syncline.sync.security.VerifyingKey;
+
+/** Signs and verifies the {@link Signed} envelope. */
+final class Signatures {
+  private Signatures() {}
+
+  static Signed signBody(String purpose, MessageLite body, Signer signer) {
+    byte[] encoded = body.toByteArray();
+    return Signed.newBuilder()
+        .setBody(ByteString.copyFrom(encoded))
+        .setSignature(ByteString.copyFrom(signer.sign(purpose, encoded)))
+        .build();
+  }
+
+  static boolean verifyBody(String purpose, Signed signed, VerifyingKey key) {
+    return key.verifySignature(
+        purpose, signed.getBody().toByteArray(), signed.getSignature().toByteArray());
+  }
+}

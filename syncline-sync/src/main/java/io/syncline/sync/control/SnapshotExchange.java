@@ -1,0 +1,82 @@
+package io.syncline.sync.control;
+
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.sync.control.ControlProto.ControlFrame;
+import io.syncline.sync.snapshot.SnapshotDownload;
+import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
+import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
+import io.syncline.sync.snapshot.SnapshotServer;
+import io.syncline.sync.snapshot.SnapshotUpload;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Routes one connection's snapshot frames to its download or its upload. */
+final class SnapshotExchange {
+  private final ControlService service;
+  private final ControlChannel channel;
+  private @Nullable SnapshotDownload download;
+  private @Nullable SnapshotUpload upload;
+  private @Nullable RuntimeException failure;
+
+  SnapshotExchange(ControlService service, ControlChannel channel) {
+    this.service = service;
+    this.channel = channel;
+  }
+
+  CompletableFuture<Path> startDownload(Path file, TransferProgress progress) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    download =
+        new SnapshotDownload(
+            service.getEnvironment(),
+            channel,
+            request ->
+                channel.sendControlFrame(ControlFrame.newBuilder().setSnapshotRequest(request)),
+            file,
+            progress);
+    return download.startDownload();
+  }
+
+  void onResponse(SnapshotResponse response) {
+    if (download == null) {
+      throw new MalformedDataException("received a snapshot frame without a request");
+    }
+    download.onResponse(response);
+  }
+
+  void onRequest(SnapshotRequest request) {
+    SnapshotServer server = service.getSnapshotServer();
+    if (server == null) {
+      String reason = service.getStore().getIdentity() + " has no snapshot to serve yet";
+      sendResponse(SnapshotResponse.newBuilder().setFailure(reason).build());
+      return;
+    }
+    if (upload == null) {
+      upload = new SnapshotUpload(server, channel, this::sendResponse);
+    }
+    upload.onRequest(request);
+  }
+
+  void onWritable() {
+    if (upload != null) {
+      upload.sendChunks();
+    }
+  }
+
+  void failTransfers(RuntimeException cause) {
+    failure = cause;
+    if (upload != null) {
+      upload.releaseSnapshot();
+    }
+    if (download != null) {
+      download.abortDownload(cause);
+    }
+  }
+
+  private void sendResponse(SnapshotResponse response) {
+    channel.sendControlFrame(ControlFrame.newBuilder().setSnapshotResponse(response));
+  }
+}

@@ -1,0 +1,65 @@
+package io.syncline.sync.control;
+
+import io.syncline.sync.control.ControlProto.Signed;
+import io.syncline.sync.control.ControlProto.Vote;
+
+/**
+ * A site's durable Paxos acceptor for the position that follows its chain.
+ *
+ * <p>The state is the highest ballot seen and the highest ballot with an entry. Both are signed, so
+ * voters relay them and one that lost its disk learns them back. Recording an entry below the
+ * promise is safe: the proposer counts a vote only if the promise equals its own ballot.
+ */
+final class Voter {
+  private static final String STATE_NAME = "vote";
+
+  private final ControlStore store;
+
+  Voter(ControlStore store) {
+    this.store = store;
+  }
+
+  Vote readVote(FleetView view) {
+    Vote vote = Messages.parseMessage(Vote.parser(), store.readLocalState(STATE_NAME));
+    int position = view.getChainLength() + 1;
+    return vote.getPosition() == position ? vote : Vote.newBuilder().setPosition(position).build();
+  }
+
+  /** Records a ballot durably, unless it is for another position, and returns the state. */
+  Vote castVote(Signed signed) {
+    Ballot ballot = Ballot.verifyBallot(signed, store.getView().getCredentials().authorityKey());
+    return store.callInTransaction(
+        view -> {
+          Vote previous = readVote(view);
+          Vote vote = joinBallot(previous, ballot);
+          if (!vote.equals(previous)) {
+            store.writeLocalState(STATE_NAME, vote.toByteArray());
+          }
+          return vote;
+        });
+  }
+
+  void learnVote(Vote peerVote) {
+    if (peerVote.hasAccepted()) {
+      castVote(peerVote.getAccepted());
+    }
+    if (peerVote.hasPromised()) {
+      castVote(peerVote.getPromised());
+    }
+  }
+
+  private static Vote joinBallot(Vote vote, Ballot ballot) {
+    if (ballot.body().getPosition() != vote.getPosition()) {
+      return vote;
+    }
+    Vote.Builder joined = vote.toBuilder();
+    if (ballot.getNumber() > Ballot.fromSigned(vote.getPromised()).getNumber()) {
+      joined.setPromised(ballot.signed());
+    }
+    if (ballot.body().hasEntry()
+        && ballot.getNumber() > Ballot.fromSigned(vote.getAccepted()).getNumber()) {
+      joined.setAccepted(ballot.signed());
+    }
+    return joined.build();
+  }
+}

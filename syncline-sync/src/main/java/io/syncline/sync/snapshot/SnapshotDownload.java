@@ -1,0 +1,239 @@
+package io.syncline.sync.snapshot;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop.Timer;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.runtime.TransportException.Reason;
+import io.syncline.sync.runtime.Worker;
+import io.syncline.sync.snapshot.SnapshotProto.Chunk;
+import io.syncline.sync.snapshot.SnapshotProto.Manifest;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
+import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
+import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiver's end of a snapshot transfer. It requests only the chunks whose hashes differ from
+ * what the file holds, so it resumes after a crash, at another depot or from a newer snapshot
+ * without any record of its progress. Confined to the event loop.
+ */
+public final class SnapshotDownload {
+  static final int WINDOW_CHUNK_COUNT = 16;
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 10_000;
+  private static final int MAX_SILENT_INTERVAL_COUNT = 4;
+
+  /** Syncing on the way overlaps the disk with the network and leaves little for the end. */
+  private static final int SYNC_INTERVAL_CHUNK_COUNT = 64;
+
+  private final Environment environment;
+  private final Connection connection;
+  private final Consumer<SnapshotRequest> sender;
+  private final Path path;
+  private final TransferProgress progress;
+  private final Worker fileWorker;
+  private final ChunkWorkers chunkWorkers;
+  private final CompletableFuture<Path> result = new CompletableFuture<>();
+  private final Queue<Integer> missingIndexes = new ArrayDeque<>();
+  private final Set<Integer> requestedIndexes = new HashSet<>();
+  private @Nullable Manifest manifest;
+  private @Nullable ChunkedFile file;
+  private @Nullable RuntimeException failure;
+  private Timer heartbeatTimer = () -> {};
+  private int runningTaskCount;
+  private int writingCount;
+  private int writtenCount;
+  private long doneByteCount;
+
+  public SnapshotDownload(
+      Environment environment,
+      Connection connection,
+      Consumer<SnapshotRequest> sender,
+      Path path,
+      TransferProgress progress) {
+    this.environment = environment;
+    this.connection = connection;
+    this.sender = sender;
+    this.path = path;
+    this.progress = progress;
+    this.fileWorker = environment.createWorker("snapshot");
+    this.chunkWorkers = new ChunkWorkers(environment);
+  }
+
+  /** Completes, also with a failure, only when no task writes the file any more. */
+  public CompletableFuture<Path> startDownload() {
+    scheduleHeartbeat(0);
+    runTask(
+        fileWorker.submit(() -> Files.exists(path)),
+        isResuming ->
+            sendRequest(
+                SnapshotRequest.newBuilder()
+                    .setManifest(ManifestRequest.newBuilder().setIsResuming(isResuming))));
+    return result;
+  }
+
+  public void onResponse(SnapshotResponse response) {
+    if (failure != null || result.isDone()) {
+      return;
+    }
+    switch (response.getKindCase()) {
+      case MANIFEST -> openFile(response.getManifest());
+      case CHUNK -> writeChunk(response.getChunk());
+      case FAILURE -> abortDownload(createFailure(response.getFailure()));
+      case IS_HEARTBEAT -> {}
+      case KIND_NOT_SET -> throw new MalformedDataException("unknown kind of snapshot response");
+    }
+  }
+
+  public void abortDownload(RuntimeException cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+    if (runningTaskCount == 0 && !result.isDone()) {
+      closeFile();
+      result.completeExceptionally(failure);
+    }
+  }
+
+  private void openFile(Manifest received) {
+    long byteCount = received.getByteCount();
+    if (manifest != null
+        || byteCount < 0
+        || ChunkedFile.countChunks(byteCount) != received.getChunkHashesCount()) {
+      throw new MalformedDataException(
+          "unexpected snapshot manifest: byteCount=%d, chunkCount=%d"
+              .formatted(byteCount, received.getChunkHashesCount()));
+    }
+    manifest = received;
+    runTask(
+        fileWorker
+            .submit(() -> ChunkedFile.openForWriting(path, byteCount))
+            .thenCompose(
+                opened -> {
+                  file = opened;
+                  return chunkWorkers.hashChunks(opened);
+                }),
+        this::findMissingChunks);
+  }
+
+  private void findMissingChunks(List<ByteString> localHashes) {
+    for (int index = 0; index < localHashes.size(); index++) {
+      if (localHashes.get(index).equals(getExpectedHash(index))) {
+        doneByteCount += getFile().getChunkLength(index);
+      } else {
+        missingIndexes.add(index);
+      }
+    }
+    requestChunks();
+  }
+
+  private void requestChunks() {
+    progress.reportProgress(doneByteCount, getFile().getByteCount());
+    while (!missingIndexes.isEmpty()
+        && requestedIndexes.size() + writingCount < WINDOW_CHUNK_COUNT) {
+      int index = missingIndexes.remove();
+      requestedIndexes.add(index);
+      sendRequest(SnapshotRequest.newBuilder().setChunkIndex(index));
+    }
+    if (requestedIndexes.isEmpty() && writingCount == 0) {
+      runTask(
+          syncFile(),
+          unused -> {
+            closeFile();
+            result.complete(path);
+          });
+    }
+  }
+
+  private void writeChunk(Chunk chunk) {
+    int index = chunk.getIndex();
+    if (!requestedIndexes.remove(index)) {
+      throw new MalformedDataException("snapshot chunk " + index + " was not requested");
+    }
+    writingCount++;
+    ChunkedFile target = getFile();
+    ByteString expectedHash = getExpectedHash(index);
+    runTask(
+        chunkWorkers.getWorker(index).submitAction(() -> target.writeChunk(chunk, expectedHash)),
+        unused -> {
+          writingCount--;
+          doneByteCount += target.getChunkLength(index);
+          if (++writtenCount % SYNC_INTERVAL_CHUNK_COUNT == 0) {
+            runTask(syncFile(), synced -> {});
+          }
+          requestChunks();
+        });
+  }
+
+  private CompletableFuture<Void> syncFile() {
+    return fileWorker.submitAction(getFile()::syncFile);
+  }
+
+  private <T> void runTask(CompletableFuture<T> task, Consumer<T> onSuccess) {
+    runningTaskCount++;
+    Futures.handleOutcome(
+        task.whenComplete((value, cause) -> runningTaskCount--),
+        value -> {
+          if (failure == null) {
+            onSuccess.accept(value);
+          } else {
+            abortDownload(failure);
+          }
+        },
+        this::abortDownload);
+  }
+
+  private void scheduleHeartbeat(int silentIntervalCount) {
+    long byteCount = connection.getReceivedByteCount();
+    Runnable heartbeat =
+        () -> {
+          int count = connection.getReceivedByteCount() == byteCount ? silentIntervalCount + 1 : 0;
+          if (count >= MAX_SILENT_INTERVAL_COUNT) {
+            abortDownload(
+                createFailure("no data for " + count * HEARTBEAT_INTERVAL_MILLIS + " ms"));
+          } else {
+            sendRequest(SnapshotRequest.newBuilder().setIsHeartbeat(true));
+            scheduleHeartbeat(count);
+          }
+        };
+    heartbeatTimer = environment.getEventLoop().schedule(HEARTBEAT_INTERVAL_MILLIS, heartbeat);
+  }
+
+  private void closeFile() {
+    heartbeatTimer.cancel();
+    if (file != null) {
+      file.closeFile();
+    }
+  }
+
+  private void sendRequest(SnapshotRequest.Builder request) {
+    sender.accept(request.build());
+  }
+
+  private TransportException createFailure(String reason) {
+    return new TransportException(
+        Reason.UNREACHABLE,
+        "cannot download a snapshot from " + connection.getRemoteAddress() + ": " + reason);
+  }
+
+  private ByteString getExpectedHash(int index) {
+    return Objects.requireNonNull(manifest).getChunkHashes(index);
+  }
+
+  private ChunkedFile getFile() {
+    return Objects.requireNonNull(file);
+  }
+}

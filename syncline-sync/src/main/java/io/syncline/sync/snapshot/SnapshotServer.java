@@ -1,0 +1,188 @@
+package io.syncline.sync.snapshot;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.SynclineException;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop.Timer;
+import io.syncline.sync.runtime.Worker;
+import io.syncline.sync.snapshot.SnapshotProto.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds and caches a depot's snapshots. Peers read a finished file and never the database, so a
+ * slow one holds no read transaction open. Confined to the event loop, except the constructor.
+ */
+public final class SnapshotServer implements AutoCloseable {
+  private static final String FILE_PREFIX = "served-";
+  private static final int MAX_SNAPSHOT_COUNT = 3;
+  private static final long UNUSED_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(30);
+
+  /** A build that takes a second or more is reused, so that builds take a tenth of the time. */
+  private static final long MIN_REUSED_BUILD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int REUSE_FACTOR = 10;
+
+  private final Environment environment;
+  private final Path directory;
+  private final Consumer<Path> snapshotWriter;
+  private final Worker buildWorker;
+  private final ChunkWorkers chunkWorkers;
+
+  /** Oldest first. */
+  private final List<ServedSnapshot> snapshots = new ArrayList<>();
+
+  private @Nullable ServedSnapshot cachedSnapshot;
+  private @Nullable CompletableFuture<ServedSnapshot> runningBuild;
+  private Timer expiryTimer = () -> {};
+  private long reuseDeadlineNanos;
+  private int buildCount;
+  private int invalidationCount;
+  private boolean isClosed;
+
+  /** Creates a server; {@code snapshotWriter} blocks until the file that it is given is whole. */
+  public SnapshotServer(Environment environment, Path directory, Consumer<Path> snapshotWriter) {
+    this.environment = environment;
+    this.directory = directory;
+    this.snapshotWriter = snapshotWriter;
+    this.buildWorker = environment.createWorker("snapshot");
+    this.chunkWorkers = new ChunkWorkers(environment);
+    buildWorker.execute(() -> deleteFiles(FILE_PREFIX));
+  }
+
+  /** Makes the next request build a new snapshot. Running uploads go on. */
+  public void invalidateSnapshot() {
+    invalidationCount++;
+    cachedSnapshot = null;
+    deleteUnusedSnapshots();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    expiryTimer.cancel();
+    List.copyOf(snapshots).forEach(this::deleteSnapshot);
+  }
+
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  ChunkWorkers getChunkWorkers() {
+    return chunkWorkers;
+  }
+
+  CompletableFuture<ServedSnapshot> acquireSnapshot(boolean isResuming) {
+    if (cachedSnapshot != null
+        && (isResuming
+            || snapshots.size() >= MAX_SNAPSHOT_COUNT
+            || getNowNanos() - reuseDeadlineNanos < 0)) {
+      return CompletableFuture.completedFuture(cachedSnapshot);
+    }
+    if (runningBuild == null || runningBuild.isDone()) {
+      invalidateSnapshot();
+      runningBuild = buildSnapshot();
+    }
+    return runningBuild;
+  }
+
+  /** Deletes what no upload reads, but keeps the cached snapshot for a while. */
+  void deleteUnusedSnapshots() {
+    expiryTimer.cancel();
+    for (ServedSnapshot snapshot : List.copyOf(snapshots)) {
+      if (!snapshot.uploads().isEmpty()) {
+        continue;
+      }
+      if (snapshot.equals(cachedSnapshot)) {
+        expiryTimer =
+            environment.getEventLoop().schedule(UNUSED_RETENTION_MILLIS, this::invalidateSnapshot);
+      } else {
+        deleteSnapshot(snapshot);
+      }
+    }
+  }
+
+  private CompletableFuture<ServedSnapshot> buildSnapshot() {
+    String name = FILE_PREFIX + ++buildCount + ".db";
+    long startNanos = getNowNanos();
+    int initialInvalidationCount = invalidationCount;
+    return buildWorker
+        .submit(() -> writeSnapshot(name))
+        .thenCompose(
+            file -> chunkWorkers.hashChunks(file).thenApply(hashes -> addSnapshot(file, hashes)))
+        .whenComplete(
+            (snapshot, failure) -> {
+              if (failure != null) {
+                buildWorker.execute(() -> deleteFiles(name));
+              } else if (invalidationCount == initialInvalidationCount) {
+                cacheSnapshot(snapshot, getNowNanos() - startNanos);
+              }
+              // By then the waiting uploads, if any is left, have taken the snapshot.
+              environment.getEventLoop().execute(this::deleteUnusedSnapshots);
+            });
+  }
+
+  private ChunkedFile writeSnapshot(String name) {
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create", directory, e);
+    }
+    snapshotWriter.accept(directory.resolve(name));
+    return ChunkedFile.openForReading(directory.resolve(name));
+  }
+
+  private ServedSnapshot addSnapshot(ChunkedFile file, List<ByteString> hashes) {
+    if (isClosed) {
+      file.closeFile();
+      throw new SynclineException("the depot is shutting down");
+    }
+    if (snapshots.size() >= MAX_SNAPSHOT_COUNT) {
+      ServedSnapshot oldest = snapshots.get(0);
+      List.copyOf(oldest.uploads()).forEach(upload -> upload.failUpload("a newer one replaced it"));
+    }
+    Manifest manifest =
+        Manifest.newBuilder().setByteCount(file.getByteCount()).addAllChunkHashes(hashes).build();
+    ServedSnapshot snapshot = new ServedSnapshot(file, manifest, new LinkedHashSet<>());
+    snapshots.add(snapshot);
+    return snapshot;
+  }
+
+  private void cacheSnapshot(ServedSnapshot snapshot, long buildNanos) {
+    cachedSnapshot = snapshot;
+    reuseDeadlineNanos =
+        getNowNanos() + (buildNanos < MIN_REUSED_BUILD_NANOS ? 0 : buildNanos * REUSE_FACTOR);
+  }
+
+  private void deleteSnapshot(ServedSnapshot snapshot) {
+    snapshots.remove(snapshot);
+    snapshot.file().closeFile();
+    buildWorker.execute(() -> DurableFiles.deleteRecursively(snapshot.file().getFile()));
+  }
+
+  private void deleteFiles(String namePrefix) {
+    try {
+      if (Files.isDirectory(directory)) {
+        DurableFiles.listDirectory(directory).stream()
+            .filter(file -> file.getFileName().toString().startsWith(namePrefix))
+            .forEach(DurableFiles::deleteRecursively);
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("list", directory, e);
+    }
+  }
+
+  private long getNowNanos() {
+    return environment.getClock().getMonotonicNanos();
+  }
+}

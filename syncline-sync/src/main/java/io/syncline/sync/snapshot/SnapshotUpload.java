@@ -1,0 +1,140 @@
+package io.syncline.sync.snapshot;
+
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.EventLoop.Timer;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.snapshot.SnapshotProto.Chunk;
+import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
+import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The depot's end of a snapshot transfer. It compresses only while the connection is writable, so a
+ * stalled peer costs a few chunks of memory, and it releases the file when the peer falls silent.
+ */
+public final class SnapshotUpload {
+  private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+
+  private final SnapshotServer server;
+  private final Connection connection;
+  private final Consumer<SnapshotResponse> sender;
+  private final Queue<Integer> requestedIndexes = new ArrayDeque<>();
+  private @Nullable ServedSnapshot snapshot;
+  private Timer idleTimer = () -> {};
+  private int compressingCount;
+
+  /** Changes when a transfer ends, so that its late results are discarded. */
+  private int transferNumber;
+
+  public SnapshotUpload(
+      SnapshotServer server, Connection connection, Consumer<SnapshotResponse> sender) {
+    this.server = server;
+    this.connection = connection;
+    this.sender = sender;
+  }
+
+  public void onRequest(SnapshotRequest request) {
+    switch (request.getKindCase()) {
+      case MANIFEST -> startTransfer(request.getManifest().getIsResuming());
+      case CHUNK_INDEX -> queueChunk(request.getChunkIndex());
+      case IS_HEARTBEAT -> {
+        if (connection.isWritable()) {
+          sender.accept(SnapshotResponse.newBuilder().setIsHeartbeat(true).build());
+        }
+      }
+      case KIND_NOT_SET -> throw new MalformedDataException("unknown kind of snapshot request");
+    }
+    idleTimer.cancel();
+    EventLoop eventLoop = server.getEnvironment().getEventLoop();
+    idleTimer = eventLoop.schedule(IDLE_TIMEOUT_MILLIS, () -> failUpload("the receiver stalled"));
+  }
+
+  public void sendChunks() {
+    while (snapshot != null
+        && !requestedIndexes.isEmpty()
+        && compressingCount < ChunkWorkers.WORKER_COUNT
+        && connection.isWritable()) {
+      compressChunk(snapshot.file(), requestedIndexes.remove());
+    }
+  }
+
+  public void releaseSnapshot() {
+    transferNumber++;
+    idleTimer.cancel();
+    requestedIndexes.clear();
+    if (snapshot != null) {
+      snapshot.uploads().remove(this);
+      snapshot = null;
+      server.deleteUnusedSnapshots();
+    }
+  }
+
+  void failUpload(String reason) {
+    releaseSnapshot();
+    sender.accept(SnapshotResponse.newBuilder().setFailure(reason).build());
+  }
+
+  private void startTransfer(boolean isResuming) {
+    releaseSnapshot();
+    handleIfCurrent(
+        server.acquireSnapshot(isResuming),
+        acquired -> {
+          snapshot = acquired;
+          acquired.uploads().add(this);
+          sender.accept(SnapshotResponse.newBuilder().setManifest(acquired.manifest()).build());
+        });
+  }
+
+  private void queueChunk(int index) {
+    if (snapshot == null) {
+      return; // The request crossed this end's failure response.
+    }
+    if (index < 0
+        || index >= snapshot.file().getChunkCount()
+        || requestedIndexes.size() >= SnapshotDownload.WINDOW_CHUNK_COUNT) {
+      throw new MalformedDataException(
+          "the request for snapshot chunk %d is outside the %d chunks or the window of %d"
+              .formatted(
+                  index, snapshot.file().getChunkCount(), SnapshotDownload.WINDOW_CHUNK_COUNT));
+    }
+    requestedIndexes.add(index);
+    sendChunks();
+  }
+
+  private void compressChunk(ChunkedFile file, int index) {
+    compressingCount++;
+    handleIfCurrent(
+        server
+            .getChunkWorkers()
+            .getWorker(index)
+            .submit(() -> file.compressChunk(index))
+            .whenComplete((compressed, failure) -> compressingCount--),
+        compressed -> {
+          Chunk.Builder chunk = Chunk.newBuilder().setIndex(index).setCompressedBytes(compressed);
+          sender.accept(SnapshotResponse.newBuilder().setChunk(chunk).build());
+        });
+  }
+
+  private <T> void handleIfCurrent(CompletableFuture<T> task, Consumer<T> onSuccess) {
+    int startedTransferNumber = transferNumber;
+    Futures.handleOutcome(
+        task,
+        result -> {
+          if (transferNumber == startedTransferNumber) {
+            onSuccess.accept(result);
+          }
+          sendChunks();
+        },
+        failure -> {
+          if (transferNumber == startedTransferNumber) {
+            failUpload(String.valueOf(failure.getMessage()));
+          }
+        });
+  }
+}
