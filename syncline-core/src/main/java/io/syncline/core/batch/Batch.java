@@ -36,6 +36,10 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
     return decode(ByteSource.of(encoded));
   }
 
+  public ChainHead toChainHead() {
+    return new ChainHead(header.sequence(), hash, header.maxClock());
+  }
+
   public ByteSource getEncoded() {
     return ByteSource.concatenate(header.encode(), body);
   }

@@ -78,16 +78,13 @@ public final class BatchBuilder {
    */
   public Batch buildBatch(
       int siteId,
-      long sequence,
-      Hash predecessor,
+      ChainHead predecessor,
       long schemaHash,
       Supplier<ByteSource> bodySupplier) {
     flushChunk();
     BatchHeader header =
         new BatchHeader(
-            siteId,
-            sequence,
-            predecessor,
+            siteId, predecessor.sequence() + 1, predecessor.hash(), predecessor.maxClock(),
             schemaVersion,
             schemaHash,
             requiredVersion.getVersion(),

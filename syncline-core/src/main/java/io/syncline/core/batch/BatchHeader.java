@@ -12,6 +12,7 @@ import io.syncline.core.row.Timestamp;
  *
  * @param sequence the position in the site's chain, from 1; a restored site reuses positions
  * @param predecessor the hash of the batch at {@code sequence - 1}; {@link Hash#ZERO} for the first
+ * @param predecessorClock the predecessor's {@code maxClock}
  * @param requiredVersion the oldest schema version that fits every edit
  * @param editCount the number of row-level edits before folding
  * @param decodedByteCount the size of the body after decompression
@@ -22,6 +23,7 @@ public record BatchHeader(
     int siteId,
     long sequence,
     Hash predecessor,
+    long predecessorClock,
     int schemaVersion,
     long schemaHash,
     int requiredVersion,
@@ -37,10 +39,7 @@ public record BatchHeader(
     return Timestamp.toEpochMillis(maxClock);
   }
 
-  /** Returns an upper estimate of the heap that the decoded rows take. */
-  public long estimateHeapBytes() {
-    return Chunk.estimateHeapBytes(editCount, cellCount, decodedByteCount);
-  }
+  
 
   public byte[] encode() {
     ByteWriter writer = new ByteWriter();
@@ -48,6 +47,7 @@ public record BatchHeader(
     writer.writeVarint(siteId);
     writer.writeVarint(sequence);
     writer.writeBytes(predecessor.toBytes());
+    writer.writeVarint(predecessorClock);
     writer.writeVarint(schemaVersion);
     writer.writeFixed(schemaHash, Long.BYTES);
     writer.writeVarint(requiredVersion);
@@ -70,6 +70,7 @@ public record BatchHeader(
         reader.readBoundedInt("siteId", Timestamp.MAX_SITE_ID),
         reader.readBoundedLong("sequence", MAX_COUNT),
         Hash.read(reader),
+        reader.readBoundedLong("predecessorClock", Long.MAX_VALUE),
         reader.readInt("schemaVersion"),
         reader.readFixed(Long.BYTES),
         reader.readInt("requiredVersion"),

@@ -28,14 +28,15 @@ public final class Chunk {
   static final int MAX_DECODED_BYTES = 40 << 20;
   private static final int MIN_COMPRESSED_STREAM_BYTES = 1024;
   private static final int COMPRESSION_LEVEL = 3;
-  private static final int HEAP_BYTES_PER_ROW = 180;
-  private static final int HEAP_BYTES_PER_CELL = 64;
+  private static final long HEAP_BYTES_PER_SECTION = 120;
 
   private final int siteId;
   private final int rowCount;
   private final int cellCount;
   private final int decodedByteCount;
-  private final ByteReader reader;
+  private final long baseClock;
+private final int sectionCount;
+private final ByteReader reader;
 
   Chunk(int siteId, byte[] encoded) {
     this.siteId = siteId;
@@ -43,20 +44,16 @@ public final class Chunk {
     rowCount = reader.readBoundedInt("rowCount", MAX_ROW_COUNT);
     cellCount = reader.readBoundedInt("cellCount", MAX_CELL_COUNT);
     decodedByteCount = reader.readBoundedInt("decodedByteCount", MAX_DECODED_BYTES);
-  }
+ baseClock = reader.readVarint();
+ sectionCount = reader.readBoundedInt("sectionCount", rowCount);
+}
 
-  static long estimateHeapBytes(long rowCount, long cellCount, long decodedByteCount) {
-    return rowCount * HEAP_BYTES_PER_ROW + cellCount * HEAP_BYTES_PER_CELL + 2 * decodedByteCount;
-  }
+  
 
-  /** Returns an upper estimate of the heap that the decoded rows take. */
-  public long estimateHeapBytes() {
-    return estimateHeapBytes(rowCount, cellCount, decodedByteCount);
-  }
+  /** Returns an estimate of the heap that the chunk takes until its sections are decoded. */
+  public long estimateSectionBytes() { return (long) decodedByteCount + HEAP_BYTES_PER_SECTION * sectionCount; }
 
-  public int getRowCount() {
-    return rowCount;
-  }
+  
 
   int getCellCount() {
     return cellCount;
@@ -100,39 +97,31 @@ public final class Chunk {
 
   /** Decompresses the chunk. Call it once. */
   public List<Section> decodeSections() {
-    long baseClock = reader.readVarint();
-    int sectionCount = reader.readBoundedInt("sectionCount", rowCount);
-    int[] tableIds = new int[sectionCount];
-    int[] rowCounts = new int[sectionCount];
-    int[][] lengths = new int[Section.STREAM_COUNT][sectionCount];
+    
+    byte[][] streams = new byte[Section.STREAM_COUNT][];
+    Timestamp baseTimestamp = new Timestamp(baseClock, siteId);
+    List<Section> sections = new ArrayList<>(sectionCount);
     int remainingRowCount = rowCount;
     int remainingByteCount = decodedByteCount;
-    int[] streamLengths = new int[Section.STREAM_COUNT];
-    for (int section = 0; section < sectionCount; section++) {
-      tableIds[section] = reader.readInt("tableId");
-      rowCounts[section] = reader.readBoundedInt("section rowCount", remainingRowCount);
-      remainingRowCount -= rowCounts[section];
+    int[] ends = new int[Section.STREAM_COUNT];
+    for (int index = 0; index < sectionCount; index++) {
+      int tableId = reader.readInt("tableId");
+      int sectionRowCount = reader.readBoundedInt("section rowCount", remainingRowCount);
+      remainingRowCount -= sectionRowCount;
+      int[] starts = ends;
+      ends = new int[Section.STREAM_COUNT];
       for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
-        lengths[stream][section] = reader.readBoundedInt("streamLength", remainingByteCount);
-        remainingByteCount -= lengths[stream][section];
-        streamLengths[stream] += lengths[stream][section];
+        int length = reader.readBoundedInt("streamLength", remainingByteCount);
+        remainingByteCount -= length;
+        ends[stream] = starts[stream] + length;
       }
+      sections.add(new Section(tableId, sectionRowCount, baseTimestamp, streams, starts, ends));
     }
-    ByteReader[][] slices = new ByteReader[sectionCount][Section.STREAM_COUNT];
     for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
-      ByteReader content = readStream(streamLengths[stream]);
-      for (int section = 0; section < sectionCount; section++) {
-        slices[section][stream] = content.readSlice(lengths[stream][section]);
-      }
+      streams[stream] = readStream(ends[stream]);
     }
     if (reader.hasRemaining() || remainingRowCount != 0 || remainingByteCount != 0) {
       throw new MalformedDataException("a chunk's sizes do not match its sections");
-    }
-    List<Section> sections = new ArrayList<>(sectionCount);
-    for (int index = 0; index < sectionCount; index++) {
-      sections.add(
-          new Section(
-              tableIds[index], rowCounts[index], new Timestamp(baseClock, siteId), slices[index]));
     }
     return sections;
   }
@@ -150,13 +139,15 @@ public final class Chunk {
     }
   }
 
-  private ByteReader readStream(int length) {
+  private byte[] readStream(int length) {
     byte[] compressed = reader.readSizedBytes();
     if (compressed.length == 0) {
-      return reader.readSlice(length);
+      return reader.readBytes(length);
     }
     try {
-      return new ByteReader(Zstd.decompress(compressed, length));
+      byte[] content = Zstd.decompress(compressed, length);
+ if (content.length != length) { throw new MalformedDataException("a stream has %d bytes, expected %d".formatted(content.length, length)); }
+ return content;
     } catch (ZstdException e) {
       throw new MalformedDataException(
           "a chunk's stream does not decompress: " + e.getMessage(), e);

@@ -38,21 +38,28 @@ public final class Section {
   private static final int MAX_CELLS_PER_ROW = 2_000;
 
   /** Columns share reference integers by their id modulo this count. */
-  private static final int REFERENCE_COUNT = 64;
+  private static final int REFERENCE_COUNT = 32;
+
+ private static final long HEAP_BYTES_PER_ROW = 180;
+
+/** A cell takes at least two bytes of STRUCTURE. */
+ private static final long HEAP_BYTES_PER_STRUCTURE_BYTE = 28;
 
   /** Bounds the heap that prefix-compressed keys can expand to. */
   private static final int MAX_SHARED_KEY_BYTES = 63;
 
   private final int tableId;
   private final int rowCount;
-  private final ByteReader[] streams;
+  private final byte[][] chunkStreams;
+private final int[] starts;
+private final int[] ends;
   private Timestamp timestamp;
 
-  Section(int tableId, int rowCount, Timestamp baseTimestamp, ByteReader[] streams) {
+  Section(int tableId, int rowCount, Timestamp baseTimestamp, byte[][] chunkStreams, int[] starts, int[] ends) {
     this.tableId = tableId;
     this.rowCount = rowCount;
     this.timestamp = baseTimestamp;
-    this.streams = streams;
+    this.chunkStreams = chunkStreams; this.starts = starts; this.ends = ends;
   }
 
   public int getTableId() {
@@ -63,8 +70,15 @@ public final class Section {
     return rowCount;
   }
 
+  /** Returns an estimate of the heap that the decoded rows take. */
+  public long estimateHeapBytes() {
+    return rowCount * HEAP_BYTES_PER_ROW + (ends[STRUCTURE] - starts[STRUCTURE]) * HEAP_BYTES_PER_STRUCTURE_BYTE + (ends[KEYS] - starts[KEYS]) + (ends[BYTES] - starts[BYTES]);
+  }
+
   /** Decodes the rows in key order. Call it once. */
   public void forEachRow(Consumer<RowState> consumer) {
+    ByteReader[] streams = new ByteReader[STREAM_COUNT];
+    Arrays.setAll(streams, index -> new ByteReader(chunkStreams[index], starts[index], ends[index]));
     long[] references = new long[REFERENCE_COUNT];
     RowKey key = RowKey.MINIMUM;
     for (int index = 0; index < rowCount; index++) {
@@ -72,21 +86,21 @@ public final class Section {
           streams[KEY_LENGTHS].readBoundedInt("sharedKeyLength", MAX_SHARED_KEY_BYTES);
       key =
           key.readSuccessor(sharedLength, streams[KEY_LENGTHS].readInt("keyLength"), streams[KEYS]);
-      consumer.accept(readRow(key, references));
+      consumer.accept(readRow(key, references, streams));
     }
   }
 
-  private RowState readRow(RowKey key, long[] references) {
+  private RowState readRow(RowKey key, long[] references, ByteReader[] streams) {
     ByteReader structure = streams[STRUCTURE];
     int flags = structure.readBoundedInt("rowFlags", MAX_CELLS_PER_ROW << 2 | 3);
-    Timestamp deleteTime = (flags & 2) != 0 ? readTimestamp() : null;
-    Timestamp insertTime = (flags & 1) != 0 ? readTimestamp() : null;
+    Timestamp deleteTime = (flags & 2) != 0 ? readTimestamp(streams) : null;
+    Timestamp insertTime = (flags & 1) != 0 ? readTimestamp(streams) : null;
     List<Cell> cells = new ArrayList<>(flags >> 2);
     int columnId = 0;
     for (int index = 0; index < flags >> 2; index++) {
       int cellFlags = structure.readBoundedInt("cellFlags", 2 * (Column.MAX_ID - columnId) - 1);
       columnId += 1 + (cellFlags >> 1);
-      Timestamp cellTime = (cellFlags & 1) != 0 ? readTimestamp() : timestamp;
+      Timestamp cellTime = (cellFlags & 1) != 0 ? readTimestamp(streams) : timestamp;
       int slot = columnId % REFERENCE_COUNT;
       Value value =
           ValueCodec.readValue(references[slot], structure, streams[NUMBERS], streams[BYTES]);
@@ -98,7 +112,7 @@ public final class Section {
     return new RowState(key, insertTime, deleteTime, cells);
   }
 
-  private Timestamp readTimestamp() {
+  private Timestamp readTimestamp(ByteReader[] streams) {
     long header = streams[TIMESTAMPS].readSignedVarint();
     long millisDelta = header >> 1;
     long counterDelta = (header & 1) != 0 ? streams[TIMESTAMPS].readSignedVarint() : 0;

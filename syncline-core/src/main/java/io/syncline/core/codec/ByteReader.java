@@ -12,7 +12,7 @@ public final class ByteReader {
     this(buffer, 0, buffer.length);
   }
 
-  private ByteReader(byte[] buffer, int position, int limit) {
+  public ByteReader(byte[] buffer, int position, int limit) {
     this.buffer = buffer;
     this.position = position;
     this.limit = limit;

@@ -34,9 +34,12 @@ public final class Database implements AutoCloseable {
   private final Map<String, Statement> idleStatements = new LinkedHashMap<>();
 
   private final Set<Statement> openStatements = new HashSet<>();
+  private final @Nullable CommitObserver observer;
   private int transactionDepth;
+  private boolean isDurable = true;
 
-  private Database(Path file, SQLiteConnection connection) {
+  private Database(Path file, SQLiteConnection connection, Clock clock) {
+ this.observer = clock instanceof CommitObserver commitObserver ? commitObserver : null;
     this.file = file;
     this.connection = connection;
   }
@@ -84,7 +87,7 @@ public final class Database implements AutoCloseable {
       SQLiteConnection connection =
           (SQLiteConnection) config.createConnection("jdbc:sqlite:" + address);
       SqlClock.installClock(connection, clock);
-      return new Database(file, connection);
+      return new Database(file, connection, clock);
     } catch (SQLException e) {
       throw new StorageException(file, e);
     }
@@ -162,7 +165,9 @@ public final class Database implements AutoCloseable {
 
   /** Runs {@code work} in an immediate write transaction, or in a savepoint if one is open. */
   public <T> T callInTransaction(Supplier<T> work) {
-    return callBetween("BEGIN IMMEDIATE", work);
+    T result = callBetween("BEGIN IMMEDIATE", work);
+ if (observer != null && !isInTransaction()) { observer.onCommit(file, isDurable); }
+ return result;
   }
 
   /** Runs {@code work} in an immediate write transaction, or in a savepoint if one is open. */
@@ -177,6 +182,20 @@ public final class Database implements AutoCloseable {
   /** Runs {@code work} on one read snapshot. */
   public <T> T callInSnapshot(Supplier<T> work) {
     return isInTransaction() ? work.get() : callBetween("BEGIN", work);
+  }
+
+  /** Sets whether later commits fsync. Without it, a power loss can undo the latest ones whole. */
+  public void setDurable(boolean isDurable) {
+    if (this.isDurable != isDurable) {
+      executeScript("PRAGMA synchronous = " + (isDurable ? "FULL" : "NORMAL"));
+      this.isDurable = isDurable;
+    }
+  }
+
+  /** Fsyncs the WAL and copies into the database what no reader still needs. Does not block. */
+  public void checkpointWal() {
+    executeScript("PRAGMA wal_checkpoint(PASSIVE)");
+    if (observer != null) { observer.onCommit(file, true); }
   }
 
   public boolean isInTransaction() {

@@ -1,0 +1,241 @@
+/**
+ * One site's database file: the application's tables and everything that merging needs. It knows no
+ * network. Not thread-safe; several instances and processes may use one file at once.
+ */
+public final class Replica implements AutoCloseable {
+  private static final String SITE_ID = "site_id";
+  private static final int MAX_SNAPSHOT_ATTEMPT_COUNT = 10;
+
+  private final Database database;
+  private final int siteId;
+  private final Clock clock;
+  private final ReplicaSchema schema;
+  private final Outbox outbox;
+  private final SealedBatches sealedBatches;
+  private final AppliedBatches appliedBatches;
+  private final HeldBatches heldBatches;
+  private @Nullable Merger merger;
+
+  private Replica(Database database, Clock clock) {
+    this.database = database;
+    this.clock = clock;
+    siteId = (int) new Metadata(database).getLong(SITE_ID);
+    schema = new ReplicaSchema(database, siteId, clock);
+    outbox = new Outbox(database, siteId, clock);
+    sealedBatches = new SealedBatches(database);
+    appliedBatches = new AppliedBatches(database);
+    heldBatches = new HeldBatches(database);
+  }
+
+  /** Makes {@code file} a replica at schema version 0. It is new, or a copy that is being adopted. */
+  public static Replica create(Path file, int siteId, Clock clock) {
+    return initialize(
+        Database.create(file, clock),
+        clock,
+        database ->
+            database.runInTransaction(
+                () -> {
+                  Metadata.createTables(database);
+                  ReplicaFormat.recordFormat(database);
+                  new Metadata(database).setValue(SITE_ID, siteId);
+                  SealedBatches.createTables(database);
+                  AppliedBatches.createTables(database);
+                  HeldBatches.createTables(database);
+                  DroppedValues.createTables(database);
+                  Merger.createTables(database);
+                  Outbox.createTables(database);
+                  ReplicaSchema.createTables(database);
+                }));
+  }
+
+  /** Turns the snapshot in {@code file} into the replica of {@code siteId}, in place. */
+  public static Replica createFromSnapshot(Path file, int siteId, Clock clock) {
+    return initialize(
+        Database.open(file, clock),
+        clock,
+        database -> {
+          ReplicaFormat.checkFormat(database);
+          database.runInTransaction(
+              () -> {
+                new Metadata(database).setValue(SITE_ID, siteId);
+                ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
+                schema.reinstallCapture();
+                Outbox outbox = new Outbox(database, siteId, clock);
+                outbox.recordSchemaVersion(schema.getVersion());
+                outbox.recordReceivedClock(Merger.readMaxClock(database));
+              });
+        });
+  }
+
+  public static Replica open(Path file, Clock clock) {
+    return initialize(Database.open(file, clock), clock, ReplicaFormat::checkFormat);
+  }
+
+  private static Replica initialize(Database database, Clock clock, Consumer<Database> preparation) {
+    try {
+      preparation.accept(database);
+      return new Replica(database, clock);
+    } catch (RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  public int getSiteId() {
+    return siteId;
+  }
+
+  /** Returns an ordinary connection: writes through it are captured as edits. */
+  public Database getDatabase() {
+    return database;
+  }
+
+  public ReplicaSchema getSchema() {
+    return schema;
+  }
+
+  public Outbox getOutbox() {
+    return outbox;
+  }
+
+  public SealedBatches getSealedBatches() {
+    return sealedBatches;
+  }
+
+  public Quarantine getQuarantine() {
+    return new Quarantine(database, schema, clock);
+  }
+
+  public WriteHistory getWriteHistory() {
+    return new WriteHistory(database, schema.getCatalog());
+  }
+
+  /** Returns, per stream, the offset up to which every batch is applied or held. */
+  public Map<Long, Long> getAppliedVector() {
+    return appliedBatches.getVector();
+  }
+
+  /** Removes streams that were collapsed into a checkpoint from the applied vector. */
+  public void removeStreams(Collection<Long> streamIds) {
+    database.runInTransaction(() -> streamIds.forEach(appliedBatches::removeStream));
+  }
+
+  /** Seals without a clock check of its own. See {@link #seal(Runnable)}. */
+  public List<BatchHeader> seal() {
+    return seal(() -> {});
+  }
+
+  /**
+   * Turns the outbox into batches, durably. Their timestamps are then final, so a depot must have
+   * checked this site's clock.
+   *
+   * @param clockCheck runs after the outbox was read and before the commit; throws to cancel
+   */
+  public List<BatchHeader> seal(Runnable clockCheck) {
+    return outbox.getEditCount() == 0 ? List.of() : getMerger().sealEdits(clockCheck);
+  }
+
+  /** Returns how much to pass to {@link #merge}, and how long to pause after it or a replay. */
+  public MergeBudget getMergeBudget() {
+    return getMerger().getBudget();
+  }
+
+  /**
+   * Applies or holds each batch, in any order and with any duplicates, then raises the applied
+   * vector. It does not fsync: the caller keeps the batches until {@link #makeDurable}. Held batches
+   * that this call unblocks wait for {@link #replay}.
+   */
+  public MergeResult merge(List<Batch> batches, Map<Long, Long> streamOffsets) {
+    return getMerger().mergeBatches(batches, streamOffsets);
+  }
+
+  /** Applies a bounded part of the quarantine. Repeat it while the result has progress. */
+  public MergeResult replay() {
+    return heldBatches.isEmpty() ? new MergeResult() : getMerger().replayBatches();
+  }
+
+  /** Lets the successors of a batch that was lost everywhere apply. Idempotent. */
+  public void skipPredecessor(int authorSiteId, Hash hash) {
+    database.runInTransaction(
+        () -> {
+          appliedBatches.recordSkipped(authorSiteId, hash);
+          heldBatches.unblockSuccessors(authorSiteId, hash);
+        });
+  }
+
+  /** Fsyncs every earlier merge. */
+  public void makeDurable() {
+    database.runInTransaction(() -> new Metadata(database).addToCounter("fsync_count", 1));
+  }
+
+  /** Deletes the records of batches written before {@code beforeMillis} and dropped tables' clocks. */
+  public void pruneHistory(long beforeMillis) {
+    database.runInTransaction(
+        () -> {
+          appliedBatches.pruneEntries(beforeMillis);
+          schema.getCatalog().getTables().stream().filter(Table::isDropped).forEach(table -> ClockCursor.deleteClocks(database, table));
+        });
+  }
+
+  /** Writes a snapshot. It seals the outbox first, so call it only where the clock is trusted. */
+  public void writeSnapshot(Path target) {
+    List<String> drift = schema.findDrift();
+    if (!drift.isEmpty()) {
+      throw new SynclineException("cannot write a snapshot: the schema was changed outside a migration: " + String.join("; ", drift));
+    }
+    for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPT_COUNT; attempt++) {
+      seal();
+      if (SnapshotWriter.tryWriteSnapshot(database, target, siteId, clock)) {
+        return;
+      }
+    }
+    throw new SynclineException("cannot write a snapshot: local writes did not pause in %d attempts; retry".formatted(MAX_SNAPSHOT_ATTEMPT_COUNT));
+  }
+
+  /** Joins a snapshot at or below this schema version, keeping unsent edits and local objects. */
+  public MergeResult mergeSnapshot(Path snapshotFile) {
+    return getMerger().mergeSnapshot(snapshotFile);
+  }
+
+  /** Returns a row's merged and sealed timestamps with the values that the table holds. */
+  public RowState readRowState(int tableId, RowKey key) {
+    Catalog catalog = schema.getCatalog();
+    Table table = catalog.getTable(tableId);
+    try (TableRows rows = new TableRows(database, table)) {
+      return rows.loadValues(key, ClockCursor.findClock(database, table, key));
+    }
+  }
+
+  public ReplicaStatus getStatus() {
+    return database.callInSnapshot(
+        () ->
+            new ReplicaStatus(
+                siteId,
+                schema.getVersion(),
+                schema.getLatestVersion(),
+                outbox.getEditCount() + sealedBatches.getUnacknowledgedEditCount(),
+                heldBatches.getEditCount(),
+                new DroppedValues(database).getValueCount(),
+                schema.findDrift(),
+                schema.findUnreplicatedTables()));
+  }
+
+  public Digest computeDigest() {
+    return Digest.compute(database, schema);
+  }
+
+  private Merger getMerger() {
+    if (merger == null) {
+      merger = new Merger(database.getFile(), siteId, clock);
+    }
+    return merger;
+  }
+
+  @Override
+  public void close() {
+    if (merger != null) {
+      merger.close();
+    }
+    database.close();
+  }
+}

@@ -1,0 +1,40 @@
+/** Writes a copy of a replica without anything that belongs to its site. */
+final class SnapshotWriter {
+  private SnapshotWriter() {}
+
+  /**
+   * Writes a compacted copy, which has no free pages that could hold deleted data. Returns false if
+   * the copy has unsealed edits: its tables would then show values that its clocks do not describe.
+   */
+  static boolean tryWriteSnapshot(Database source, Path target, int siteId, Clock clock) {
+    try {
+      Files.deleteIfExists(target);
+    } catch (IOException e) {
+      throw new SynclineException("cannot replace %s: %s".formatted(target, e), e);
+    }
+    source.executeScript("VACUUM INTO " + Sql.quoteText(Database.toUri(target)));
+    try (Database copy = Database.open(target, clock)) {
+      Outbox outbox = new Outbox(copy, siteId, clock);
+      if (outbox.getEditCount() > 0 || copy.queryLong("SELECT count(*) FROM _syncline_shadowed") > 0) {
+        return false;
+      }
+      copy.executeScript("PRAGMA secure_delete = ON");
+      copy.runInTransaction(() -> removeSiteState(copy, new ReplicaSchema(copy, siteId, clock), outbox));
+      copy.executeScript("PRAGMA journal_mode = DELETE");
+      return true;
+    }
+  }
+
+  private static void removeSiteState(Database copy, ReplicaSchema schema, Outbox outbox) {
+    List<String> statements =
+        new ArrayList<>(
+            copy.queryList(
+                "SELECT type, name FROM sqlite_schema WHERE name LIKE 'local!_%' ESCAPE '!' ORDER BY type = 'table', sql NOT LIKE 'CREATE VIRTUAL%'",
+                row -> "DROP %s IF EXISTS %s".formatted(row.getString(0), Sql.quoteIdentifier(row.getString(1)))));
+    schema.findUnreplicatedTables().forEach(name -> statements.add("DROP TABLE IF EXISTS " + Sql.quoteIdentifier(name)));
+    statements.forEach(copy::executeScript);
+    new SealedBatches(copy).clear();
+    outbox.clear();
+    schema.clearSiteState();
+  }
+}

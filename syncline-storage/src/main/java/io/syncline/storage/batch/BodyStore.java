@@ -1,0 +1,90 @@
+/** Stores the bodies of sealed and held batches in parts, so that none has to fit in memory. */
+final class BodyStore {
+  private static final int PART_BYTES = 256 << 10;
+
+  private final Database database;
+
+  BodyStore(Database database) {
+    this.database = database;
+  }
+
+  static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_body(body_id INTEGER NOT NULL, start INTEGER NOT NULL,
+          bytes BLOB NOT NULL, PRIMARY KEY(body_id, start))""");
+  }
+
+  /** Starts a body. Its id stays unique only until the caller's transaction writes another. */
+  Writer createWriter() {
+    Metadata metadata = new Metadata(database);
+    metadata.addToCounter("last_body_id", 1);
+    return new Writer(metadata.getLong("last_body_id"));
+  }
+
+  /** Copies {@code body} and returns its id. */
+  long copyBody(ByteSource body) {
+    Writer writer = createWriter();
+    for (long offset = 0; offset < body.getSize(); offset += PART_BYTES) {
+      writer.appendBytes(body.read(offset, (int) Math.min(PART_BYTES, body.getSize() - offset)));
+    }
+    return writer.bodyId;
+  }
+
+  /** Maps the result columns header, hash, body_id and body_size, starting at index 0. */
+  Batch mapBatch(Statement row) {
+    return new Batch(BatchHeader.read(new ByteReader(row.getBytes(0))), row.getHash(1), openBody(row.getLong(2), row.getLong(3)));
+  }
+
+  void deleteBody(long bodyId) {
+    database.execute("DELETE FROM _syncline_body WHERE body_id = ?", bodyId);
+  }
+
+  private ByteSource openBody(long bodyId, long size) {
+    return ByteSource.of(size, (offset, length) -> readRange(bodyId, offset, length));
+  }
+
+  private byte[] readRange(long bodyId, long offset, int length) {
+    ByteBuffer result = ByteBuffer.allocate(length);
+    database.forEachRow(
+        """
+        SELECT substr(bytes, max(?2 - start, 0) + 1, ?3 - max(start, ?2)) FROM _syncline_body
+        WHERE body_id = ?1 AND start > ?2 - ?4 AND start < ?3 AND start + length(bytes) > ?2
+        ORDER BY start""",
+        row -> result.put(row.getBytes(0)),
+        bodyId,
+        offset,
+        offset + length,
+        PART_BYTES);
+    if (result.hasRemaining()) {
+      throw new SynclineException("%s: batch bodyId=%d was removed while it was read; retry".formatted(database.getFile(), bodyId));
+    }
+    return result.array();
+  }
+
+  /** Appends to one body. */
+  final class Writer {
+    private final long bodyId;
+    private long size;
+
+    private Writer(long bodyId) {
+      this.bodyId = bodyId;
+    }
+
+    long getBodyId() {
+      return bodyId;
+    }
+
+    void appendBytes(byte[] bytes) {
+      for (int start = 0; start < bytes.length; start += PART_BYTES) {
+        byte[] part = Arrays.copyOfRange(bytes, start, Math.min(bytes.length, start + PART_BYTES));
+        database.execute("INSERT INTO _syncline_body VALUES (?, ?, ?)", bodyId, size, part);
+        size += part.length;
+      }
+    }
+
+    ByteSource openBody() {
+      return BodyStore.this.openBody(bodyId, size);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+/**
+ * Stores received batches that cannot apply yet, as they arrived.
+ *
+ * <p>{@code is_blocked} means that the predecessor is not applied. {@code is_early} means that the
+ * batch was stamped too far in the future when it arrived. An {@code error} stands until the
+ * database's schema changes or an operator retries it.
+ */
+public final class HeldBatches {
+  /** Takes the schema version as ?1, the latest acceptable clock as ?2 and the schema cookie as ?3. */
+  static final String REASON_SQL =
+      """
+      CASE WHEN error NOT NULL AND error_cookie = ?3 THEN 'apply_error'
+        WHEN required_version > ?1 THEN 'schema_version'
+        WHEN is_early AND max_clock > ?2 THEN 'future_timestamp'
+        WHEN is_blocked THEN 'predecessor' ELSE 'ready' END""";
+
+  private static final String SELECT = "SELECT header, hash, body_id, body_size FROM _syncline_held ";
+
+  private final Database database;
+  private final BodyStore bodies;
+
+  public HeldBatches(Database database) {
+    this.database = database;
+    this.bodies = new BodyStore(database);
+  }
+
+  public static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_held(hash BLOB NOT NULL UNIQUE, site_id INTEGER NOT NULL,
+          predecessor BLOB NOT NULL, max_clock INTEGER NOT NULL, schema_version INTEGER NOT NULL,
+          required_version INTEGER NOT NULL, edit_count INTEGER NOT NULL, header BLOB NOT NULL,
+          body_id INTEGER NOT NULL, body_size INTEGER NOT NULL, is_blocked INTEGER NOT NULL,
+          is_early INTEGER NOT NULL, error TEXT, error_cookie INTEGER);
+        CREATE INDEX _syncline_held_successor ON _syncline_held(predecessor);
+        CREATE INDEX _syncline_held_unblocked ON _syncline_held(max_clock) WHERE NOT is_blocked""");
+  }
+
+  public boolean isEmpty() {
+    return database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_held)") == 0;
+  }
+
+  public long getEditCount() {
+    return new Metadata(database).getLong("held_edit_count");
+  }
+
+  public boolean contains(Hash hash) {
+    return database.queryLong("SELECT 1 FROM _syncline_held WHERE hash = ?", hash) != 0;
+  }
+
+  /** Copies {@code batch} into the quarantine, and returns false if it is already there. */
+  public boolean holdBatch(Batch batch, boolean isBlocked, boolean isEarly) {
+    if (contains(batch.hash())) {
+      return false;
+    }
+    BatchHeader header = batch.header();
+    database.execute(
+        "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, NULL)",
+        batch.hash(), header.siteId(), header.predecessor(), header.maxClock(), header.schemaVersion(), header.requiredVersion(),
+        header.editCount(), header.encode(), bodies.copyBody(batch.body()), batch.body().getSize(), isBlocked, isEarly);
+    new Metadata(database).addToCounter("held_edit_count", header.editCount());
+    return true;
+  }
+
+  public void recordError(Hash hash, String error) {
+    database.execute("UPDATE _syncline_held SET error = ?, error_cookie = ? WHERE hash = ?", error, readSchemaCookie(database), hash);
+  }
+
+  /** Removes an applied or skipped batch if it is held, and unblocks its successors. */
+  public void releaseBatch(int siteId, Hash hash) {
+    database.forEachRow(
+        "DELETE FROM _syncline_held WHERE hash = ? RETURNING body_id, edit_count",
+        row -> {
+          bodies.deleteBody(row.getLong(0));
+          new Metadata(database).addToCounter("held_edit_count", -row.getLong(1));
+        },
+        hash);
+    unblockSuccessors(siteId, hash);
+  }
+
+  public void unblockSuccessors(int siteId, Hash hash) {
+    database.execute("UPDATE _syncline_held SET is_blocked = 0 WHERE predecessor = ? AND site_id = ?", hash, siteId);
+  }
+
+  /** Returns the batches that can apply now. */
+  public List<Batch> listReadyBatches(int schemaVersion, long maxClock) {
+    return database.queryList(
+        SELECT + "WHERE NOT is_blocked AND " + REASON_SQL + " = 'ready'", bodies::mapBatch, schemaVersion, maxClock, readSchemaCookie(database));
+  }
+
+  /** Returns the batches that can apply once {@code predecessor} has. */
+  public List<Batch> listSuccessors(Batch predecessor, int schemaVersion, long maxClock) {
+    return database.queryList(
+        SELECT + "WHERE predecessor = ?3 AND site_id = ?4 AND is_blocked AND required_version <= ?1 AND NOT (is_early AND max_clock > ?2)",
+        bodies::mapBatch, schemaVersion, maxClock, predecessor.hash(), predecessor.header().siteId());
+  }
+
+  public List<Batch> listBatches() {
+    return database.queryList(SELECT + "ORDER BY site_id, max_clock", bodies::mapBatch);
+  }
+
+  /** Returns SQLite's counter of schema changes, local objects included. */
+  static long readSchemaCookie(Database database) {
+    return database.queryLong("PRAGMA schema_version");
+  }
+}

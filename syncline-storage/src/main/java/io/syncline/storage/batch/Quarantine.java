@@ -1,0 +1,103 @@
+/**
+ * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
+ * {@code predecessor}, {@code future_timestamp}, {@code apply_error}, {@code ready} (awaiting replay)
+ * and {@code dropped}.
+ */
+public final class Quarantine {
+  public static final String DROPPED_REASON = "dropped";
+
+  private final Database database;
+  private final ReplicaSchema schema;
+  private final Clock clock;
+
+  public Quarantine(Database database, ReplicaSchema schema, Clock clock) {
+    this.database = database;
+    this.schema = schema;
+    this.clock = clock;
+  }
+
+  /**
+   * A count for one reason, version and author.
+   *
+   * @param schemaVersion the version that the batches require, or that dropped the values
+   * @param count edits, or values for the reason {@code dropped}
+   */
+  public record Group(String reason, int schemaVersion, int siteId, long count, @Nullable String error) {}
+
+  /** A held edit or a dropped value. */
+  public record Entry(String reason, int schemaVersion, Edit edit) {}
+
+  public List<Group> listGroups() {
+    return database.queryList(
+        "SELECT "
+            + HeldBatches.REASON_SQL
+            + """
+            , required_version, site_id, sum(edit_count), max(iif(error_cookie = ?3, error, NULL))
+            FROM _syncline_held GROUP BY 1, 2, 3 UNION ALL
+            SELECT 'dropped', dropped_version, site_id, count(*), NULL FROM _syncline_dropped GROUP BY 2, 3""",
+        row -> new Group(row.getString(0), row.getInt(1), row.getInt(2), row.getLong(3), row.isNull(4) ? null : row.getString(4)),
+        getReasonParameters());
+  }
+
+  /** Returns a page of held edits, oldest batch first. Edits that a batch superseded are absent. */
+  public List<Entry> listHeldEdits(long offset, int limit) {
+    Catalog catalog = getLatestCatalog();
+    BodyStore bodies = new BodyStore(database);
+    List<Entry> page = new ArrayList<>();
+    long[] skipCount = {offset};
+    database.forEachRow(
+        "SELECT header, hash, body_id, body_size, " + HeldBatches.REASON_SQL + " FROM _syncline_held ORDER BY max_clock, hash",
+        row -> {
+          if (page.size() < limit) {
+            Batch batch = bodies.mapBatch(row);
+            String reason = row.getString(4);
+            batch.forEachRow(
+                (tableId, state) -> {
+                  for (Edit edit : page.size() < limit ? Edit.unfoldRow(catalog, tableId, state) : List.<Edit>of()) {
+                    if (skipCount[0]-- <= 0 && page.size() < limit) {
+                      page.add(new Entry(reason, batch.header().requiredVersion(), edit));
+                    }
+                  }
+                });
+          }
+        },
+        getReasonParameters());
+    return page;
+  }
+
+  /** Returns a page of dropped values, by table and key. */
+  public List<Entry> listDroppedValues(long offset, int limit) {
+    Catalog catalog = schema.getCatalog();
+    return database.queryList(
+        "SELECT table_id, row_key, column_id, clock, site_id, value, dropped_version FROM _syncline_dropped LIMIT ? OFFSET ?",
+        row -> {
+          RowKey key = RowKey.fromBytes(row.getBytes(1));
+          Timestamp timestamp = new Timestamp(row.getLong(3), row.getInt(4));
+          RowState state =
+              row.getInt(2) == 0
+                  ? RowState.ofInsert(key, timestamp, List.of())
+                  : RowState.ofUpdate(key, List.of(new Cell(row.getInt(2), timestamp, row.getValue(5))));
+          return new Entry(DROPPED_REASON, row.getInt(6), Edit.unfoldRow(catalog, row.getInt(0), state).get(0));
+        },
+        limit,
+        offset);
+  }
+
+  /** Makes the next replay try the {@code apply_error} batches again, and returns their count. */
+  public long retryFailedBatches() {
+    return database.callInTransaction(() -> database.execute("UPDATE _syncline_held SET error = NULL, error_cookie = NULL WHERE error NOT NULL"));
+  }
+
+  /** Deletes the dropped values received before {@code beforeMillis} and returns their count. */
+  public long purgeDroppedValues(long beforeMillis) {
+    return new DroppedValues(database).purgeValues(beforeMillis);
+  }
+
+  private Catalog getLatestCatalog() {
+    return schema.findMigration(schema.getLatestVersion()).map(migration -> migration.catalog()).orElse(Catalog.EMPTY);
+  }
+
+  private Object[] getReasonParameters() {
+    return new Object[] {schema.getVersion(), Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS), HeldBatches.readSchemaCookie(database)};
+  }
+}

@@ -1,0 +1,143 @@
+/**
+ * The site's own batches, kept until enough depots hold them. A batch's receipt is the stream
+ * position at which a depot last confirmed it. Bodies are read lazily, on the owner's thread.
+ */
+public final class SealedBatches {
+  private static final String SELECT = "SELECT header, hash, body_id, body_size FROM _syncline_sealed ";
+  private static final int NO_RECEIPT = -1;
+
+  private final Database database;
+  private final BodyStore bodies;
+  private final Metadata metadata;
+
+  public SealedBatches(Database database) {
+    this.database = database;
+    this.bodies = new BodyStore(database);
+    this.metadata = new Metadata(database);
+  }
+
+  public static void createTables(Database database) {
+    BodyStore.createTables(database);
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_sealed(sequence INTEGER PRIMARY KEY, hash BLOB NOT NULL,
+          header BLOB NOT NULL, body_id INTEGER NOT NULL, body_size INTEGER NOT NULL,
+          edit_count INTEGER NOT NULL, sealed_at INTEGER NOT NULL,
+          receipt_stream INTEGER NOT NULL DEFAULT 0, receipt_offset INTEGER NOT NULL DEFAULT -1);
+        CREATE INDEX _syncline_sealed_receipt ON _syncline_sealed(receipt_stream, receipt_offset)""");
+  }
+
+  public ChainHead getChainHead() {
+    return new ChainHead(metadata.getLong("head_sequence"), metadata.findHash("head_hash").orElse(Hash.ZERO), metadata.getLong("head_clock"));
+  }
+
+  /** Returns the number of sealed edits that no depot has confirmed. */
+  public long getUnacknowledgedEditCount() {
+    return database.queryLong("SELECT sum(edit_count) FROM _syncline_sealed WHERE receipt_stream = 0 AND receipt_offset = ?", NO_RECEIPT);
+  }
+
+  /** Returns retained batches in sequence order. */
+  public List<Batch> listBatches(long afterSequence, int limit) {
+    return database.queryList(SELECT + "WHERE sequence > ? ORDER BY sequence LIMIT ?", bodies::mapBatch, afterSequence, limit);
+  }
+
+  /** Returns, in sequence order, the batches whose receipt {@code depotVector} does not cover. */
+  public List<Batch> listMissing(Map<Long, Long> depotVector, long afterSequence, int limit) {
+    return database.callInSnapshot(
+        () -> {
+          List<Batch> batches = new ArrayList<>(listRange(0, NO_RECEIPT - 1, NO_RECEIPT, afterSequence, limit));
+          for (long streamId : listReceiptStreams()) {
+            batches.addAll(listRange(streamId, depotVector.getOrDefault(streamId, 0L), Long.MAX_VALUE, afterSequence, limit));
+          }
+          return batches.stream().sorted(Comparator.comparingLong(batch -> batch.header().sequence())).limit(limit).toList();
+        });
+  }
+
+  /** Records that the batches in a sequence range end at or before {@code offset} of a stream. */
+  public void acknowledge(long firstSequence, long lastSequence, long streamId, long offset) {
+    database.runInTransaction(
+        () ->
+            database.execute(
+                "UPDATE _syncline_sealed SET receipt_stream = ?, receipt_offset = ? WHERE sequence BETWEEN ? AND ?",
+                streamId, offset, firstSequence, lastSequence));
+  }
+
+  /** Deletes the batches sealed before a time whose receipt {@code replicatedVector} covers. */
+  public void deleteReplicated(Map<Long, Long> replicatedVector, long sealedBeforeMillis) {
+    for (long streamId : listReceiptStreams()) {
+      String condition = " FROM _syncline_sealed WHERE receipt_stream = ? AND receipt_offset BETWEEN 0 AND ? AND sealed_at < ?";
+      long offset = replicatedVector.getOrDefault(streamId, 0L);
+      if (database.queryLong("SELECT EXISTS (SELECT 1" + condition + ")", streamId, offset, sealedBeforeMillis) != 0) {
+        deleteBatches(condition, streamId, offset, sealedBeforeMillis);
+      }
+    }
+  }
+
+  /** Forgets all batches and the chain, for a copy that becomes another site. */
+  public void clear() {
+    deleteBatches(" FROM _syncline_sealed");
+    setChainHead(ChainHead.EMPTY);
+  }
+
+  /** Starts the next batch, inside the caller's transaction. */
+  public Draft createDraft(Catalog catalog, int schemaVersion) {
+    return new Draft(catalog, schemaVersion);
+  }
+
+  private void deleteBatches(String fromClause, Object... parameters) {
+    database.runInTransaction(
+        () -> database.queryList("DELETE" + fromClause + " RETURNING body_id", row -> row.getLong(0), parameters).forEach(bodies::deleteBody));
+  }
+
+  private List<Batch> listRange(long streamId, long afterOffset, long lastOffset, long afterSequence, int limit) {
+    return database.queryList(
+        SELECT
+            + "INDEXED BY _syncline_sealed_receipt WHERE receipt_stream = ? AND receipt_offset > ?"
+            + " AND receipt_offset <= ? AND sequence > ? ORDER BY sequence LIMIT ?",
+        bodies::mapBatch, streamId, afterOffset, lastOffset, afterSequence, limit);
+  }
+
+  /** Lists distinct streams with one index seek each. */
+  private List<Long> listReceiptStreams() {
+    return database.queryList(
+        """
+        WITH RECURSIVE stream(id) AS (
+          SELECT min(receipt_stream) FROM _syncline_sealed UNION ALL
+          SELECT (SELECT min(receipt_stream) FROM _syncline_sealed WHERE receipt_stream > id)
+          FROM stream WHERE id NOT NULL)
+        SELECT id FROM stream WHERE id NOT NULL""",
+        row -> row.getLong(0));
+  }
+
+  private void setChainHead(ChainHead head) {
+    metadata.setValue("head_sequence", head.sequence());
+    metadata.setValue("head_hash", head.hash());
+    metadata.setValue("head_clock", head.maxClock());
+  }
+
+  /** A batch that is being written. */
+  public final class Draft {
+    private final BodyStore.Writer body = bodies.createWriter();
+    private final BatchBuilder builder;
+
+    private Draft(Catalog catalog, int schemaVersion) {
+      builder = new BatchBuilder(catalog, schemaVersion, body::appendBytes);
+    }
+
+    public BatchBuilder getBuilder() {
+      return builder;
+    }
+
+    /** Appends the batch to the site's chain. */
+    public Batch storeBatch(int siteId, long schemaHash, long nowMillis) {
+      Batch batch = builder.buildBatch(siteId, getChainHead(), schemaHash, body::openBody);
+      database.execute(
+          """
+          INSERT INTO _syncline_sealed(sequence, hash, header, body_id, body_size, edit_count, sealed_at)
+          VALUES (?, ?, ?, ?, ?, ?, ?)""",
+          batch.header().sequence(), batch.hash(), batch.header().encode(), body.getBodyId(), batch.body().getSize(), batch.header().editCount(), nowMillis);
+      setChainHead(batch.toChainHead());
+      return batch;
+    }
+  }
+}

@@ -1,0 +1,134 @@
+/** Explains what became of the writes in retained batches. Call it on one read snapshot. */
+public final class WriteHistory {
+  private final Database database;
+  private final Catalog catalog;
+
+  public WriteHistory(Database database, Catalog catalog) {
+    this.database = database;
+    this.catalog = catalog;
+  }
+
+  /** What became of a write. */
+  public enum Outcome {
+    /** The table shows it. */
+    CURRENT,
+    /** A later write to the column, or a later INSERT after this DELETE, replaced it. */
+    SUPERSEDED,
+    /** The row was deleted, before or after the write. */
+    DELETED,
+    /** The column or table was dropped. */
+    DROPPED,
+    /** This replica has not applied the write, or the row's INSERT. */
+    PENDING
+  }
+
+  /**
+   * One column of an edit, or the INSERT or DELETE itself if the edit has no values.
+   *
+   * @param winnerTimestamp the write or DELETE that replaced this one
+   * @param winnerValue the value that the table shows instead
+   */
+  public record Write(
+      String table,
+      List<Value> key,
+      Edit.Operation operation,
+      Timestamp timestamp,
+      @Nullable String column,
+      @Nullable Value value,
+      Outcome outcome,
+      @Nullable Timestamp winnerTimestamp,
+      @Nullable Value winnerValue) {}
+
+  /** Returns the writes to one row, oldest first. {@code batches} passes each retained batch. */
+  public List<Write> listRowWrites(Table table, RowKey key, Consumer<Consumer<Batch>> batches) {
+    Set<Write> writes = new LinkedHashSet<>();
+    batches.accept(
+        batch ->
+            batch.forEachChunk(
+                chunk -> {
+                  for (Section section : chunk.decodeSections()) {
+                    if (section.getTableId() == table.getId()) {
+                      section.forEachRow(
+                          row -> {
+                            if (row.key().equals(key)) {
+                              explainRow(table, row, writes::add);
+                            }
+                          });
+                    }
+                  }
+                }));
+    return sortByTime(writes);
+  }
+
+  /** Returns a site's writes that another site's edit, or a drop, has replaced, oldest first. */
+  public List<Write> listLostWrites(int siteId, Consumer<Consumer<Batch>> batches) {
+    Set<Write> writes = new LinkedHashSet<>();
+    Consumer<Write> collector =
+        write -> {
+          Timestamp winner = write.winnerTimestamp();
+          if (write.outcome() == Outcome.DROPPED || (winner != null && winner.siteId() != siteId)) {
+            writes.add(write);
+          }
+        };
+    batches.accept(
+        batch -> {
+          if (batch.header().siteId() == siteId && batch.header().requiredVersion() <= catalog.getVersion()) {
+            batch.forEachRow((tableId, row) -> explainRow(catalog.getTable(tableId), row, collector));
+          }
+        });
+    return sortByTime(writes);
+  }
+
+  private static List<Write> sortByTime(Set<Write> writes) {
+    return writes.stream().sorted(Comparator.comparing(Write::timestamp)).toList();
+  }
+
+  private void explainRow(Table table, RowState row, Consumer<Write> consumer) {
+    RowState current = table.isDropped() ? null : readCurrentRow(table, row.key());
+    for (Edit edit : Edit.unfoldRow(catalog, table.getId(), row)) {
+      if (edit.values().isEmpty()) {
+        consumer.accept(explainWrite(table, edit, null, current));
+      }
+      for (Cell cell : row.cells()) {
+        if (cell.timestamp().equals(edit.timestamp())) {
+          consumer.accept(explainWrite(table, edit, cell, current));
+        }
+      }
+    }
+  }
+
+  private RowState readCurrentRow(Table table, RowKey key) {
+    try (TableRows rows = new TableRows(database, table)) {
+      return rows.loadValues(key, ClockCursor.findClock(database, table, key));
+    }
+  }
+
+  private static Write explainWrite(Table table, Edit edit, @Nullable Cell cell, @Nullable RowState current) {
+    Column column = cell == null ? null : table.findColumn(cell.columnId());
+    Outcome outcome = Outcome.PENDING;
+    Timestamp winnerTimestamp = null;
+    Value winnerValue = null;
+    if (current == null || (column != null && column.isDropped())) {
+      outcome = Outcome.DROPPED;
+    } else if (edit.operation() == Edit.Operation.DELETE) {
+      if (!edit.timestamp().isAfter(current.deleteTime())) {
+        outcome = current.isVisible() ? Outcome.SUPERSEDED : Outcome.CURRENT;
+        winnerTimestamp = current.isVisible() ? current.insertTime() : null;
+      }
+    } else if (current.deleteTime() != null && !(current.isVisible() && edit.timestamp().isAfter(current.deleteTime()))) {
+      outcome = Outcome.DELETED;
+      winnerTimestamp = current.deleteTime();
+    } else if (current.isVisible()) {
+      Cell shown = cell == null ? null : current.findCell(cell.columnId());
+      if (cell == null || cell.equals(shown)) {
+        outcome = Outcome.CURRENT;
+      } else if (shown != null && !cell.timestamp().isAfter(shown.timestamp())) {
+        outcome = Outcome.SUPERSEDED;
+        winnerTimestamp = shown.timestamp();
+        winnerValue = shown.value();
+      }
+    }
+    String columnName = cell == null ? null : column == null ? "#" + cell.columnId() : column.name();
+    return new Write(edit.table(), edit.key(), edit.operation(), edit.timestamp(), columnName, cell == null ? null : cell.value(), outcome, winnerTimestamp, winnerValue);
+  }
+}

@@ -1,0 +1,79 @@
+/**
+ * The connection that merges write through. It checks no constraints, does not fsync unless asked,
+ * and fires no trigger except those named {@code local_*}.
+ *
+ * <p>SQLite's switch for triggers is not exposed by the driver, and a guard in each trigger would slow
+ * every write. So this connection parses the schema while the other triggers are deleted inside a
+ * savepoint, and rolls that back. It keeps the parsed schema until SQLite reloads it, which a probe
+ * trigger detects at both ends of every transaction.
+ */
+final class MergeConnection implements AutoCloseable {
+  private static final int CACHE_KIBIBYTES = 16 << 10;
+  private static final long MMAP_BYTES = 1L << 40;
+
+  private final Database database;
+  private final Checkpointer checkpointer;
+
+  MergeConnection(Path file, Clock clock) {
+    database = Database.open(file, clock);
+    database.executeScript(
+        "PRAGMA ignore_check_constraints = ON; PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -%d; PRAGMA mmap_size = %d"
+            .formatted(CACHE_KIBIBYTES, MMAP_BYTES));
+    UnsealedRows.createTemporaryTable(database);
+    checkpointer = new Checkpointer(database, clock);
+  }
+
+  static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_trigger_probe(value); INSERT INTO _syncline_trigger_probe VALUES (0);
+        CREATE TRIGGER _syncline_trigger_probe_update BEFORE UPDATE ON _syncline_trigger_probe
+        BEGIN SELECT RAISE(IGNORE); END""");
+  }
+
+  Database getDatabase() {
+    return database;
+  }
+
+  <T> T callInTransaction(boolean isDurable, Supplier<T> work) {
+    checkpointer.limitWalSize();
+    database.setDurable(isDurable);
+    T result =
+        database.callInTransaction(
+            () -> {
+              if (areTriggersActive()) {
+                hideTriggers();
+              }
+              T value = work.get();
+              if (areTriggersActive()) {
+                throw new IllegalStateException("SQLite reloaded the schema during a merge");
+              }
+              return value;
+            });
+    checkpointer.scheduleCheckpoint();
+    return result;
+  }
+
+  private boolean areTriggersActive() {
+    return database.execute("UPDATE _syncline_trigger_probe SET value = 0") == 0;
+  }
+
+  private void hideTriggers() {
+    database.executeScript(
+        """
+        SAVEPOINT hide; PRAGMA writable_schema = ON;
+        DELETE FROM sqlite_schema WHERE type = 'trigger' AND name NOT LIKE 'local!_%' ESCAPE '!';
+        PRAGMA writable_schema = RESET;
+        SELECT 1 FROM _syncline_trigger_probe;
+        ROLLBACK TO hide; RELEASE hide""");
+    if (areTriggersActive()) {
+      throw new IllegalStateException("cannot hide the triggers of " + database.getFile());
+    }
+  }
+
+  @Override
+  public void close() {
+    checkpointer.awaitCheckpoint();
+    database.close();
+  }
+}

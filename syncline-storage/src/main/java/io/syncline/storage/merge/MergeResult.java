@@ -1,0 +1,62 @@
+/** What a merge or replay step did. */
+public final class MergeResult {
+  /** Beyond this many rows of a table, a result names only the table. */
+  public static final int MAX_KEY_COUNT = 10_000;
+
+  private final Map<String, List<RowKey>> changedKeys = new TreeMap<>();
+  private long appliedEditCount;
+  private long heldEditCount;
+  private long failedBatchCount;
+
+  public long getAppliedEditCount() {
+    return appliedEditCount;
+  }
+
+  /** Returns the number of edits that entered the quarantine. */
+  public long getHeldEditCount() {
+    return heldEditCount;
+  }
+
+  /** Returns whether anything happened. A replay is finished when a step returns false. */
+  public boolean hasProgress() {
+    return appliedEditCount + heldEditCount + failedBatchCount > 0;
+  }
+
+  /** Returns the names of the tables that received changes, including superseded ones. */
+  public Set<String> getChangedTables() {
+    return Collections.unmodifiableSet(changedKeys.keySet());
+  }
+
+  /** Returns the keys that received changes, or empty if they exceed {@link #MAX_KEY_COUNT}. */
+  public Optional<List<RowKey>> findChangedKeys(String tableName) {
+    return Optional.of(changedKeys.getOrDefault(tableName, List.of())).filter(keys -> keys.size() <= MAX_KEY_COUNT);
+  }
+
+  void addAppliedEdits(long editCount) {
+    appliedEditCount += editCount;
+  }
+
+  void addHeldEdits(long editCount) {
+    heldEditCount += editCount;
+  }
+
+  void addFailedBatch() {
+    failedBatchCount++;
+  }
+
+  Consumer<RowKey> createKeyRecorder(String tableName) {
+    List<RowKey> keys = changedKeys.computeIfAbsent(tableName, name -> new ArrayList<>());
+    return key -> {
+      if (keys.size() <= MAX_KEY_COUNT) {
+        keys.add(key);
+      }
+    };
+  }
+
+  void addResult(MergeResult other) {
+    appliedEditCount += other.appliedEditCount;
+    heldEditCount += other.heldEditCount;
+    failedBatchCount += other.failedBatchCount;
+    other.changedKeys.forEach((tableName, keys) -> keys.forEach(createKeyRecorder(tableName)));
+  }
+}

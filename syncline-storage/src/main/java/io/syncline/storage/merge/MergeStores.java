@@ -1,0 +1,41 @@
+/** The parts of a replica that a merge, a seal or a snapshot join uses, on the merge connection. */
+final class MergeStores {
+  static final String MAX_CLOCK = "max_clock";
+
+  final MergeConnection connection;
+  final Database database;
+  final int siteId;
+  final Clock clock;
+  final ReplicaSchema schema;
+  final Outbox outbox;
+  final AppliedBatches applied;
+  final HeldBatches held;
+  final DroppedValues dropped;
+  final Metadata metadata;
+
+  MergeStores(Path file, int siteId, Clock clock) {
+    this.siteId = siteId;
+    this.clock = clock;
+    connection = new MergeConnection(file, clock);
+    database = connection.getDatabase();
+    schema = new ReplicaSchema(database, siteId, clock);
+    outbox = new Outbox(database, siteId, clock);
+    applied = new AppliedBatches(database);
+    held = new HeldBatches(database);
+    dropped = new DroppedValues(database);
+    metadata = new Metadata(database);
+  }
+
+  /** Returns the latest clock that a received batch may have. */
+  long getAcceptableClock() {
+    return Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS);
+  }
+
+  /** Records that the replica now shows edits up to {@code clock}, so later local edits beat them. */
+  void advanceClock(long clock) {
+    outbox.recordReceivedClock(clock);
+    if (clock > metadata.getLong(MAX_CLOCK)) {
+      metadata.setValue(MAX_CLOCK, clock);
+    }
+  }
+}

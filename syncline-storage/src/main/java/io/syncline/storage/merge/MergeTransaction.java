@@ -1,0 +1,115 @@
+/** Applies or holds received batches inside one transaction. */
+final class MergeTransaction {
+  private static final int ROWS_PER_YIELD_CHECK = 4_096;
+
+  private final MergeStores stores;
+  private final Catalog catalog;
+  private final MergeResult result = new MergeResult();
+  private final Map<Integer, Long> schemaHashes = new HashMap<>();
+  private int rowCount;
+
+  /** Rolls a transaction back so that a waiting application can write. */
+  static final class YieldException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  MergeTransaction(MergeStores stores) {
+    this.stores = stores;
+    this.catalog = stores.schema.getCatalog();
+  }
+
+  MergeResult getResult() {
+    return result;
+  }
+
+  /**
+   * Skips duplicates, holds what cannot apply and returns the rest.
+   *
+   * @param batches each site's in chain order
+   * @param blockedSiteListener receives the sites whose batch waits only for a predecessor
+   */
+  List<Batch> selectApplicableBatches(List<Batch> batches, Consumer<Integer> blockedSiteListener) {
+    List<Batch> applicable = new ArrayList<>(batches.size());
+    Set<Hash> selectedHashes = new HashSet<>();
+    Map<Integer, Long> maxAppliedClocks = new HashMap<>();
+    long acceptableClock = stores.getAcceptableClock();
+    for (Batch batch : batches) {
+      BatchHeader header = batch.header();
+      boolean mayBeApplied = header.maxClock() <= maxAppliedClocks.computeIfAbsent(header.siteId(), stores.applied::getMaxClock);
+      if (selectedHashes.contains(batch.hash()) || (mayBeApplied && stores.applied.isApplied(batch))) {
+        continue;
+      }
+      boolean isPredecessorSelected = selectedHashes.contains(header.predecessor());
+      boolean isBlocked = !isPredecessorSelected && !stores.applied.isPredecessorApplied(header);
+      boolean isEarly = header.maxClock() > acceptableClock;
+      boolean isFit = !isEarly && header.requiredVersion() <= catalog.getVersion();
+      if (isFit && !isBlocked) {
+        applicable.add(batch);
+        selectedHashes.add(batch.hash());
+      } else if (stores.held.holdBatch(batch, isBlocked, isEarly)) {
+        result.addHeldEdits(header.editCount());
+        if (isFit) {
+          blockedSiteListener.accept(header.siteId());
+        }
+      }
+    }
+    return applicable;
+  }
+
+  /** Holds an applicable batch that failed. */
+  void holdFailedBatch(Batch batch, String error) {
+    if (stores.applied.isApplied(batch)) {
+      return;
+    }
+    if (stores.held.holdBatch(batch, !stores.applied.isPredecessorApplied(batch.header()), false)) {
+      result.addHeldEdits(batch.header().editCount());
+    }
+    stores.held.recordError(batch.hash(), error);
+    result.addFailedBatch();
+  }
+
+  /**
+   * Merges whole batches and records them as applied.
+   *
+   * @throws YieldException if {@code shouldYield} turns true
+   */
+  void applyBatches(List<Batch> batches, BooleanSupplier shouldYield) {
+    if (batches.isEmpty()) {
+      return;
+    }
+    batches.forEach(batch -> checkSchemaHash(batch.header()));
+    RowWriter writer = new RowWriter(stores, catalog);
+    writer.prepareMerge();
+    BatchFolder.foldBatches(
+        batches,
+        catalog,
+        changes -> {
+          Consumer<RowKey> keyRecorder = changes.rows().isEmpty() ? key -> {} : result.createKeyRecorder(changes.table().getName());
+          writer.writeReceivedRows(changes, keyRecorder.andThen(key -> checkYield(shouldYield)));
+        });
+    boolean hasHeldBatches = !stores.held.isEmpty();
+    long maxClock = 0;
+    for (Batch batch : batches) {
+      stores.applied.recordApplied(batch);
+      if (hasHeldBatches) {
+        stores.held.releaseBatch(batch.header().siteId(), batch.hash());
+      }
+      result.addAppliedEdits(batch.header().editCount());
+      maxClock = Math.max(maxClock, batch.header().maxClock());
+    }
+    stores.advanceClock(maxClock);
+  }
+
+  private void checkYield(BooleanSupplier shouldYield) {
+    if (++rowCount % ROWS_PER_YIELD_CHECK == 0 && shouldYield.getAsBoolean()) {
+      throw new YieldException();
+    }
+  }
+
+  private void checkSchemaHash(BatchHeader header) {
+    if (header.schemaVersion() <= catalog.getVersion()
+        && header.schemaHash() != schemaHashes.computeIfAbsent(header.schemaVersion(), stores.schema::getSchemaHash)) {
+      throw new ApplyException("siteId=%d has another definition of schemaVersion=%d".formatted(header.siteId(), header.schemaVersion()));
+    }
+  }
+}

@@ -1,0 +1,189 @@
+import io.syncline.storage.merge.MergeTransaction.YieldException;
+import java.util.concurrent.locks.LockSupport;
+
+/** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
+public final class Merger implements AutoCloseable {
+  private static final int MAX_REPLAY_BATCH_COUNT = 50_000;
+  private static final Comparator<Batch> CHAIN_ORDER =
+      Comparator.<Batch>comparingInt(batch -> batch.header().siteId()).thenComparingLong(batch -> batch.header().sequence());
+
+  private final MergeStores stores;
+  private final MergePacer pacer;
+
+  /** The sites whose newest batch waits behind their own backlog; replay takes them first. */
+  private final Set<Integer> liveSiteIds = new HashSet<>();
+
+  private int liveSchemaVersion;
+
+  public Merger(Path file, int siteId, Clock clock) {
+    stores = new MergeStores(file, siteId, clock);
+    pacer = new MergePacer(file, clock);
+  }
+
+  public static void createTables(Database database) {
+    MergeConnection.createTables(database);
+    TableMerger.createTables(database);
+    ClockCursor.createTables(database);
+  }
+
+  /** Returns the greatest clock that the replica in {@code database} has merged or sealed. */
+  public static long readMaxClock(Database database) {
+    return new Metadata(database).getLong(MergeStores.MAX_CLOCK);
+  }
+
+  public MergeBudget getBudget() {
+    return getBudget(false);
+  }
+
+  public List<BatchHeader> sealEdits(Runnable clockCheck) {
+    pacer.recordLocalEdit(stores.outbox.getLastEditMillis());
+    return new Sealer(stores).sealEdits(clockCheck);
+  }
+
+  public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
+    MergeResult result = new MergeResult();
+    mergeOrSplit(batches.stream().sorted(CHAIN_ORDER).toList(), streamOffsets, false, result);
+    return result;
+  }
+
+  public MergeResult replayBatches() {
+    MergeResult result = new MergeResult();
+    List<Batch> batches = stores.held.isEmpty() ? List.of() : stores.database.callInSnapshot(this::selectReplayBatches);
+    if (!batches.isEmpty()) {
+      mergeOrSplit(batches, Map.of(), true, result);
+    }
+    return result;
+  }
+
+  public MergeResult mergeSnapshot(Path snapshotFile) {
+    return new SnapshotMerger(stores).mergeSnapshot(snapshotFile);
+  }
+
+  private MergeBudget getBudget(boolean isReplay) {
+    pacer.recordLocalEdit(stores.outbox.getLastEditMillis());
+    return pacer.getBudget(isReplay);
+  }
+
+  /** Takes each site's batches in chain order, and the sites by timestamp. */
+  private List<Batch> selectReplayBatches() {
+    int schemaVersion = trackSchemaVersion();
+    long acceptableClock = stores.getAcceptableClock();
+    PriorityQueue<Batch> heads =
+        new PriorityQueue<>(
+            Comparator.<Batch, Boolean>comparing(batch -> !liveSiteIds.contains(batch.header().siteId()))
+                .thenComparingLong(batch -> batch.header().maxClock())
+                .thenComparing(Batch::hash));
+    heads.addAll(stores.held.listReadyBatches(schemaVersion, acceptableClock));
+    List<Batch> batches = new ArrayList<>();
+    long remainingEditCount = getBudget(true).maxEditCount();
+    while (!heads.isEmpty() && batches.size() < MAX_REPLAY_BATCH_COUNT) {
+      Batch batch = heads.remove();
+      remainingEditCount -= batch.header().editCount();
+      if (remainingEditCount < 0 && !batches.isEmpty()) {
+        break;
+      }
+      batches.add(batch);
+      heads.addAll(stores.held.listSuccessors(batch, schemaVersion, acceptableClock));
+    }
+    return batches;
+  }
+
+  /** What arrived before the last migration is backlog, not live. */
+  private int trackSchemaVersion() {
+    int schemaVersion = stores.schema.getVersion();
+    if (schemaVersion != liveSchemaVersion) {
+      liveSchemaVersion = schemaVersion;
+      liveSiteIds.clear();
+    }
+    return schemaVersion;
+  }
+
+  /**
+   * Merges {@code batches} in one transaction if it can. After a failure it bisects down to the
+   * failing batch; a savepoint per batch would copy every page that the merge touches. The offsets
+   * are stored with the last part.
+   */
+  private void mergeOrSplit(List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
+    try {
+      result.addResult(mergeInOneTransaction(batches, streamOffsets, isReplay));
+    } catch (YieldException e) {
+      mergeInShortTransactions(batches, streamOffsets, isReplay, result);
+    } catch (SynclineException e) {
+      if (!isCausedByBatch(e) || batches.isEmpty()) {
+        throw e;
+      } else if (batches.size() == 1) {
+        result.addResult(runTransaction(streamOffsets, transaction -> transaction.holdFailedBatch(batches.get(0), String.valueOf(e.getMessage()))));
+      } else {
+        mergeOrSplit(batches.subList(0, batches.size() / 2), Map.of(), isReplay, result);
+        mergeOrSplit(batches.subList(batches.size() / 2, batches.size()), streamOffsets, isReplay, result);
+      }
+    }
+  }
+
+  private void mergeInShortTransactions(List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
+    for (int start = 0, end = 0; start < batches.size(); start = end) {
+      MergeBudget budget = getBudget(isReplay);
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(budget.pauseMillis()));
+      long editCount = batches.get(end++).header().editCount();
+      while (end < batches.size() && (editCount += batches.get(end).header().editCount()) <= budget.maxEditCount()) {
+        end++;
+      }
+      mergeOrSplit(batches.subList(start, end), end == batches.size() ? streamOffsets : Map.of(), isReplay, result);
+    }
+  }
+
+  private MergeResult mergeInOneTransaction(List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
+    MergeBudget budget = getBudget(isReplay);
+    long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
+    boolean canYield = batches.size() > 1 && (budget.pauseMillis() == 0 || editCount > 2 * budget.maxEditCount());
+    long[] startNanos = new long[1];
+    MergeResult result =
+        runTransaction(
+            streamOffsets,
+            transaction -> {
+              startNanos[0] = stores.clock.getMonotonicNanos();
+              trackSchemaVersion();
+              transaction.applyBatches(
+                  isReplay ? selectStillHeld(batches) : transaction.selectApplicableBatches(batches, liveSiteIds::add),
+                  () -> canYield && pacer.isWriterWaiting());
+            });
+    pacer.recordTransaction(result.getAppliedEditCount(), stores.clock.getMonotonicNanos() - startNanos[0], budget);
+    return result;
+  }
+
+  /** Another process may have replayed a batch, and a predecessor may have failed since. */
+  private List<Batch> selectStillHeld(List<Batch> batches) {
+    Set<Hash> selectedHashes = new HashSet<>();
+    List<Batch> selected = new ArrayList<>();
+    for (Batch batch : batches) {
+      if (stores.held.contains(batch.hash())
+          && (selectedHashes.contains(batch.header().predecessor()) || stores.applied.isPredecessorApplied(batch.header()))) {
+        selected.add(batch);
+        selectedHashes.add(batch.hash());
+      }
+    }
+    return selected;
+  }
+
+  private MergeResult runTransaction(Map<Long, Long> streamOffsets, Consumer<MergeTransaction> work) {
+    return stores.connection.callInTransaction(
+        false,
+        () -> {
+          MergeTransaction transaction = new MergeTransaction(stores);
+          work.accept(transaction);
+          stores.applied.advanceVector(streamOffsets);
+          return transaction.getResult();
+        });
+  }
+
+  static boolean isCausedByBatch(SynclineException error) {
+    return error instanceof ApplyException
+        || error instanceof MalformedDataException
+        || (error instanceof StorageException storageError && storageError.isStatementError());
+  }
+
+  @Override
+  public void close() {
+    stores.connection.close();
+  }
+}

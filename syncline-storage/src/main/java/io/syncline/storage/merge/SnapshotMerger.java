@@ -1,0 +1,94 @@
+/**
+ * Joins a snapshot into a live replica. A snapshot's edited rows with their clocks are changes like
+ * any other, and its other rows are equal on every replica, so the ordinary merge applies: unsent
+ * edits and local objects stay, and the result is that of merging every batch that the snapshot has.
+ */
+final class SnapshotMerger {
+  private static final long MAX_GROUP_BYTES = 16 << 20;
+  private static final int HEAP_BYTES_PER_CELL = 80;
+
+  private final MergeStores stores;
+  private final MergeResult result = new MergeResult();
+  private List<RowState> group = new ArrayList<>();
+  private long groupBytes;
+
+  SnapshotMerger(MergeStores stores) {
+    this.stores = stores;
+  }
+
+  /** Uses one durable transaction, because no log can rebuild it and it must show whole. */
+  MergeResult mergeSnapshot(Path snapshotFile) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      ReplicaFormat.checkFormat(snapshot);
+      return stores.connection.callInTransaction(true, () -> snapshot.callInSnapshot(() -> mergeContents(snapshot)));
+    }
+  }
+
+  private MergeResult mergeContents(Database snapshot) {
+    Catalog catalog = stores.schema.getCatalog();
+    ReplicaSchema snapshotSchema = new ReplicaSchema(snapshot, stores.siteId, stores.clock);
+    int version = snapshotSchema.getVersion();
+    if (version > catalog.getVersion()) {
+      throw new SynclineException(
+          "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; unpin the site or fix its failed migration".formatted(version, catalog.getVersion()));
+    }
+    if (version > 0 && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {
+      throw new SynclineException("the snapshot has another definition of schemaVersion=%d; it belongs to another fleet".formatted(version));
+    }
+    RowWriter writer = new RowWriter(stores, catalog);
+    writer.prepareMerge();
+    for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
+      mergeTable(snapshot, table, catalog.getTable(table.getId()), writer);
+    }
+    stores.applied.copyFrom(snapshot);
+    stores.dropped.copyFrom(snapshot);
+    stores.advanceClock(Merger.readMaxClock(snapshot));
+    mergeQuarantines(snapshot);
+    return result;
+  }
+
+  private void mergeTable(Database snapshot, Table snapshotTable, Table table, RowWriter writer) {
+    try (TableRows rows = new TableRows(snapshot, snapshotTable)) {
+      ClockCursor.forEachClock(
+          snapshot,
+          snapshotTable,
+          clock -> {
+            addChange(clock.isVisible() ? rows.loadValues(clock.key(), clock) : clock);
+            if (groupBytes > MAX_GROUP_BYTES) {
+              writeGroup(table, writer);
+            }
+          });
+    }
+    writeGroup(table, writer);
+  }
+
+  /** Keeps what edits wrote: time-zero state is the same on every replica. */
+  private void addChange(RowState row) {
+    List<Cell> cells = row.cells().stream().filter(cell -> cell.timestamp().clock() > 0).toList();
+    group.add(row.withCells(cells).withInsertTime(Timestamp.ZERO.equals(row.insertTime()) ? null : row.insertTime()));
+    groupBytes += HEAP_BYTES_PER_CELL + cells.stream().mapToLong(cell -> HEAP_BYTES_PER_CELL + cell.requireValue().getByteCount()).sum();
+  }
+
+  private void writeGroup(Table table, RowWriter writer) {
+    TableChanges changes = TableChanges.fold(table, group);
+    writer.writeReceivedRows(changes, changes.rows().isEmpty() ? key -> {} : result.createKeyRecorder(table.getName()));
+    group = new ArrayList<>();
+    groupBytes = 0;
+  }
+
+  private void mergeQuarantines(Database snapshot) {
+    for (Batch batch : new HeldBatches(snapshot).listBatches()) {
+      if (!stores.applied.isApplied(batch)) {
+        stores.held.holdBatch(batch, true, batch.header().maxClock() > stores.getAcceptableClock());
+      }
+    }
+    for (Batch batch : stores.held.listBatches()) {
+      BatchHeader header = batch.header();
+      if (stores.applied.isApplied(batch)) {
+        stores.held.releaseBatch(header.siteId(), batch.hash());
+      } else if (stores.applied.isPredecessorApplied(header)) {
+        stores.held.unblockSuccessors(header.siteId(), header.predecessor());
+      }
+    }
+  }
+}

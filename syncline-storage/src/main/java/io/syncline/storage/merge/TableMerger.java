@@ -1,0 +1,164 @@
+/**
+ * Joins changes into one table and its row clocks. Each call takes rows in ascending key order.
+ *
+ * <p>A row is in one of three forms. Visible: the table holds the values and the clock only their
+ * timestamps. Invisible: the clock holds the values that a later INSERT could reveal. Shadowed: a
+ * merge met the row while it had unsealed edits, whose timestamps can still move back. The clock then
+ * holds the whole merged row without those edits, and the table shows its join with them.
+ */
+final class TableMerger implements AutoCloseable {
+  private final Database database;
+  private final Table table;
+  private final TableRows rows;
+
+  TableMerger(Database database, Table table) {
+    this.database = database;
+    this.table = table;
+    this.rows = new TableRows(database, table);
+  }
+
+  static void createTables(Database database) {
+    database.executeScript("CREATE TABLE _syncline_shadowed(table_id INTEGER, row_key BLOB, PRIMARY KEY(table_id, row_key)) WITHOUT ROWID");
+  }
+
+  /** Merges changes that the table does not show yet, and reports the rows that it writes. */
+  void mergeReceivedRows(List<RowState> changes, UnsealedRows unsealedRows, Consumer<RowKey> changeListener) {
+    ClockCursor clocks = new ClockCursor(database, table);
+    for (RowState change : changes) {
+      RowState clock = clocks.takeClock(change.key());
+      RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
+      if (unsealedEdits != null) {
+        RowState merged = rows.loadValues(change.key(), clock).join(change);
+        database.execute("INSERT OR IGNORE INTO _syncline_shadowed VALUES (?, ?)", table.getId(), change.key().getBytes());
+        clocks.putClock(merged, true);
+        showRow(merged.join(unsealedEdits));
+      } else {
+        RowState merged = clock == null ? mergeIntoUnedited(change) : mergeIntoEdited(clock, change);
+        clocks.putClock(merged, !merged.isVisible());
+      }
+      changeListener.accept(change.key());
+    }
+    clocks.flush();
+  }
+
+  /** Records the site's own edits, which the table already shows, as they are sealed. */
+  void mergeSealedRows(List<RowState> changes) {
+    boolean hasShadowedRows = database.queryLong("SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId()) != 0;
+    ClockCursor clocks = new ClockCursor(database, table);
+    for (RowState change : changes) {
+      RowState clock = clocks.takeClock(change.key());
+      RowState merged = clock != null ? clock.join(change) : adoptIfUpdate(change);
+      clocks.putClock(merged, !merged.isVisible() || (hasShadowedRows && isShadowed(change.key())));
+    }
+    clocks.flush();
+  }
+
+  /** Shows a shadowed row under its edits' current timestamps, and ends the form if none is left. */
+  void refreshShadowedRow(RowKey key, UnsealedRows unsealedRows) {
+    ClockCursor clocks = new ClockCursor(database, table);
+    RowState clock = Objects.requireNonNull(clocks.takeClock(key));
+    RowState unsealedEdits = unsealedRows.findEdits(table, key);
+    showRow(unsealedEdits != null ? clock.join(unsealedEdits) : clock);
+    clocks.putClock(clock, unsealedEdits != null || !clock.isVisible());
+    clocks.flush();
+    if (unsealedEdits == null) {
+      database.execute("DELETE FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?", table.getId(), key.getBytes());
+    }
+  }
+
+  /** Without a clock, the row is either adopted or was never inserted; the write tells which. */
+  private RowState mergeIntoUnedited(RowState change) {
+    if (change.isVisible()) {
+      if (!rows.insertRow(change)) {
+        updateExistingRow(change.key(), change.deleteTime() != null ? rows.addDefaults(change) : change.cells());
+      }
+    } else if (change.deleteTime() != null) {
+      deleteRow(change.key());
+    } else if (rows.updateRow(change.key(), change.cells())) {
+      return change.withInsertTime(Timestamp.ZERO);
+    } else {
+      checkWritten(rows.findValues(change.key()) == null, change.key());
+    }
+    return change;
+  }
+
+  private RowState mergeIntoEdited(RowState clock, RowState change) {
+    if (!clock.isVisible()) {
+      RowState merged = clock.join(change);
+      if (merged.isVisible()) {
+        showRow(merged);
+      }
+      return merged;
+    }
+    boolean hasLaterDelete = change.deleteTime() != null && change.deleteTime().isAfter(clock.deleteTime());
+    if (hasLaterDelete || hasEqualTimestamp(clock, change)) {
+      RowState merged = rows.loadValues(change.key(), clock).join(change);
+      showRow(merged);
+      return merged;
+    }
+    RowState merged = clock.join(change);
+    updateExistingRow(change.key(), merged.cells());
+    return merged;
+  }
+
+  /** Makes the table show {@code row}, whose cells all have values, writing only what differs. */
+  private void showRow(RowState row) {
+    List<Value> storedValues = rows.findValues(row.key());
+    if (storedValues == null) {
+      checkWritten(!row.isVisible() || rows.insertRow(row), row.key());
+    } else if (!row.isVisible()) {
+      deleteRow(row.key());
+    } else {
+      List<Cell> cells = rows.addDefaults(row);
+      updateExistingRow(
+          row.key(),
+          IntStream.range(0, cells.size()).filter(index -> !storedValues.get(index).equals(cells.get(index).value())).mapToObj(cells::get).toList());
+    }
+  }
+
+  private void updateExistingRow(RowKey key, List<Cell> cells) {
+    for (Cell cell : cells) {
+      if (cell.value() != null) {
+        checkWritten(rows.updateRow(key, cells), key);
+        return;
+      }
+    }
+  }
+
+  private void deleteRow(RowKey key) {
+    checkWritten(rows.deleteRow(key) || rows.findValues(key) == null, key);
+  }
+
+  private void checkWritten(boolean isWritten, RowKey key) {
+    if (!isWritten) {
+      throw new ApplyException(
+          ("cannot write key=%s of table %s: a local_* trigger or unique index rejected the write,"
+                  + " or the row was removed while capture was disabled; remove the cause and retry the quarantine")
+              .formatted(key, table.getName()));
+    }
+  }
+
+  private boolean isShadowed(RowKey key) {
+    return database.queryLong("SELECT 1 FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?", table.getId(), key.getBytes()) != 0;
+  }
+
+  /** A local UPDATE proves that the row existed. */
+  private static RowState adoptIfUpdate(RowState change) {
+    return change.insertTime() == null ? change.withInsertTime(Timestamp.ZERO) : change;
+  }
+
+  private static boolean hasEqualTimestamp(RowState clock, RowState change) {
+    for (Cell cell : change.cells()) {
+      Cell storedCell = clock.findCell(cell.columnId());
+      if (storedCell != null && storedCell.timestamp().equals(cell.timestamp())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

@@ -1,0 +1,159 @@
+/** Reads and writes the application's rows of one table by key. Statements live until close. */
+public final class TableRows implements AutoCloseable {
+  private static final int MAX_UPDATE_STATEMENT_COUNT = 1024;
+
+  private final Database database;
+  private final Table table;
+  private final String tableName;
+  private final String keyCondition;
+  private final List<Column> keyOnlyColumns;
+  private final Map<BitSet, Statement> updates = new HashMap<>();
+  private final BitSet columnIds = new BitSet();
+  private @Nullable Statement insert;
+  private @Nullable Statement delete;
+  private @Nullable Statement select;
+
+  public TableRows(Database database, Table table) {
+    this.database = database;
+    this.table = table;
+    tableName = "main." + Sql.quoteIdentifier(table.getName());
+    keyCondition = " WHERE " + joinColumns(table.getKeyColumns(), column -> quoteName(column) + " = ? COLLATE " + column.keyCollation(), " AND ");
+    keyOnlyColumns = table.hasAmbiguousKey() ? List.of() : table.getKeyColumns();
+  }
+
+  /** Returns the stored values of the table's cell columns, or null if there is no such row. */
+  public @Nullable List<Value> findValues(RowKey key) {
+    if (select == null) {
+      select = database.prepare("SELECT 0" + joinColumns(table.getCellColumns(), column -> ", " + quoteName(column), "") + " FROM " + tableName + keyCondition);
+    }
+    bindKey(select, key, 1);
+    if (!select.step()) {
+      return null;
+    }
+    List<Value> values = IntStream.rangeClosed(1, table.getCellColumns().size()).mapToObj(select::getValue).toList();
+    select.reset();
+    return values;
+  }
+
+  /**
+   * Completes a row clock with the values that the table holds. Columns that no edit wrote become
+   * time-zero cells, and a stored row without an INSERT counts as adopted.
+   */
+  public RowState loadValues(RowKey key, @Nullable RowState clock) {
+    RowState state = clock != null ? clock : RowState.ofUpdate(key, List.of());
+    List<Value> values = findValues(key);
+    List<Cell> cells = new ArrayList<>();
+    for (int index = 0; index < table.getCellColumns().size(); index++) {
+      Column column = table.getCellColumns().get(index);
+      Cell cell = state.findCell(column.id());
+      Value value = values != null ? values.get(index) : column.defaultValue();
+      if (cell != null) {
+        cells.add(cell.value() != null ? cell : new Cell(column.id(), cell.timestamp(), value));
+      } else if (values != null && state.deleteTime() == null) {
+        cells.add(new Cell(column.id(), Timestamp.ZERO, value));
+      }
+    }
+    return state.withCells(cells).withInsertTime(state.insertTime() == null && values != null ? Timestamp.ZERO : state.insertTime());
+  }
+
+  /** Inserts a row, with defaults for absent cells, and returns false if the key exists. */
+  public boolean insertRow(RowState row) {
+    if (insert == null) {
+      List<Column> columns = Stream.concat(keyOnlyColumns.stream(), table.getCellColumns().stream()).toList();
+      insert =
+          database.prepare(
+              "INSERT INTO %s(%s) VALUES (%s) ON CONFLICT DO NOTHING"
+                  .formatted(tableName, joinColumns(columns, TableRows::quoteName, ", "), joinColumns(columns, column -> "?", ", ")));
+    }
+    int index = keyOnlyColumns.isEmpty() ? 1 : bindKey(insert, row.key(), 1);
+    for (Cell cell : addDefaults(row)) {
+      insert.bindValue(index++, cell.requireValue());
+    }
+    return insert.executeUpdate() > 0;
+  }
+
+  /** Writes the cells that have values, and returns false if there is no such row. */
+  public boolean updateRow(RowKey key, List<Cell> cells) {
+    columnIds.clear();
+    for (Cell cell : cells) {
+      if (cell.value() != null) {
+        columnIds.set(cell.columnId());
+      }
+    }
+    if (columnIds.isEmpty()) {
+      return findValues(key) != null;
+    }
+    Statement update = getUpdateStatement();
+    int index = 1;
+    for (Cell cell : cells) {
+      if (cell.value() != null) {
+        update.bindValue(index++, cell.value());
+      }
+    }
+    bindKey(update, key, index);
+    return update.executeUpdate() > 0;
+  }
+
+  /** Returns false if no row was deleted. */
+  public boolean deleteRow(RowKey key) {
+    if (delete == null) {
+      delete = database.prepare("DELETE FROM " + tableName + keyCondition);
+    }
+    bindKey(delete, key, 1);
+    return delete.executeUpdate() > 0;
+  }
+
+  /** Returns one cell for each cell column: the row's, or the default at time zero. */
+  public List<Cell> addDefaults(RowState row) {
+    if (row.cells().size() == table.getCellColumns().size()) {
+      return row.cells();
+    }
+    List<Cell> cells = new ArrayList<>(table.getCellColumns().size());
+    int index = 0;
+    for (Column column : table.getCellColumns()) {
+      boolean hasCell = index < row.cells().size() && row.cells().get(index).columnId() == column.id();
+      cells.add(hasCell ? row.cells().get(index++) : new Cell(column.id(), Timestamp.ZERO, column.defaultValue()));
+    }
+    return cells;
+  }
+
+  private Statement getUpdateStatement() {
+    Statement update = updates.get(columnIds);
+    if (update == null) {
+      if (updates.size() == MAX_UPDATE_STATEMENT_COUNT) {
+        closeUpdates();
+      }
+      List<Column> columns = table.getCellColumns().stream().filter(column -> columnIds.get(column.id())).toList();
+      update = database.prepare("UPDATE " + tableName + " SET " + joinColumns(columns, column -> quoteName(column) + " = ?", ", ") + keyCondition);
+      updates.put((BitSet) columnIds.clone(), update);
+    }
+    return update;
+  }
+
+  private static int bindKey(Statement statement, RowKey key, int firstIndex) {
+    int index = firstIndex;
+    for (Value value : key.getValues()) {
+      statement.bindValue(index++, value);
+    }
+    return index;
+  }
+
+  private static String quoteName(Column column) {
+    return Sql.quoteIdentifier(column.name());
+  }
+
+  private static String joinColumns(List<Column> columns, Function<Column, String> formatter, String separator) {
+    return columns.stream().map(formatter).collect(Collectors.joining(separator));
+  }
+
+  private void closeUpdates() {
+    updates.values().forEach(Statement::close);
+    updates.clear();
+  }
+
+  @Override
+  public void close() {
+    closeUpdates();
+    Stream.of(insert, delete, select).filter(Objects::nonNull).forEach(Statement::close);
+  }
+}

@@ -1,0 +1,66 @@
+/**
+ * The outbox's edits indexed by row, under their provisional timestamps. The index is a temporary
+ * table, so memory stays bounded. Valid for one transaction.
+ */
+public final class UnsealedRows {
+  private final Database database;
+  private final Set<Integer> tableIds = new HashSet<>();
+
+  /** The greatest key that was looked up and the least indexed key at or after it, per table. */
+  private int cursorTableId = -1;
+
+  private RowKey cursorKey = RowKey.MINIMUM;
+  private @Nullable RowKey nextKey;
+
+  /** Indexes the outbox, inside the caller's transaction. */
+  public UnsealedRows(Database database, Outbox outbox, Catalog catalog) {
+    this.database = database;
+    database.execute("DELETE FROM temp._syncline_unsealed");
+    ByteWriter record = new ByteWriter();
+    try (var cursor = outbox.readEdits(0, catalog)) {
+      while (cursor.hasNext()) {
+        UnsealedEdit edit = cursor.next();
+        record.clear();
+        RowClockCodec.writeRecord(catalog.getTable(edit.tableId()), edit.change(), true, record);
+        database.execute("INSERT INTO temp._syncline_unsealed VALUES (?, ?, ?, ?)", edit.tableId(), edit.change().key().getBytes(), edit.sequence(), record.toByteArray());
+        tableIds.add(edit.tableId());
+      }
+    }
+  }
+
+  /** Call once per connection, outside a transaction. */
+  public static void createTemporaryTable(Database database) {
+    database.executeScript(
+        """
+        CREATE TEMP TABLE IF NOT EXISTS _syncline_unsealed(table_id INTEGER, row_key BLOB,
+          sequence INTEGER, record BLOB NOT NULL);
+        CREATE INDEX IF NOT EXISTS temp._syncline_unsealed_row ON _syncline_unsealed(table_id, row_key)""");
+  }
+
+  /** Returns the join of the row's unsealed edits, or null. Ascending keys need few queries. */
+  public @Nullable RowState findEdits(Table table, RowKey key) {
+    if (tableIds.isEmpty() || !tableIds.contains(table.getId())) {
+      return null;
+    }
+    if (cursorTableId != table.getId() || key.compareTo(cursorKey) < 0 || (nextKey != null && key.compareTo(nextKey) > 0)) {
+      cursorTableId = table.getId();
+      cursorKey = key;
+      nextKey =
+          database
+              .queryFirst(
+                  "SELECT row_key FROM temp._syncline_unsealed WHERE table_id = ? AND row_key >= ? ORDER BY row_key LIMIT 1",
+                  row -> RowKey.fromBytes(row.getBytes(0)), table.getId(), key.getBytes())
+              .orElse(null);
+    }
+    if (!key.equals(nextKey)) {
+      return null;
+    }
+    RowState[] edits = {RowState.ofUpdate(key, List.of())};
+    database.forEachRow(
+        "SELECT record FROM temp._syncline_unsealed WHERE table_id = ? AND row_key = ?",
+        row -> edits[0] = edits[0].join(RowClockCodec.readRecord(table, key, new ByteReader(row.getBytes(0)))),
+        table.getId(),
+        key.getBytes());
+    return edits[0];
+  }
+}
