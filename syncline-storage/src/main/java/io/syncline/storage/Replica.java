@@ -1,3 +1,37 @@
+package io.syncline.storage;
+
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.Clock;
+import io.syncline.storage.row.ClockCursor;
+import java.util.Collection;
+import java.util.function.Consumer;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.inspect.Digest;
+import io.syncline.storage.batch.DroppedValues;
+import io.syncline.core.codec.Hash;
+import io.syncline.storage.batch.HeldBatches;
+import java.util.List;
+import java.util.Map;
+import io.syncline.storage.merge.MergeBudget;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.merge.Merger;
+import io.syncline.storage.sqlite.Metadata;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.sqlite.ReplicaFormat;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.inspect.WriteHistory;
+
 /**
  * One site's database file: the application's tables and everything that merging needs. It knows no
  * network. Not thread-safe; several instances and processes may use one file at once.

@@ -1,3 +1,16 @@
+package io.syncline.storage;
+
+import java.util.ArrayList;
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.sqlite.Sql;
+import io.syncline.core.SynclineException;
+
 /** Writes a copy of a replica without anything that belongs to its site. */
 final class SnapshotWriter {
   private SnapshotWriter() {}

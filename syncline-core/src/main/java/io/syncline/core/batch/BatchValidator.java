@@ -131,7 +131,7 @@ public final class BatchValidator {
       if (column.affinity() == Affinity.REAL && value instanceof Value.IntegerValue integer) {
         value = Value.ofReal((double) integer.value());
         check(
-            Math.abs((double) integer.value()) < 0x1p63
+            (double) integer.value() < 0x1p63
                 && (long) (double) integer.value() == integer.value(),
             "a REAL key is not exact");
       }

@@ -1,5 +1,7 @@
 package io.syncline.core.batch;
 
+import java.util.Arrays;
+
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;

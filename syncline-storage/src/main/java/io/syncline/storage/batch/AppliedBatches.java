@@ -1,3 +1,13 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.core.codec.Hash;
+import java.util.Map;
+import io.syncline.core.row.Timestamp;
+import java.util.TreeMap;
+
 /**
  * Records which batches were applied, to skip duplicates and to apply each chain in order. Batches
  * are identified by hash because a restored site forks its chain. Old entries are pruned: applying a

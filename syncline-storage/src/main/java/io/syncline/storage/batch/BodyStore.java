@@ -1,3 +1,16 @@
+package io.syncline.storage.batch;
+
+import java.util.Arrays;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import java.nio.ByteBuffer;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.Statement;
+import io.syncline.core.SynclineException;
+
 /** Stores the bodies of sealed and held batches in parts, so that none has to fit in memory. */
 final class BodyStore {
   private static final int PART_BYTES = 256 << 10;

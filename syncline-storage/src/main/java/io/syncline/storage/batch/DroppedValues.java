@@ -1,3 +1,15 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.row.Cell;
+import io.syncline.core.schema.Column;
+import io.syncline.storage.sqlite.Database;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.syncline.storage.sqlite.Metadata;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+
 /** Keeps the values that arrived for a column or table after it was dropped. */
 public final class DroppedValues {
   private static final String INSERT = "INSERT OR IGNORE INTO _syncline_dropped VALUES (?, ?, ?, ?, ?, ?, ?, ?)";

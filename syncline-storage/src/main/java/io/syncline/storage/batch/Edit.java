@@ -1,3 +1,20 @@
+package io.syncline.storage.batch;
+
+import java.util.ArrayList;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.row.Cell;
+import io.syncline.core.schema.Column;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import io.syncline.core.row.RowState;
+import java.util.stream.Stream;
+import io.syncline.core.schema.Table;
+import io.syncline.core.row.Timestamp;
+import java.util.TreeMap;
+import io.syncline.core.row.Value;
+
 /**
  * A write to one row at one timestamp, by name, for display.
  *

@@ -1,3 +1,12 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.core.codec.Hash;
+import java.util.List;
+import io.syncline.storage.sqlite.Metadata;
+
 /**
  * Stores received batches that cannot apply yet, as they arrived.
  *

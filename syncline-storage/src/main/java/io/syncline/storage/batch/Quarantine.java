@@ -1,3 +1,17 @@
+package io.syncline.storage.batch;
+
+import java.util.ArrayList;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.row.Cell;
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
  * {@code predecessor}, {@code future_timestamp}, {@code apply_error}, {@code ready} (awaiting replay)

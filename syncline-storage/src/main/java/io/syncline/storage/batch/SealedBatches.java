@@ -1,3 +1,17 @@
+package io.syncline.storage.batch;
+
+import java.util.ArrayList;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchBuilder;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.batch.ChainHead;
+import java.util.Comparator;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.core.codec.Hash;
+import java.util.List;
+import java.util.Map;
+import io.syncline.storage.sqlite.Metadata;
+
 /**
  * The site's own batches, kept until enough depots hold them. A batch's receipt is the stream
  * position at which a depot last confirmed it. Bodies are read lazily, on the owner's thread.

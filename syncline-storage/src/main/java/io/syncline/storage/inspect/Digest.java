@@ -1,3 +1,22 @@
+package io.syncline.storage.inspect;
+
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.schema.Catalog;
+import java.util.concurrent.CompletableFuture;
+import io.syncline.storage.sqlite.Database;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.syncline.core.codec.Hash;
+import java.util.List;
+import java.util.Map;
+import java.security.MessageDigest;
+import io.syncline.storage.sqlite.Sql;
+import io.syncline.storage.sqlite.Statement;
+import java.util.function.Supplier;
+import io.syncline.core.schema.Table;
+import io.syncline.core.row.ValueCodec;
+
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 

@@ -1,3 +1,7 @@
+package io.syncline.storage.inspect;
+
+import java.util.List;
+
 /**
  * A replica's state. Reading it does not depend on the amount of data.
  *

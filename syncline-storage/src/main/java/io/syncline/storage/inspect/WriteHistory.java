@@ -1,3 +1,26 @@
+package io.syncline.storage.inspect;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.row.Cell;
+import io.syncline.storage.row.ClockCursor;
+import io.syncline.core.schema.Column;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.batch.Edit;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.batch.Section;
+import java.util.Set;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.TableRows;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+
 /** Explains what became of the writes in retained batches. Call it on one read snapshot. */
 public final class WriteHistory {
   private final Database database;

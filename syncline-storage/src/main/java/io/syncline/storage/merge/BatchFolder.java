@@ -1,3 +1,25 @@
+package io.syncline.storage.merge;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.batch.Chunk;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.List;
+import java.util.Map;
+import io.syncline.core.row.RowState;
+import io.syncline.core.batch.Section;
+import java.util.function.Supplier;
+import io.syncline.core.schema.Table;
+import java.util.TreeMap;
+
 /**
  * Turns batches into sorted, folded changes per table, in bounded memory.
  *

@@ -1,3 +1,12 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.Clock;
+import java.util.concurrent.CompletableFuture;
+import io.syncline.storage.sqlite.Database;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.syncline.storage.sqlite.StorageException;
+
 /** Copies the WAL into the database after merges, so that no application's commit has to. */
 final class Checkpointer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);

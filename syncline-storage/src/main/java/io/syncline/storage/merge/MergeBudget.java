@@ -1,3 +1,5 @@
+package io.syncline.storage.merge;
+
 /**
  * How much to merge in one call.
  *

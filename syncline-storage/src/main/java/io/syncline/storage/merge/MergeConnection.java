@@ -1,3 +1,11 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import io.syncline.storage.row.UnsealedRows;
+
 /**
  * The connection that merges write through. It checks no constraints, does not fsync unless asked,
  * and fires no trigger except those named {@code local_*}.

@@ -1,3 +1,9 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.Clock;
+import java.nio.file.Path;
+import io.syncline.storage.sqlite.WriterSignal;
+
 /**
  * Sizes merge transactions. Large ones write each page once and are fastest, but hold the write lock;
  * so they are large while no application writes, and short with pauses while one does.

@@ -1,3 +1,15 @@
+package io.syncline.storage.merge;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.syncline.core.row.RowKey;
+import java.util.Set;
+import java.util.TreeMap;
+
 /** What a merge or replay step did. */
 public final class MergeResult {
   /** Beyond this many rows of a table, a result names only the table. */

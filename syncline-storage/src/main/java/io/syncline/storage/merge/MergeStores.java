@@ -1,3 +1,14 @@
+package io.syncline.storage.merge;
+
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.sqlite.Metadata;
+import java.nio.file.Path;
+import io.syncline.core.row.Timestamp;
+
 /** The parts of a replica that a merge, a seal or a snapshot join uses, on the merge connection. */
 final class MergeStores {
   static final String MAX_CLOCK = "max_clock";

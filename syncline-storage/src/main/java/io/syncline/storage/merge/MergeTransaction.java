@@ -1,3 +1,19 @@
+package io.syncline.storage.merge;
+
+import java.util.ArrayList;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import java.util.function.BooleanSupplier;
+import io.syncline.core.schema.Catalog;
+import java.util.function.Consumer;
+import io.syncline.core.codec.Hash;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import io.syncline.core.row.RowKey;
+import java.util.Set;
+
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
   private static final int ROWS_PER_YIELD_CHECK = 4_096;

@@ -1,3 +1,26 @@
+package io.syncline.storage.merge;
+
+import java.util.ArrayList;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.Clock;
+import io.syncline.storage.row.ClockCursor;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.core.codec.Hash;
+import java.util.HashSet;
+import java.util.List;
+import io.syncline.core.codec.MalformedDataException;
+import java.util.Map;
+import io.syncline.storage.sqlite.Metadata;
+import java.nio.file.Path;
+import java.util.PriorityQueue;
+import java.util.Set;
+import io.syncline.storage.sqlite.StorageException;
+import io.syncline.core.SynclineException;
+import java.util.concurrent.TimeUnit;
+
 import io.syncline.storage.merge.MergeTransaction.YieldException;
 import java.util.concurrent.locks.LockSupport;
 

@@ -1,3 +1,13 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.schema.Catalog;
+import java.util.function.Consumer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.UnsealedRows;
+
 /** Writes folded changes to the application's tables within one merge transaction. */
 final class RowWriter {
   private final MergeStores stores;

@@ -1,3 +1,15 @@
+package io.syncline.storage.merge;
+
+import java.util.ArrayList;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.schema.Catalog;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.core.SynclineException;
+
 import io.syncline.storage.batch.SealedBatches.Draft;
 
 /** Turns the outbox into batches, fixing its timestamps. */

@@ -1,3 +1,22 @@
+package io.syncline.storage.merge;
+
+import java.util.ArrayList;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.row.Cell;
+import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.batch.HeldBatches;
+import java.util.List;
+import java.nio.file.Path;
+import io.syncline.storage.sqlite.ReplicaFormat;
+import io.syncline.core.row.RowState;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.TableRows;
+import io.syncline.core.row.Timestamp;
+
 /**
  * Joins a snapshot into a live replica. A snapshot's edited rows with their clocks are changes like
  * any other, and its other rows are equal on every replica, so the ordinary merge applies: unsent

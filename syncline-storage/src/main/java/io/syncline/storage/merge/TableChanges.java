@@ -1,3 +1,16 @@
+package io.syncline.storage.merge;
+
+import java.util.ArrayList;
+import io.syncline.core.row.Cell;
+import io.syncline.core.schema.Column;
+import java.util.Comparator;
+import java.util.List;
+import io.syncline.core.codec.MalformedDataException;
+import java.util.Objects;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+import io.syncline.core.row.Value;
+
 /**
  * Changes to one table, sorted by key and folded.
  *

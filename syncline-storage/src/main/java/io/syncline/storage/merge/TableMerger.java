@@ -1,3 +1,20 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.row.Cell;
+import io.syncline.storage.row.ClockCursor;
+import java.util.function.Consumer;
+import io.syncline.storage.sqlite.Database;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Objects;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.TableRows;
+import io.syncline.core.row.Timestamp;
+import io.syncline.storage.row.UnsealedRows;
+import io.syncline.core.row.Value;
+
 /**
  * Joins changes into one table and its row clocks. Each call takes rows in ascending key order.
  *

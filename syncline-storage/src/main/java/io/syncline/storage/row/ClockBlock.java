@@ -1,3 +1,10 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+import io.syncline.core.row.RowKey;
+
 /**
  * Reads a block of row clocks. Per entry, in key order: the length of the prefix shared with the
  * previous key, the suffix's length, the suffix, the record's length and the record.

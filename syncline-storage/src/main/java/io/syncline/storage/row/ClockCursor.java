@@ -1,3 +1,13 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.codec.ByteWriter;
+import java.util.function.Consumer;
+import io.syncline.storage.sqlite.Database;
+import org.jspecify.annotations.Nullable;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+
 /**
  * Reads and replaces the row clocks of one table in ascending key order.
  *

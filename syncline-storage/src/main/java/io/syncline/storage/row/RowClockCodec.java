@@ -1,3 +1,19 @@
+package io.syncline.storage.row;
+
+import java.util.ArrayList;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.Cell;
+import io.syncline.core.schema.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.ValueCodec;
+
 /**
  * Packs a {@link RowState} without its key.
  *

@@ -1,3 +1,27 @@
+package io.syncline.storage.row;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import io.syncline.core.row.Cell;
+import java.util.stream.Collectors;
+import io.syncline.core.schema.Column;
+import io.syncline.storage.sqlite.Database;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.storage.sqlite.Sql;
+import io.syncline.storage.sqlite.Statement;
+import java.util.stream.Stream;
+import io.syncline.core.schema.Table;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+
 /** Reads and writes the application's rows of one table by key. Statements live until close. */
 public final class TableRows implements AutoCloseable {
   private static final int MAX_UPDATE_STATEMENT_COUNT = 1024;

@@ -1,3 +1,17 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.schema.Catalog;
+import io.syncline.storage.sqlite.Database;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import java.util.Set;
+import io.syncline.core.schema.Table;
+
 /**
  * The outbox's edits indexed by row, under their provisional timestamps. The index is a temporary
  * table, so memory stays bounded. Valid for one transaction.

@@ -1,3 +1,7 @@
+package io.syncline.storage.sqlite;
+
+import java.nio.file.Path;
+
 /** Learns which writes would survive a power loss. A {@link Clock} that implements it is notified. */
 public interface CommitObserver {
   /**

@@ -1,3 +1,8 @@
+package io.syncline.storage.sqlite;
+
+import io.syncline.core.codec.Hash;
+import java.util.Optional;
+
 /** Named scalars of a replica, in the table {@code _syncline_meta}. */
 public final class Metadata {
   private final Database database;

@@ -1,3 +1,7 @@
+package io.syncline.storage.sqlite;
+
+import io.syncline.core.SynclineException;
+
 /** The version of the {@code _syncline_*} objects in a replica or snapshot file. */
 public final class ReplicaFormat {
   private static final int VERSION = 1;
