@@ -32,8 +32,8 @@ final class Sealer {
   }
 
   List<BatchHeader> sealEdits(Runnable clockCheck) {
-    boolean hasEdits = stores.outbox.getEditCount() > 0;
-    while (hasEdits) {
+    boolean hasEdits = true;
+ while (hasEdits) {
       hasEdits = stores.connection.callInTransaction(true, () -> sealOldestEdits(clockCheck));
     }
     return headers;
@@ -42,7 +42,8 @@ final class Sealer {
   /** Returns whether edits remain. */
   private boolean sealOldestEdits(Runnable clockCheck) {
     Catalog catalog = stores.schema.getCatalog();
-    List<Batch> batches = new ArrayList<>();
+    stores.outbox.reconcile(catalog);
+List<Batch> batches = new ArrayList<>();
     long editCount = 0;
     long lastSequence = 0;
     boolean hasEdits;
