@@ -1,5 +1,7 @@
 package io.syncline.storage;
 
+import io.syncline.storage.capture.Outbox;
+
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;

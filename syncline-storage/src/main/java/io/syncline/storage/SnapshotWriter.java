@@ -1,5 +1,7 @@
 package io.syncline.storage;
 
+import io.syncline.storage.capture.Outbox;
+
 import java.util.ArrayList;
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;

@@ -1,3 +1,12 @@
+package io.syncline.core.batch;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import io.syncline.core.codec.MalformedDataException;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 /** Mutates valid batches. Set -Dsyncline.fuzz.count for a longer run. */
 class BatchFuzzTest {
   private static final int INPUT_COUNT = Integer.getInteger("syncline.fuzz.count", 50_000);

@@ -1,3 +1,22 @@
+package io.syncline.core.batch;
+
+import java.util.ArrayList;
+import io.syncline.core.row.Cell;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import java.util.stream.Stream;
+import io.syncline.core.schema.Table;
+import org.junit.jupiter.api.Test;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;

@@ -1,3 +1,22 @@
+package io.syncline.core.batch;
+
+import io.syncline.core.schema.Affinity;
+import java.util.function.BiConsumer;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.row.Cell;
+import io.syncline.core.schema.Collation;
+import io.syncline.core.schema.Column;
+import java.util.function.Consumer;
+import java.util.List;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import java.util.SplittableRandom;
+import io.syncline.core.schema.Table;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+
 /** Generates valid edits to a two-table catalog. */
 final class RandomEdits {
   static final int SITE_ID = 7;

@@ -1,3 +1,15 @@
+package io.syncline.core.row;
+
+import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Collation;
+import io.syncline.core.schema.Column;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.syncline.core.schema.Table;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 

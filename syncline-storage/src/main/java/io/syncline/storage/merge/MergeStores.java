@@ -1,5 +1,7 @@
 package io.syncline.storage.merge;
 
+import io.syncline.storage.capture.Outbox;
+
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;

@@ -94,7 +94,7 @@ final class MergeTransaction {
       return;
     }
     batches.forEach(batch -> checkSchemaHash(batch.header()));
-    RowWriter writer = new RowWriter(stores, catalog);
+    ChangeWriter writer = new ChangeWriter(stores, catalog);
     writer.prepareMerge();
     BatchFolder.foldBatches(
         batches,

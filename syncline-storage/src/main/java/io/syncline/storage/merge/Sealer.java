@@ -1,5 +1,7 @@
 package io.syncline.storage.merge;
 
+import io.syncline.storage.capture.UnsealedEdit;
+
 import java.util.ArrayList;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
@@ -83,7 +85,7 @@ List<Batch> batches = new ArrayList<>();
   }
 
   private void mergeOwnBatches(List<Batch> batches, Catalog catalog) {
-    RowWriter writer = new RowWriter(stores, catalog);
+    ChangeWriter writer = new ChangeWriter(stores, catalog);
     BatchFolder.foldBatches(batches, catalog, writer::writeSealedRows);
     for (Batch batch : batches) {
       stores.applied.recordApplied(batch);

@@ -54,7 +54,7 @@ final class SnapshotMerger {
     if (version > 0 && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {
       throw new SynclineException("the snapshot has another definition of schemaVersion=%d; it belongs to another fleet".formatted(version));
     }
-    RowWriter writer = new RowWriter(stores, catalog);
+    ChangeWriter writer = new ChangeWriter(stores, catalog);
     writer.prepareMerge();
     for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
       mergeTable(snapshot, table, catalog.getTable(table.getId()), writer);
@@ -66,7 +66,7 @@ final class SnapshotMerger {
     return result;
   }
 
-  private void mergeTable(Database snapshot, Table snapshotTable, Table table, RowWriter writer) {
+  private void mergeTable(Database snapshot, Table snapshotTable, Table table, ChangeWriter writer) {
     try (TableRows rows = new TableRows(snapshot, snapshotTable)) {
       ClockCursor.forEachClock(
           snapshot,
@@ -88,7 +88,7 @@ final class SnapshotMerger {
     groupBytes += HEAP_BYTES_PER_CELL + cells.stream().mapToLong(cell -> HEAP_BYTES_PER_CELL + cell.requireValue().getByteCount()).sum();
   }
 
-  private void writeGroup(Table table, RowWriter writer) {
+  private void writeGroup(Table table, ChangeWriter writer) {
     TableChanges changes = TableChanges.fold(table, group);
     writer.writeReceivedRows(changes, changes.rows().isEmpty() ? key -> {} : result.createKeyRecorder(table.getName()));
     group = new ArrayList<>();

@@ -1,5 +1,8 @@
 package io.syncline.storage.row;
 
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.UnsealedEdit;
+
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.schema.Catalog;

@@ -9,12 +9,12 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.row.UnsealedRows;
 
 /** Writes folded changes to the application's tables within one merge transaction. */
-final class RowWriter {
+final class ChangeWriter {
   private final MergeStores stores;
   private final Catalog catalog;
   private @Nullable UnsealedRows unsealedRows;
 
-  RowWriter(MergeStores stores, Catalog catalog) {
+  ChangeWriter(MergeStores stores, Catalog catalog) {
     this.stores = stores;
     this.catalog = catalog;
   }
@@ -25,8 +25,8 @@ final class RowWriter {
     if (!drift.isEmpty()) {
       throw new ApplyException("the schema was changed outside a migration: " + String.join("; ", drift));
     }
-    refreshShadowedRows();
-  }
+    stores.outbox.reconcile(catalog);
+refreshShadowedRows(); }
 
   void writeReceivedRows(TableChanges changes, Consumer<RowKey> changeListener) {
     writeChanges(changes, merger -> merger.mergeReceivedRows(changes.rows(), getUnsealedRows(), changeListener));
