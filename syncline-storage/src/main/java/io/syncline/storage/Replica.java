@@ -1,38 +1,38 @@
 package io.syncline.storage;
 
-import io.syncline.storage.capture.Outbox;
-
-import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import io.syncline.core.schema.Catalog;
-import io.syncline.core.Clock;
-import io.syncline.storage.row.ClockCursor;
-import java.util.Collection;
-import java.util.function.Consumer;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.inspect.Digest;
-import io.syncline.storage.batch.DroppedValues;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
-import java.util.List;
-import java.util.Map;
+import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.inspect.Digest;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.inspect.WriteHistory;
 import io.syncline.storage.merge.MergeBudget;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
-import io.syncline.storage.sqlite.Metadata;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.syncline.storage.batch.Quarantine;
-import io.syncline.storage.sqlite.ReplicaFormat;
-import io.syncline.storage.inspect.ReplicaStatus;
-import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
-import io.syncline.storage.batch.SealedBatches;
-import io.syncline.core.SynclineException;
-import io.syncline.core.schema.Table;
+import io.syncline.storage.row.ClockCursor;
 import io.syncline.storage.row.TableRows;
-import io.syncline.storage.inspect.WriteHistory;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.ReplicaFormat;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One site's database file: the application's tables and everything that merging needs. It knows no
@@ -63,7 +63,9 @@ public final class Replica implements AutoCloseable {
     heldBatches = new HeldBatches(database);
   }
 
-  /** Makes {@code file} a replica at schema version 0. It is new, or a copy that is being adopted. */
+  /**
+   * Makes {@code file} a replica at schema version 0. It is new, or a copy that is being adopted.
+   */
   public static Replica create(Path file, int siteId, Clock clock) {
     return initialize(
         Database.create(file, clock),
@@ -107,7 +109,8 @@ public final class Replica implements AutoCloseable {
     return initialize(Database.open(file, clock), clock, ReplicaFormat::checkFormat);
   }
 
-  private static Replica initialize(Database database, Clock clock, Consumer<Database> preparation) {
+  private static Replica initialize(
+      Database database, Clock clock, Consumer<Database> preparation) {
     try {
       preparation.accept(database);
       return new Replica(database, clock);
@@ -178,8 +181,8 @@ public final class Replica implements AutoCloseable {
 
   /**
    * Applies or holds each batch, in any order and with any duplicates, then raises the applied
-   * vector. It does not fsync: the caller keeps the batches until {@link #makeDurable}. Held batches
-   * that this call unblocks wait for {@link #replay}.
+   * vector. It does not fsync: the caller keeps the batches until {@link #makeDurable}. Held
+   * batches that this call unblocks wait for {@link #replay}.
    */
   public MergeResult merge(List<Batch> batches, Map<Long, Long> streamOffsets) {
     return getMerger().mergeBatches(batches, streamOffsets);
@@ -204,12 +207,16 @@ public final class Replica implements AutoCloseable {
     database.runInTransaction(() -> new Metadata(database).addToCounter("fsync_count", 1));
   }
 
-  /** Deletes the records of batches written before {@code beforeMillis} and dropped tables' clocks. */
+  /**
+   * Deletes the records of batches written before {@code beforeMillis} and dropped tables' clocks.
+   */
   public void pruneHistory(long beforeMillis) {
     database.runInTransaction(
         () -> {
           appliedBatches.pruneEntries(beforeMillis);
-          schema.getCatalog().getTables().stream().filter(Table::isDropped).forEach(table -> ClockCursor.deleteClocks(database, table));
+          schema.getCatalog().getTables().stream()
+              .filter(Table::isDropped)
+              .forEach(table -> ClockCursor.deleteClocks(database, table));
         });
   }
 
@@ -217,7 +224,9 @@ public final class Replica implements AutoCloseable {
   public void writeSnapshot(Path target) {
     List<String> drift = schema.findDrift();
     if (!drift.isEmpty()) {
-      throw new SynclineException("cannot write a snapshot: the schema was changed outside a migration: " + String.join("; ", drift));
+      throw new SynclineException(
+          "cannot write a snapshot: the schema was changed outside a migration: "
+              + String.join("; ", drift));
     }
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPT_COUNT; attempt++) {
       seal();
@@ -225,7 +234,9 @@ public final class Replica implements AutoCloseable {
         return;
       }
     }
-    throw new SynclineException("cannot write a snapshot: local writes did not pause in %d attempts; retry".formatted(MAX_SNAPSHOT_ATTEMPT_COUNT));
+    throw new SynclineException(
+        "cannot write a snapshot: local writes did not pause in %d attempts; retry"
+            .formatted(MAX_SNAPSHOT_ATTEMPT_COUNT));
   }
 
   /** Joins a snapshot at or below this schema version, keeping unsent edits and local objects. */

@@ -1,17 +1,17 @@
 package io.syncline.storage;
 
-import io.syncline.storage.capture.Outbox;
-
-import java.util.ArrayList;
 import io.syncline.core.Clock;
-import io.syncline.storage.sqlite.Database;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.sqlite.Sql;
 import io.syncline.core.SynclineException;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Writes a copy of a replica without anything that belongs to its site. */
 final class SnapshotWriter {
@@ -30,11 +30,13 @@ final class SnapshotWriter {
     source.executeScript("VACUUM INTO " + Sql.quoteText(Database.toUri(target)));
     try (Database copy = Database.open(target, clock)) {
       Outbox outbox = new Outbox(copy, siteId, clock);
-      if (outbox.getEditCount() > 0 || copy.queryLong("SELECT count(*) FROM _syncline_shadowed") > 0) {
+      if (outbox.getEditCount() > 0
+          || copy.queryLong("SELECT count(*) FROM _syncline_shadowed") > 0) {
         return false;
       }
       copy.executeScript("PRAGMA secure_delete = ON");
-      copy.runInTransaction(() -> removeSiteState(copy, new ReplicaSchema(copy, siteId, clock), outbox));
+      copy.runInTransaction(
+          () -> removeSiteState(copy, new ReplicaSchema(copy, siteId, clock), outbox));
       copy.executeScript("PRAGMA journal_mode = DELETE");
       return true;
     }
@@ -45,8 +47,12 @@ final class SnapshotWriter {
         new ArrayList<>(
             copy.queryList(
                 "SELECT type, name FROM sqlite_schema WHERE name LIKE 'local!_%' ESCAPE '!' ORDER BY type = 'table', sql NOT LIKE 'CREATE VIRTUAL%'",
-                row -> "DROP %s IF EXISTS %s".formatted(row.getString(0), Sql.quoteIdentifier(row.getString(1)))));
-    schema.findUnreplicatedTables().forEach(name -> statements.add("DROP TABLE IF EXISTS " + Sql.quoteIdentifier(name)));
+                row ->
+                    "DROP %s IF EXISTS %s"
+                        .formatted(row.getString(0), Sql.quoteIdentifier(row.getString(1)))));
+    schema
+        .findUnreplicatedTables()
+        .forEach(name -> statements.add("DROP TABLE IF EXISTS " + Sql.quoteIdentifier(name)));
     statements.forEach(copy::executeScript);
     new SealedBatches(copy).clear();
     outbox.clear();

@@ -77,14 +77,14 @@ public final class BatchBuilder {
    * @param bodySupplier returns what the sink received; called after its last part
    */
   public Batch buildBatch(
-      int siteId,
-      ChainHead predecessor,
-      long schemaHash,
-      Supplier<ByteSource> bodySupplier) {
+      int siteId, ChainHead predecessor, long schemaHash, Supplier<ByteSource> bodySupplier) {
     flushChunk();
     BatchHeader header =
         new BatchHeader(
-            siteId, predecessor.sequence() + 1, predecessor.hash(), predecessor.maxClock(),
+            siteId,
+            predecessor.sequence() + 1,
+            predecessor.hash(),
+            predecessor.maxClock(),
             schemaVersion,
             schemaHash,
             requiredVersion.getVersion(),

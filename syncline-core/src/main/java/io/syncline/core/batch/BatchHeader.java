@@ -39,8 +39,6 @@ public record BatchHeader(
     return Timestamp.toEpochMillis(maxClock);
   }
 
-  
-
   public byte[] encode() {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);

@@ -131,8 +131,7 @@ public final class BatchValidator {
       if (column.affinity() == Affinity.REAL && value instanceof Value.IntegerValue integer) {
         value = Value.ofReal((double) integer.value());
         check(
-            (double) integer.value() < 0x1p63
-                && (long) (double) integer.value() == integer.value(),
+            (double) integer.value() < 0x1p63 && (long) (double) integer.value() == integer.value(),
             "a REAL key is not exact");
       }
       check(!(value instanceof RealValue real && Double.isNaN(real.value())), "a key is NaN");

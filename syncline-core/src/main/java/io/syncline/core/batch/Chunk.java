@@ -35,8 +35,8 @@ public final class Chunk {
   private final int cellCount;
   private final int decodedByteCount;
   private final long baseClock;
-private final int sectionCount;
-private final ByteReader reader;
+  private final int sectionCount;
+  private final ByteReader reader;
 
   Chunk(int siteId, byte[] encoded) {
     this.siteId = siteId;
@@ -44,16 +44,14 @@ private final ByteReader reader;
     rowCount = reader.readBoundedInt("rowCount", MAX_ROW_COUNT);
     cellCount = reader.readBoundedInt("cellCount", MAX_CELL_COUNT);
     decodedByteCount = reader.readBoundedInt("decodedByteCount", MAX_DECODED_BYTES);
- baseClock = reader.readVarint();
- sectionCount = reader.readBoundedInt("sectionCount", rowCount);
-}
-
-  
+    baseClock = reader.readVarint();
+    sectionCount = reader.readBoundedInt("sectionCount", rowCount);
+  }
 
   /** Returns an estimate of the heap that the chunk takes until its sections are decoded. */
-  public long estimateSectionBytes() { return (long) decodedByteCount + HEAP_BYTES_PER_SECTION * sectionCount; }
-
-  
+  public long estimateSectionBytes() {
+    return (long) decodedByteCount + HEAP_BYTES_PER_SECTION * sectionCount;
+  }
 
   int getCellCount() {
     return cellCount;
@@ -97,7 +95,7 @@ private final ByteReader reader;
 
   /** Decompresses the chunk. Call it once. */
   public List<Section> decodeSections() {
-    
+
     byte[][] streams = new byte[Section.STREAM_COUNT][];
     Timestamp baseTimestamp = new Timestamp(baseClock, siteId);
     List<Section> sections = new ArrayList<>(sectionCount);
@@ -146,8 +144,11 @@ private final ByteReader reader;
     }
     try {
       byte[] content = Zstd.decompress(compressed, length);
- if (content.length != length) { throw new MalformedDataException("a stream has %d bytes, expected %d".formatted(content.length, length)); }
- return content;
+      if (content.length != length) {
+        throw new MalformedDataException(
+            "a stream has %d bytes, expected %d".formatted(content.length, length));
+      }
+      return content;
     } catch (ZstdException e) {
       throw new MalformedDataException(
           "a chunk's stream does not decompress: " + e.getMessage(), e);

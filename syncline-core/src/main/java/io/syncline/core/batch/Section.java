@@ -1,7 +1,5 @@
 package io.syncline.core.batch;
 
-import java.util.Arrays;
-
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
@@ -13,6 +11,7 @@ import io.syncline.core.row.Value.IntegerValue;
 import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Column;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +41,10 @@ public final class Section {
   /** Columns share reference integers by their id modulo this count. */
   private static final int REFERENCE_COUNT = 32;
 
- private static final long HEAP_BYTES_PER_ROW = 180;
+  private static final long HEAP_BYTES_PER_ROW = 180;
 
-/** A cell takes at least two bytes of STRUCTURE. */
- private static final long HEAP_BYTES_PER_STRUCTURE_BYTE = 28;
+  /** A cell takes at least two bytes of STRUCTURE. */
+  private static final long HEAP_BYTES_PER_STRUCTURE_BYTE = 28;
 
   /** Bounds the heap that prefix-compressed keys can expand to. */
   private static final int MAX_SHARED_KEY_BYTES = 63;
@@ -53,15 +52,23 @@ public final class Section {
   private final int tableId;
   private final int rowCount;
   private final byte[][] chunkStreams;
-private final int[] starts;
-private final int[] ends;
+  private final int[] starts;
+  private final int[] ends;
   private Timestamp timestamp;
 
-  Section(int tableId, int rowCount, Timestamp baseTimestamp, byte[][] chunkStreams, int[] starts, int[] ends) {
+  Section(
+      int tableId,
+      int rowCount,
+      Timestamp baseTimestamp,
+      byte[][] chunkStreams,
+      int[] starts,
+      int[] ends) {
     this.tableId = tableId;
     this.rowCount = rowCount;
     this.timestamp = baseTimestamp;
-    this.chunkStreams = chunkStreams; this.starts = starts; this.ends = ends;
+    this.chunkStreams = chunkStreams;
+    this.starts = starts;
+    this.ends = ends;
   }
 
   public int getTableId() {
@@ -74,13 +81,17 @@ private final int[] ends;
 
   /** Returns an estimate of the heap that the decoded rows take. */
   public long estimateHeapBytes() {
-    return rowCount * HEAP_BYTES_PER_ROW + (ends[STRUCTURE] - starts[STRUCTURE]) * HEAP_BYTES_PER_STRUCTURE_BYTE + (ends[KEYS] - starts[KEYS]) + (ends[BYTES] - starts[BYTES]);
+    return rowCount * HEAP_BYTES_PER_ROW
+        + (ends[STRUCTURE] - starts[STRUCTURE]) * HEAP_BYTES_PER_STRUCTURE_BYTE
+        + (ends[KEYS] - starts[KEYS])
+        + (ends[BYTES] - starts[BYTES]);
   }
 
   /** Decodes the rows in key order. Call it once. */
   public void forEachRow(Consumer<RowState> consumer) {
     ByteReader[] streams = new ByteReader[STREAM_COUNT];
-    Arrays.setAll(streams, index -> new ByteReader(chunkStreams[index], starts[index], ends[index]));
+    Arrays.setAll(
+        streams, index -> new ByteReader(chunkStreams[index], starts[index], ends[index]));
     long[] references = new long[REFERENCE_COUNT];
     RowKey key = RowKey.MINIMUM;
     for (int index = 0; index < rowCount; index++) {

@@ -95,7 +95,9 @@ public final class RowKey implements Comparable<RowKey> {
     if (value instanceof IntegerValue integer) {
       writeInteger(writer, integer.value());
     } else if (value instanceof RealValue real) {
-      if (real.value() >= -0x1p63 && real.value() < 0x1p63 && real.value() == Math.rint(real.value())) {
+      if (real.value() >= -0x1p63
+          && real.value() < 0x1p63
+          && real.value() == Math.rint(real.value())) {
         writeInteger(writer, (long) real.value());
       } else {
         writer.writeByte(REAL_TAG);

@@ -1,11 +1,12 @@
 package io.syncline.core.batch;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.codec.MalformedDataException;
 import java.util.Arrays;
 import java.util.HexFormat;
-import io.syncline.core.codec.MalformedDataException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Mutates valid batches. Set -Dsyncline.fuzz.count for a longer run. */
 class BatchFuzzTest {
@@ -18,7 +19,11 @@ class BatchFuzzTest {
     for (int seed = 0; seed < INPUT_COUNT / INPUTS_PER_BATCH; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       int editCount = 1 + random.nextInt(seed % 10 == 0 ? 1_000 : 12);
-      byte[] valid = new RandomEdits(seed).createBatch(editCount, (tableId, edit) -> {}).getEncoded().readAll();
+      byte[] valid =
+          new RandomEdits(seed)
+              .createBatch(editCount, (tableId, edit) -> {})
+              .getEncoded()
+              .readAll();
       for (int index = 0; index < INPUTS_PER_BATCH; index++) {
         rejectedCount += isRejected(mutateBytes(valid, random), seed) ? 1 : 0;
       }
@@ -38,13 +43,17 @@ class BatchFuzzTest {
   }
 
   private static byte[] mutateBytes(byte[] valid, SplittableRandom random) {
-    byte[] input = Arrays.copyOf(valid, random.nextInt(8) == 0 ? 1 + random.nextInt(valid.length + 8) : valid.length);
+    byte[] input =
+        Arrays.copyOf(
+            valid, random.nextInt(8) == 0 ? 1 + random.nextInt(valid.length + 8) : valid.length);
     for (int count = 1 + random.nextInt(3); count > 0; count--) {
       int index = random.nextInt(input.length);
       switch (random.nextInt(4)) {
         case 0 -> input[index] = (byte) (input[index] ^ (1 << random.nextInt(8)));
         case 1 -> input[index] = (byte) random.nextInt(4);
-        case 2 -> Arrays.fill(input, index, Math.min(input.length, index + random.nextInt(11)), (byte) 0xFF);
+        case 2 ->
+            Arrays.fill(
+                input, index, Math.min(input.length, index + random.nextInt(11)), (byte) 0xFF);
         default -> input[index] = (byte) random.nextInt();
       }
     }

@@ -1,29 +1,30 @@
 package io.syncline.core.batch;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Table;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
 import java.util.stream.Stream;
-import io.syncline.core.schema.Table;
-import org.junit.jupiter.api.Test;
-import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class BatchTest {
   @Property(tries = 200, seed = "1")
-  void decodesTheJoinOfItsEdits(@ForAll long seed, @ForAll @IntRange(min = 1, max = 2_000) int editCount) {
+  void decodesTheJoinOfItsEdits(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 2_000) int editCount) {
     checkRoundTrip(seed, editCount);
   }
 
@@ -41,7 +42,8 @@ class BatchTest {
     List<RowState> shuffled = new ArrayList<>(edits);
     shuffled.addAll(edits.subList(2, 6));
     Collections.shuffle(shuffled, new Random(seed));
-    assertThat(shuffled.stream().reduce(RowState::join)).isEqualTo(edits.stream().reduce(RowState::join));
+    assertThat(shuffled.stream().reduce(RowState::join))
+        .isEqualTo(edits.stream().reduce(RowState::join));
   }
 
   @Test
@@ -50,26 +52,37 @@ class BatchTest {
     Timestamp time = new Timestamp(9, RandomEdits.SITE_ID);
     List<Cell> cells = List.of(new Cell(2, time, Value.NULL), new Cell(3, time, Value.NULL));
 
-    assertThat(buildSingleEdit(RowState.ofUpdate(key, cells.subList(0, 1))).header().requiredVersion()).isEqualTo(1);
-    assertThat(buildSingleEdit(RowState.ofInsert(key, time, cells)).header().requiredVersion()).isEqualTo(3);
+    assertThat(
+            buildSingleEdit(RowState.ofUpdate(key, cells.subList(0, 1))).header().requiredVersion())
+        .isEqualTo(1);
+    assertThat(buildSingleEdit(RowState.ofInsert(key, time, cells)).header().requiredVersion())
+        .isEqualTo(3);
   }
 
   @Test
   void rejectsEditsThatNoTableCouldHaveProduced() {
     Table table = RandomEdits.CATALOG.getTable(1);
     Timestamp time = new Timestamp(9, RandomEdits.SITE_ID);
-    Batch partialInsert = buildSingleEdit(RowState.ofInsert(RowKey.of(table, List.of(Value.ofInteger(1))), time, List.of()));
-    Batch textKey = buildSingleEdit(RowState.ofDelete(RowKey.of(table, List.of(Value.ofText("1"))), time));
+    Batch partialInsert =
+        buildSingleEdit(
+            RowState.ofInsert(RowKey.of(table, List.of(Value.ofInteger(1))), time, List.of()));
+    Batch textKey =
+        buildSingleEdit(RowState.ofDelete(RowKey.of(table, List.of(Value.ofText("1"))), time));
 
-    assertThatThrownBy(() -> BatchValidator.validateBatch(partialInsert, RandomEdits.CATALOG)).hasMessageContaining("an INSERT omits columns");
-    assertThatThrownBy(() -> BatchValidator.validateBatch(textKey, RandomEdits.CATALOG)).hasMessageContaining("a numeric key is text");
+    assertThatThrownBy(() -> BatchValidator.validateBatch(partialInsert, RandomEdits.CATALOG))
+        .hasMessageContaining("an INSERT omits columns");
+    assertThatThrownBy(() -> BatchValidator.validateBatch(textKey, RandomEdits.CATALOG))
+        .hasMessageContaining("a numeric key is text");
   }
 
   @Test
   void refusesNewerFormat() {
-    byte[] encoded = new RandomEdits(1).createBatch(1, (tableId, edit) -> {}).getEncoded().readAll();
+    byte[] encoded =
+        new RandomEdits(1).createBatch(1, (tableId, edit) -> {}).getEncoded().readAll();
     encoded[0] = 2;
-    assertThatThrownBy(() -> Batch.decode(encoded)).hasMessageContaining("formatVersion=2").hasMessageContaining("upgrade");
+    assertThatThrownBy(() -> Batch.decode(encoded))
+        .hasMessageContaining("formatVersion=2")
+        .hasMessageContaining("upgrade");
   }
 
   private static Batch buildSingleEdit(RowState edit) {
@@ -78,11 +91,17 @@ class BatchTest {
 
   private static Batch checkRoundTrip(long seed, int editCount) {
     Map<List<Object>, RowState> expected = new HashMap<>();
-    Batch built = new RandomEdits(seed).createBatch(editCount, (tableId, edit) -> expected.merge(List.of(tableId, edit.key()), edit, RowState::join));
+    Batch built =
+        new RandomEdits(seed)
+            .createBatch(
+                editCount,
+                (tableId, edit) ->
+                    expected.merge(List.of(tableId, edit.key()), edit, RowState::join));
     Batch decoded = Batch.decode(built.getEncoded().readAll());
     BatchValidator.validateBatch(decoded, RandomEdits.CATALOG);
     Map<List<Object>, RowState> actual = new HashMap<>();
-    decoded.forEachRow((tableId, row) -> actual.merge(List.of(tableId, row.key()), row, RowState::join));
+    decoded.forEachRow(
+        (tableId, row) -> actual.merge(List.of(tableId, row.key()), row, RowState::join));
 
     assertThat(decoded.hash()).isEqualTo(built.hash());
     assertThat(decoded.header()).isEqualTo(built.header());

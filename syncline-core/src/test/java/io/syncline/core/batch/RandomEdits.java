@@ -1,21 +1,21 @@
 package io.syncline.core.batch;
 
-import io.syncline.core.schema.Affinity;
-import java.util.function.BiConsumer;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
-import io.syncline.core.schema.Catalog;
 import io.syncline.core.row.Cell;
-import io.syncline.core.schema.Collation;
-import io.syncline.core.schema.Column;
-import java.util.function.Consumer;
-import java.util.List;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import java.util.SplittableRandom;
-import io.syncline.core.schema.Table;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Collation;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Generates valid edits to a two-table catalog. */
 final class RandomEdits {
@@ -24,12 +24,34 @@ final class RandomEdits {
       new Catalog(
           3,
           List.of(
-              new Table(1, "job", List.of(createColumn(1, Affinity.INTEGER, 1), createColumn(2, Affinity.BLOB, 1), createColumn(3, Affinity.BLOB, 3)), List.of(1), 1, Catalog.NOT_DROPPED),
-              new Table(2, "tag", List.of(createColumn(1, Affinity.TEXT, 2), createColumn(2, Affinity.BLOB, 2)), List.of(1), 2, Catalog.NOT_DROPPED)));
+              new Table(
+                  1,
+                  "job",
+                  List.of(
+                      createColumn(1, Affinity.INTEGER, 1),
+                      createColumn(2, Affinity.BLOB, 1),
+                      createColumn(3, Affinity.BLOB, 3)),
+                  List.of(1),
+                  1,
+                  Catalog.NOT_DROPPED),
+              new Table(
+                  2,
+                  "tag",
+                  List.of(createColumn(1, Affinity.TEXT, 2), createColumn(2, Affinity.BLOB, 2)),
+                  List.of(1),
+                  2,
+                  Catalog.NOT_DROPPED)));
   private static final List<Value> EDGE_VALUES =
       List.of(
-          Value.NULL, Value.ofInteger(Long.MIN_VALUE), Value.ofInteger(Long.MAX_VALUE), Value.ofReal(-0.0), Value.ofReal(0.1 + 0.2),
-          Value.ofReal(Double.NEGATIVE_INFINITY), Value.ofText(""), Value.ofBlob(new byte[0]), Value.ofText(new byte[] {0, -1, 0}));
+          Value.NULL,
+          Value.ofInteger(Long.MIN_VALUE),
+          Value.ofInteger(Long.MAX_VALUE),
+          Value.ofReal(-0.0),
+          Value.ofReal(0.1 + 0.2),
+          Value.ofReal(Double.NEGATIVE_INFINITY),
+          Value.ofText(""),
+          Value.ofBlob(new byte[0]),
+          Value.ofText(new byte[] {0, -1, 0}));
 
   private final SplittableRandom random;
   private long clock = Timestamp.toClock(1_800_000_000_000L);
@@ -39,14 +61,24 @@ final class RandomEdits {
   }
 
   private static Column createColumn(int id, Affinity affinity, int addedVersion) {
-    return new Column(id, "c" + id, affinity, Collation.BINARY, null, false, Value.NULL, addedVersion, Catalog.NOT_DROPPED);
+    return new Column(
+        id,
+        "c" + id,
+        affinity,
+        Collation.BINARY,
+        null,
+        false,
+        Value.NULL,
+        addedVersion,
+        Catalog.NOT_DROPPED);
   }
 
   static Batch buildBatch(Consumer<BatchBuilder> edits) {
     ByteWriter body = new ByteWriter();
     BatchBuilder builder = new BatchBuilder(CATALOG, 3, body::writeBytes);
     edits.accept(builder);
-    return builder.buildBatch(SITE_ID, ChainHead.EMPTY, 99, () -> ByteSource.of(body.toByteArray()));
+    return builder.buildBatch(
+        SITE_ID, ChainHead.EMPTY, 99, () -> ByteSource.of(body.toByteArray()));
   }
 
   Batch createBatch(int editCount, BiConsumer<Integer, RowState> observer) {
@@ -64,10 +96,16 @@ final class RandomEdits {
   RowState createEdit(int tableId, int keyCount) {
     Table table = CATALOG.getTable(tableId);
     long keyNumber = (random.nextInt(keyCount) - keyCount / 2) * 1_000_003L;
-    RowKey key = RowKey.of(table, List.of(tableId == 1 ? Value.ofInteger(keyNumber) : Value.ofText("k\0" + keyNumber)));
+    RowKey key =
+        RowKey.of(
+            table,
+            List.of(tableId == 1 ? Value.ofInteger(keyNumber) : Value.ofText("k\0" + keyNumber)));
     clock += random.nextBoolean() ? 1 : random.nextLong(1L << 30) + 1;
     Timestamp timestamp = new Timestamp(clock, SITE_ID);
-    List<Cell> cells = table.getCellColumns().stream().map(column -> new Cell(column.id(), timestamp, createValue())).toList();
+    List<Cell> cells =
+        table.getCellColumns().stream()
+            .map(column -> new Cell(column.id(), timestamp, createValue()))
+            .toList();
     return switch (random.nextInt(4)) {
       case 0 -> RowState.ofInsert(key, timestamp, cells);
       case 1 -> RowState.ofDelete(key, timestamp);

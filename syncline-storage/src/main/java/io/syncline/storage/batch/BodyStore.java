@@ -1,15 +1,15 @@
 package io.syncline.storage.batch;
 
-import java.util.Arrays;
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import java.nio.ByteBuffer;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.Statement;
-import io.syncline.core.SynclineException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Stores the bodies of sealed and held batches in parts, so that none has to fit in memory. */
 final class BodyStore {
@@ -46,7 +46,10 @@ final class BodyStore {
 
   /** Maps the result columns header, hash, body_id and body_size, starting at index 0. */
   Batch mapBatch(Statement row) {
-    return new Batch(BatchHeader.read(new ByteReader(row.getBytes(0))), row.getHash(1), openBody(row.getLong(2), row.getLong(3)));
+    return new Batch(
+        BatchHeader.read(new ByteReader(row.getBytes(0))),
+        row.getHash(1),
+        openBody(row.getLong(2), row.getLong(3)));
   }
 
   void deleteBody(long bodyId) {
@@ -70,7 +73,9 @@ final class BodyStore {
         offset + length,
         PART_BYTES);
     if (result.hasRemaining()) {
-      throw new SynclineException("%s: batch bodyId=%d was removed while it was read; retry".formatted(database.getFile(), bodyId));
+      throw new SynclineException(
+          "%s: batch bodyId=%d was removed while it was read; retry"
+              .formatted(database.getFile(), bodyId));
     }
     return result.array();
   }

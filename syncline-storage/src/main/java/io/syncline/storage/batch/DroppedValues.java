@@ -1,18 +1,19 @@
 package io.syncline.storage.batch;
 
-import io.syncline.core.schema.Catalog;
 import io.syncline.core.row.Cell;
-import io.syncline.core.schema.Column;
-import io.syncline.storage.sqlite.Database;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.syncline.storage.sqlite.Metadata;
 import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Keeps the values that arrived for a column or table after it was dropped. */
 public final class DroppedValues {
-  private static final String INSERT = "INSERT OR IGNORE INTO _syncline_dropped VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+  private static final String INSERT =
+      "INSERT OR IGNORE INTO _syncline_dropped VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
 
   private final Database database;
   private final Metadata metadata;
@@ -42,10 +43,21 @@ public final class DroppedValues {
     for (RowState row : rows) {
       for (Cell cell : row.cells()) {
         Column column = table.findColumn(cell.columnId());
-        int droppedVersion = Math.min(table.getDroppedVersion(), column == null ? Catalog.NOT_DROPPED : column.droppedVersion());
+        int droppedVersion =
+            Math.min(
+                table.getDroppedVersion(),
+                column == null ? Catalog.NOT_DROPPED : column.droppedVersion());
         storedCount +=
             database.execute(
-                INSERT, table.getId(), row.key().getBytes(), cell.columnId(), cell.timestamp().clock(), cell.timestamp().siteId(), cell.value(), droppedVersion, nowMillis);
+                INSERT,
+                table.getId(),
+                row.key().getBytes(),
+                cell.columnId(),
+                cell.timestamp().clock(),
+                cell.timestamp().siteId(),
+                cell.value(),
+                droppedVersion,
+                nowMillis);
       }
     }
     metadata.addToCounter("dropped_value_count", storedCount);
@@ -55,7 +67,8 @@ public final class DroppedValues {
   public long purgeValues(long beforeMillis) {
     return database.callInTransaction(
         () -> {
-          long purgedCount = database.execute("DELETE FROM _syncline_dropped WHERE received_at < ?", beforeMillis);
+          long purgedCount =
+              database.execute("DELETE FROM _syncline_dropped WHERE received_at < ?", beforeMillis);
           metadata.addToCounter("dropped_value_count", -purgedCount);
           return purgedCount;
         });
@@ -65,6 +78,11 @@ public final class DroppedValues {
   public void copyFrom(Database source) {
     source.forEachRow(
         "SELECT * FROM _syncline_dropped",
-        row -> metadata.addToCounter("dropped_value_count", database.execute(INSERT, IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toArray())));
+        row ->
+            metadata.addToCounter(
+                "dropped_value_count",
+                database.execute(
+                    INSERT,
+                    IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toArray())));
   }
 }

@@ -1,26 +1,31 @@
 package io.syncline.storage.batch;
 
-import java.util.ArrayList;
-import io.syncline.core.schema.Catalog;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.syncline.core.row.RowState;
-import java.util.stream.Stream;
-import io.syncline.core.schema.Table;
-import io.syncline.core.row.Timestamp;
 import java.util.TreeMap;
-import io.syncline.core.row.Value;
+import java.util.stream.Stream;
 
 /**
  * A write to one row at one timestamp, by name, for display.
  *
  * @param values by column name, in column order; empty for a DELETE
  */
-public record Edit(String table, List<Value> key, Operation operation, Timestamp timestamp, Map<String, Value> values) {
+public record Edit(
+    String table,
+    List<Value> key,
+    Operation operation,
+    Timestamp timestamp,
+    Map<String, Value> values) {
   /** The kind of statement. */
   public enum Operation {
     INSERT,
@@ -32,7 +37,9 @@ public record Edit(String table, List<Value> key, Operation operation, Timestamp
   public static List<Edit> unfoldRow(Catalog catalog, int tableId, RowState row) {
     Table table = catalog.findTable(tableId);
     TreeMap<Timestamp, Map<String, Value>> valuesByTime = new TreeMap<>();
-    Stream.of(row.insertTime(), row.deleteTime()).filter(Objects::nonNull).forEach(time -> valuesByTime.put(time, new LinkedHashMap<>()));
+    Stream.of(row.insertTime(), row.deleteTime())
+        .filter(Objects::nonNull)
+        .forEach(time -> valuesByTime.put(time, new LinkedHashMap<>()));
     for (Cell cell : row.cells()) {
       Column column = table == null ? null : table.findColumn(cell.columnId());
       valuesByTime
@@ -42,8 +49,17 @@ public record Edit(String table, List<Value> key, Operation operation, Timestamp
     List<Edit> edits = new ArrayList<>();
     valuesByTime.forEach(
         (time, values) -> {
-          Operation operation = time.equals(row.deleteTime()) ? Operation.DELETE : time.equals(row.insertTime()) ? Operation.INSERT : Operation.UPDATE;
-          edits.add(new Edit(table == null ? "#" + tableId : table.getName(), row.key().getValues(), operation, time, values));
+          Operation operation =
+              time.equals(row.deleteTime())
+                  ? Operation.DELETE
+                  : time.equals(row.insertTime()) ? Operation.INSERT : Operation.UPDATE;
+          edits.add(
+              new Edit(
+                  table == null ? "#" + tableId : table.getName(),
+                  row.key().getValues(),
+                  operation,
+                  time,
+                  values));
         });
     return edits;
   }

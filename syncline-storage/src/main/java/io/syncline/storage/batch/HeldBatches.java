@@ -2,10 +2,10 @@ package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.core.codec.Hash;
-import java.util.List;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import java.util.List;
 
 /**
  * Stores received batches that cannot apply yet, as they arrived.
@@ -15,7 +15,9 @@ import io.syncline.storage.sqlite.Metadata;
  * database's schema changes or an operator retries it.
  */
 public final class HeldBatches {
-  /** Takes the schema version as ?1, the latest acceptable clock as ?2 and the schema cookie as ?3. */
+  /**
+   * Takes the schema version as ?1, the latest acceptable clock as ?2 and the schema cookie as ?3.
+   */
   static final String REASON_SQL =
       """
       CASE WHEN error NOT NULL AND error_cookie = ?3 THEN 'apply_error'
@@ -23,7 +25,8 @@ public final class HeldBatches {
         WHEN is_early AND max_clock > ?2 THEN 'future_timestamp'
         WHEN is_blocked THEN 'predecessor' ELSE 'ready' END""";
 
-  private static final String SELECT = "SELECT header, hash, body_id, body_size FROM _syncline_held ";
+  private static final String SELECT =
+      "SELECT header, hash, body_id, body_size FROM _syncline_held ";
 
   private final Database database;
   private final BodyStore bodies;
@@ -65,14 +68,28 @@ public final class HeldBatches {
     BatchHeader header = batch.header();
     database.execute(
         "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, NULL)",
-        batch.hash(), header.siteId(), header.predecessor(), header.maxClock(), header.schemaVersion(), header.requiredVersion(),
-        header.editCount(), header.encode(), bodies.copyBody(batch.body()), batch.body().getSize(), isBlocked, isEarly);
+        batch.hash(),
+        header.siteId(),
+        header.predecessor(),
+        header.maxClock(),
+        header.schemaVersion(),
+        header.requiredVersion(),
+        header.editCount(),
+        header.encode(),
+        bodies.copyBody(batch.body()),
+        batch.body().getSize(),
+        isBlocked,
+        isEarly);
     new Metadata(database).addToCounter("held_edit_count", header.editCount());
     return true;
   }
 
   public void recordError(Hash hash, String error) {
-    database.execute("UPDATE _syncline_held SET error = ?, error_cookie = ? WHERE hash = ?", error, readSchemaCookie(database), hash);
+    database.execute(
+        "UPDATE _syncline_held SET error = ?, error_cookie = ? WHERE hash = ?",
+        error,
+        readSchemaCookie(database),
+        hash);
   }
 
   /** Removes an applied or skipped batch if it is held, and unblocks its successors. */
@@ -88,20 +105,32 @@ public final class HeldBatches {
   }
 
   public void unblockSuccessors(int siteId, Hash hash) {
-    database.execute("UPDATE _syncline_held SET is_blocked = 0 WHERE predecessor = ? AND site_id = ?", hash, siteId);
+    database.execute(
+        "UPDATE _syncline_held SET is_blocked = 0 WHERE predecessor = ? AND site_id = ?",
+        hash,
+        siteId);
   }
 
   /** Returns the batches that can apply now. */
   public List<Batch> listReadyBatches(int schemaVersion, long maxClock) {
     return database.queryList(
-        SELECT + "WHERE NOT is_blocked AND " + REASON_SQL + " = 'ready'", bodies::mapBatch, schemaVersion, maxClock, readSchemaCookie(database));
+        SELECT + "WHERE NOT is_blocked AND " + REASON_SQL + " = 'ready'",
+        bodies::mapBatch,
+        schemaVersion,
+        maxClock,
+        readSchemaCookie(database));
   }
 
   /** Returns the batches that can apply once {@code predecessor} has. */
   public List<Batch> listSuccessors(Batch predecessor, int schemaVersion, long maxClock) {
     return database.queryList(
-        SELECT + "WHERE predecessor = ?3 AND site_id = ?4 AND is_blocked AND required_version <= ?1 AND NOT (is_early AND max_clock > ?2)",
-        bodies::mapBatch, schemaVersion, maxClock, predecessor.hash(), predecessor.header().siteId());
+        SELECT
+            + "WHERE predecessor = ?3 AND site_id = ?4 AND is_blocked AND required_version <= ?1 AND NOT (is_early AND max_clock > ?2)",
+        bodies::mapBatch,
+        schemaVersion,
+        maxClock,
+        predecessor.hash(),
+        predecessor.header().siteId());
   }
 
   public List<Batch> listBatches() {

@@ -1,21 +1,22 @@
 package io.syncline.storage.batch;
 
-import java.util.ArrayList;
-import io.syncline.core.batch.Batch;
-import io.syncline.core.schema.Catalog;
-import io.syncline.core.row.Cell;
 import io.syncline.core.Clock;
-import io.syncline.storage.sqlite.Database;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
- * {@code predecessor}, {@code future_timestamp}, {@code apply_error}, {@code ready} (awaiting replay)
- * and {@code dropped}.
+ * {@code predecessor}, {@code future_timestamp}, {@code apply_error}, {@code ready} (awaiting
+ * replay) and {@code dropped}.
  */
 public final class Quarantine {
   public static final String DROPPED_REASON = "dropped";
@@ -36,7 +37,8 @@ public final class Quarantine {
    * @param schemaVersion the version that the batches require, or that dropped the values
    * @param count edits, or values for the reason {@code dropped}
    */
-  public record Group(String reason, int schemaVersion, int siteId, long count, @Nullable String error) {}
+  public record Group(
+      String reason, int schemaVersion, int siteId, long count, @Nullable String error) {}
 
   /** A held edit or a dropped value. */
   public record Entry(String reason, int schemaVersion, Edit edit) {}
@@ -49,7 +51,13 @@ public final class Quarantine {
             , required_version, site_id, sum(edit_count), max(iif(error_cookie = ?3, error, NULL))
             FROM _syncline_held GROUP BY 1, 2, 3 UNION ALL
             SELECT 'dropped', dropped_version, site_id, count(*), NULL FROM _syncline_dropped GROUP BY 2, 3""",
-        row -> new Group(row.getString(0), row.getInt(1), row.getInt(2), row.getLong(3), row.isNull(4) ? null : row.getString(4)),
+        row ->
+            new Group(
+                row.getString(0),
+                row.getInt(1),
+                row.getInt(2),
+                row.getLong(3),
+                row.isNull(4) ? null : row.getString(4)),
         getReasonParameters());
   }
 
@@ -60,14 +68,19 @@ public final class Quarantine {
     List<Entry> page = new ArrayList<>();
     long[] skipCount = {offset};
     database.forEachRow(
-        "SELECT header, hash, body_id, body_size, " + HeldBatches.REASON_SQL + " FROM _syncline_held ORDER BY max_clock, hash",
+        "SELECT header, hash, body_id, body_size, "
+            + HeldBatches.REASON_SQL
+            + " FROM _syncline_held ORDER BY max_clock, hash",
         row -> {
           if (page.size() < limit) {
             Batch batch = bodies.mapBatch(row);
             String reason = row.getString(4);
             batch.forEachRow(
                 (tableId, state) -> {
-                  for (Edit edit : page.size() < limit ? Edit.unfoldRow(catalog, tableId, state) : List.<Edit>of()) {
+                  for (Edit edit :
+                      page.size() < limit
+                          ? Edit.unfoldRow(catalog, tableId, state)
+                          : List.<Edit>of()) {
                     if (skipCount[0]-- <= 0 && page.size() < limit) {
                       page.add(new Entry(reason, batch.header().requiredVersion(), edit));
                     }
@@ -90,8 +103,10 @@ public final class Quarantine {
           RowState state =
               row.getInt(2) == 0
                   ? RowState.ofInsert(key, timestamp, List.of())
-                  : RowState.ofUpdate(key, List.of(new Cell(row.getInt(2), timestamp, row.getValue(5))));
-          return new Entry(DROPPED_REASON, row.getInt(6), Edit.unfoldRow(catalog, row.getInt(0), state).get(0));
+                  : RowState.ofUpdate(
+                      key, List.of(new Cell(row.getInt(2), timestamp, row.getValue(5))));
+          return new Entry(
+              DROPPED_REASON, row.getInt(6), Edit.unfoldRow(catalog, row.getInt(0), state).get(0));
         },
         limit,
         offset);
@@ -99,7 +114,10 @@ public final class Quarantine {
 
   /** Makes the next replay try the {@code apply_error} batches again, and returns their count. */
   public long retryFailedBatches() {
-    return database.callInTransaction(() -> database.execute("UPDATE _syncline_held SET error = NULL, error_cookie = NULL WHERE error NOT NULL"));
+    return database.callInTransaction(
+        () ->
+            database.execute(
+                "UPDATE _syncline_held SET error = NULL, error_cookie = NULL WHERE error NOT NULL"));
   }
 
   /** Deletes the dropped values received before {@code beforeMillis} and returns their count. */
@@ -108,10 +126,17 @@ public final class Quarantine {
   }
 
   private Catalog getLatestCatalog() {
-    return schema.findMigration(schema.getLatestVersion()).map(migration -> migration.catalog()).orElse(Catalog.EMPTY);
+    return schema
+        .findMigration(schema.getLatestVersion())
+        .map(migration -> migration.catalog())
+        .orElse(Catalog.EMPTY);
   }
 
   private Object[] getReasonParameters() {
-    return new Object[] {schema.getVersion(), Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS), HeldBatches.readSchemaCookie(database)};
+    return new Object[] {
+      schema.getVersion(),
+      Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS),
+      HeldBatches.readSchemaCookie(database)
+    };
   }
 }

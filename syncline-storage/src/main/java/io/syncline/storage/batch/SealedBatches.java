@@ -1,23 +1,24 @@
 package io.syncline.storage.batch;
 
-import java.util.ArrayList;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchBuilder;
-import io.syncline.core.schema.Catalog;
 import io.syncline.core.batch.ChainHead;
-import java.util.Comparator;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.schema.Catalog;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import io.syncline.storage.sqlite.Metadata;
 
 /**
  * The site's own batches, kept until enough depots hold them. A batch's receipt is the stream
  * position at which a depot last confirmed it. Bodies are read lazily, on the owner's thread.
  */
 public final class SealedBatches {
-  private static final String SELECT = "SELECT header, hash, body_id, body_size FROM _syncline_sealed ";
+  private static final String SELECT =
+      "SELECT header, hash, body_id, body_size FROM _syncline_sealed ";
   private static final int NO_RECEIPT = -1;
 
   private final Database database;
@@ -42,28 +43,47 @@ public final class SealedBatches {
   }
 
   public ChainHead getChainHead() {
-    return new ChainHead(metadata.getLong("head_sequence"), metadata.findHash("head_hash").orElse(Hash.ZERO), metadata.getLong("head_clock"));
+    return new ChainHead(
+        metadata.getLong("head_sequence"),
+        metadata.findHash("head_hash").orElse(Hash.ZERO),
+        metadata.getLong("head_clock"));
   }
 
   /** Returns the number of sealed edits that no depot has confirmed. */
   public long getUnacknowledgedEditCount() {
-    return database.queryLong("SELECT sum(edit_count) FROM _syncline_sealed WHERE receipt_stream = 0 AND receipt_offset = ?", NO_RECEIPT);
+    return database.queryLong(
+        "SELECT sum(edit_count) FROM _syncline_sealed WHERE receipt_stream = 0 AND receipt_offset = ?",
+        NO_RECEIPT);
   }
 
   /** Returns retained batches in sequence order. */
   public List<Batch> listBatches(long afterSequence, int limit) {
-    return database.queryList(SELECT + "WHERE sequence > ? ORDER BY sequence LIMIT ?", bodies::mapBatch, afterSequence, limit);
+    return database.queryList(
+        SELECT + "WHERE sequence > ? ORDER BY sequence LIMIT ?",
+        bodies::mapBatch,
+        afterSequence,
+        limit);
   }
 
   /** Returns, in sequence order, the batches whose receipt {@code depotVector} does not cover. */
   public List<Batch> listMissing(Map<Long, Long> depotVector, long afterSequence, int limit) {
     return database.callInSnapshot(
         () -> {
-          List<Batch> batches = new ArrayList<>(listRange(0, NO_RECEIPT - 1, NO_RECEIPT, afterSequence, limit));
+          List<Batch> batches =
+              new ArrayList<>(listRange(0, NO_RECEIPT - 1, NO_RECEIPT, afterSequence, limit));
           for (long streamId : listReceiptStreams()) {
-            batches.addAll(listRange(streamId, depotVector.getOrDefault(streamId, 0L), Long.MAX_VALUE, afterSequence, limit));
+            batches.addAll(
+                listRange(
+                    streamId,
+                    depotVector.getOrDefault(streamId, 0L),
+                    Long.MAX_VALUE,
+                    afterSequence,
+                    limit));
           }
-          return batches.stream().sorted(Comparator.comparingLong(batch -> batch.header().sequence())).limit(limit).toList();
+          return batches.stream()
+              .sorted(Comparator.comparingLong(batch -> batch.header().sequence()))
+              .limit(limit)
+              .toList();
         });
   }
 
@@ -73,15 +93,21 @@ public final class SealedBatches {
         () ->
             database.execute(
                 "UPDATE _syncline_sealed SET receipt_stream = ?, receipt_offset = ? WHERE sequence BETWEEN ? AND ?",
-                streamId, offset, firstSequence, lastSequence));
+                streamId,
+                offset,
+                firstSequence,
+                lastSequence));
   }
 
   /** Deletes the batches sealed before a time whose receipt {@code replicatedVector} covers. */
   public void deleteReplicated(Map<Long, Long> replicatedVector, long sealedBeforeMillis) {
     for (long streamId : listReceiptStreams()) {
-      String condition = " FROM _syncline_sealed WHERE receipt_stream = ? AND receipt_offset BETWEEN 0 AND ? AND sealed_at < ?";
+      String condition =
+          " FROM _syncline_sealed WHERE receipt_stream = ? AND receipt_offset BETWEEN 0 AND ? AND sealed_at < ?";
       long offset = replicatedVector.getOrDefault(streamId, 0L);
-      if (database.queryLong("SELECT EXISTS (SELECT 1" + condition + ")", streamId, offset, sealedBeforeMillis) != 0) {
+      if (database.queryLong(
+              "SELECT EXISTS (SELECT 1" + condition + ")", streamId, offset, sealedBeforeMillis)
+          != 0) {
         deleteBatches(condition, streamId, offset, sealedBeforeMillis);
       }
     }
@@ -100,15 +126,25 @@ public final class SealedBatches {
 
   private void deleteBatches(String fromClause, Object... parameters) {
     database.runInTransaction(
-        () -> database.queryList("DELETE" + fromClause + " RETURNING body_id", row -> row.getLong(0), parameters).forEach(bodies::deleteBody));
+        () ->
+            database
+                .queryList(
+                    "DELETE" + fromClause + " RETURNING body_id", row -> row.getLong(0), parameters)
+                .forEach(bodies::deleteBody));
   }
 
-  private List<Batch> listRange(long streamId, long afterOffset, long lastOffset, long afterSequence, int limit) {
+  private List<Batch> listRange(
+      long streamId, long afterOffset, long lastOffset, long afterSequence, int limit) {
     return database.queryList(
         SELECT
             + "INDEXED BY _syncline_sealed_receipt WHERE receipt_stream = ? AND receipt_offset > ?"
             + " AND receipt_offset <= ? AND sequence > ? ORDER BY sequence LIMIT ?",
-        bodies::mapBatch, streamId, afterOffset, lastOffset, afterSequence, limit);
+        bodies::mapBatch,
+        streamId,
+        afterOffset,
+        lastOffset,
+        afterSequence,
+        limit);
   }
 
   /** Lists distinct streams with one index seek each. */
@@ -149,7 +185,13 @@ public final class SealedBatches {
           """
           INSERT INTO _syncline_sealed(sequence, hash, header, body_id, body_size, edit_count, sealed_at)
           VALUES (?, ?, ?, ?, ?, ?, ?)""",
-          batch.header().sequence(), batch.hash(), batch.header().encode(), body.getBodyId(), batch.body().getSize(), batch.header().editCount(), nowMillis);
+          batch.header().sequence(),
+          batch.hash(),
+          batch.header().encode(),
+          body.getBodyId(),
+          batch.body().getSize(),
+          batch.header().editCount(),
+          nowMillis);
       setChainHead(batch.toChainHead());
       return batch;
     }

@@ -1,24 +1,24 @@
 package io.syncline.storage.inspect;
 
-import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.core.codec.ByteWriter;
-import io.syncline.core.schema.Catalog;
-import java.util.concurrent.CompletableFuture;
-import io.syncline.storage.sqlite.Database;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import io.syncline.core.codec.Hash;
-import java.util.List;
-import java.util.Map;
-import java.security.MessageDigest;
+import io.syncline.core.row.ValueCodec;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Sql;
 import io.syncline.storage.sqlite.Statement;
-import java.util.function.Supplier;
-import io.syncline.core.schema.Table;
-import io.syncline.core.row.ValueCodec;
-
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 
 /**
  * A fingerprint of the replicated tables' values and types. It does not depend on row order, on
@@ -26,7 +26,8 @@ import java.util.concurrent.LinkedBlockingQueue;
  *
  * @param vector the stream offsets that the replica had merged when it was read
  */
-public record Digest(Hash hash, int schemaVersion, List<TableDigest> tables, Map<Long, Long> vector) {
+public record Digest(
+    Hash hash, int schemaVersion, List<TableDigest> tables, Map<Long, Long> vector) {
   /** The sum of one table's row hashes. */
   public record TableDigest(String name, long rowCount, Hash hash) {}
 
@@ -37,7 +38,13 @@ public record Digest(Hash hash, int schemaVersion, List<TableDigest> tables, Map
   public static Digest compute(Database database, ReplicaSchema schema) {
     if (database.queryLong("PRAGMA page_count") < MIN_PARALLEL_PAGE_COUNT) {
       return database.callInSnapshot(
-          () -> combine(schema.getVersion(), new AppliedBatches(database).getVector(), schema.getCatalog().getLiveTables().stream().map(table -> hashTable(database, table)).toList()));
+          () ->
+              combine(
+                  schema.getVersion(),
+                  new AppliedBatches(database).getVector(),
+                  schema.getCatalog().getLiveTables().stream()
+                      .map(table -> hashTable(database, table))
+                      .toList()));
     }
     BlockingQueue<Database> readers = new LinkedBlockingQueue<>();
     try {
@@ -48,8 +55,11 @@ public record Digest(Hash hash, int schemaVersion, List<TableDigest> tables, Map
   }
 
   /** The write lock is held while the readers start, so that they all see the same state. */
-  private static Supplier<Digest> openReaders(Database database, ReplicaSchema schema, BlockingQueue<Database> readers) {
-    for (int index = 0; index < Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()); index++) {
+  private static Supplier<Digest> openReaders(
+      Database database, ReplicaSchema schema, BlockingQueue<Database> readers) {
+    for (int index = 0;
+        index < Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+        index++) {
       Database reader = Database.openReadOnly(database.getFile());
       readers.add(reader);
       reader.executeScript("BEGIN; SELECT 1 FROM _syncline_meta");
@@ -60,9 +70,15 @@ public record Digest(Hash hash, int schemaVersion, List<TableDigest> tables, Map
       ExecutorService executor = Executors.newFixedThreadPool(readers.size());
       try {
         List<CompletableFuture<TableDigest>> results =
-            catalog.getLiveTables().stream().map(table -> CompletableFuture.supplyAsync(() -> hashWithIdleReader(readers, table), executor)).toList();
+            catalog.getLiveTables().stream()
+                .map(
+                    table ->
+                        CompletableFuture.supplyAsync(
+                            () -> hashWithIdleReader(readers, table), executor))
+                .toList();
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).join();
-        return combine(catalog.getVersion(), vector, results.stream().map(CompletableFuture::join).toList());
+        return combine(
+            catalog.getVersion(), vector, results.stream().map(CompletableFuture::join).toList());
       } finally {
         executor.shutdown();
       }
@@ -79,13 +95,20 @@ public record Digest(Hash hash, int schemaVersion, List<TableDigest> tables, Map
   }
 
   private static TableDigest hashTable(Database database, Table table) {
-    List<String> names = table.getColumns().stream().filter(column -> !column.isDropped()).map(column -> "t." + Sql.quoteIdentifier(column.name())).toList();
+    List<String> names =
+        table.getColumns().stream()
+            .filter(column -> !column.isDropped())
+            .map(column -> "t." + Sql.quoteIdentifier(column.name()))
+            .toList();
     MessageDigest digest = Hash.createDigest();
     ByteWriter writer = new ByteWriter();
     long rowCount = 0;
     long high = 0;
     long low = 0;
-    try (Statement rows = database.prepare("SELECT %s FROM %s AS t".formatted(String.join(", ", names), Sql.quoteIdentifier(table.getName())))) {
+    try (Statement rows =
+        database.prepare(
+            "SELECT %s FROM %s AS t"
+                .formatted(String.join(", ", names), Sql.quoteIdentifier(table.getName())))) {
       for (; rows.step(); rowCount++) {
         writer.clear();
         for (int index = 0; index < names.size(); index++) {
@@ -99,7 +122,8 @@ public record Digest(Hash hash, int schemaVersion, List<TableDigest> tables, Map
     return new TableDigest(table.getName(), rowCount, new Hash(high, low));
   }
 
-  private static Digest combine(int schemaVersion, Map<Long, Long> vector, List<TableDigest> tables) {
+  private static Digest combine(
+      int schemaVersion, Map<Long, Long> vector, List<TableDigest> tables) {
     ByteWriter writer = new ByteWriter();
     for (TableDigest table : tables) {
       writer.writeVarint(table.rowCount());

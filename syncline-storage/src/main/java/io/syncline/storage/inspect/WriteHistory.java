@@ -1,25 +1,25 @@
 package io.syncline.storage.inspect;
 
 import io.syncline.core.batch.Batch;
-import io.syncline.core.schema.Catalog;
+import io.syncline.core.batch.Section;
 import io.syncline.core.row.Cell;
-import io.syncline.storage.row.ClockCursor;
-import io.syncline.core.schema.Column;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.batch.Edit;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.batch.Section;
-import java.util.Set;
-import io.syncline.core.schema.Table;
-import io.syncline.storage.row.TableRows;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.Edit;
+import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.sqlite.Database;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Explains what became of the writes in retained batches. Call it on one read snapshot. */
 public final class WriteHistory {
@@ -95,8 +95,10 @@ public final class WriteHistory {
         };
     batches.accept(
         batch -> {
-          if (batch.header().siteId() == siteId && batch.header().requiredVersion() <= catalog.getVersion()) {
-            batch.forEachRow((tableId, row) -> explainRow(catalog.getTable(tableId), row, collector));
+          if (batch.header().siteId() == siteId
+              && batch.header().requiredVersion() <= catalog.getVersion()) {
+            batch.forEachRow(
+                (tableId, row) -> explainRow(catalog.getTable(tableId), row, collector));
           }
         });
     return sortByTime(writes);
@@ -126,7 +128,8 @@ public final class WriteHistory {
     }
   }
 
-  private static Write explainWrite(Table table, Edit edit, @Nullable Cell cell, @Nullable RowState current) {
+  private static Write explainWrite(
+      Table table, Edit edit, @Nullable Cell cell, @Nullable RowState current) {
     Column column = cell == null ? null : table.findColumn(cell.columnId());
     Outcome outcome = Outcome.PENDING;
     Timestamp winnerTimestamp = null;
@@ -138,7 +141,8 @@ public final class WriteHistory {
         outcome = current.isVisible() ? Outcome.SUPERSEDED : Outcome.CURRENT;
         winnerTimestamp = current.isVisible() ? current.insertTime() : null;
       }
-    } else if (current.deleteTime() != null && !(current.isVisible() && edit.timestamp().isAfter(current.deleteTime()))) {
+    } else if (current.deleteTime() != null
+        && !(current.isVisible() && edit.timestamp().isAfter(current.deleteTime()))) {
       outcome = Outcome.DELETED;
       winnerTimestamp = current.deleteTime();
     } else if (current.isVisible()) {
@@ -151,7 +155,17 @@ public final class WriteHistory {
         winnerValue = shown.value();
       }
     }
-    String columnName = cell == null ? null : column == null ? "#" + cell.columnId() : column.name();
-    return new Write(edit.table(), edit.key(), edit.operation(), edit.timestamp(), columnName, cell == null ? null : cell.value(), outcome, winnerTimestamp, winnerValue);
+    String columnName =
+        cell == null ? null : column == null ? "#" + cell.columnId() : column.name();
+    return new Write(
+        edit.table(),
+        edit.key(),
+        edit.operation(),
+        edit.timestamp(),
+        columnName,
+        cell == null ? null : cell.value(),
+        outcome,
+        winnerTimestamp,
+        winnerValue);
   }
 }

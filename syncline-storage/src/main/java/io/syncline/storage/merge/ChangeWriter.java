@@ -1,12 +1,12 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.schema.Catalog;
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.UnsealedRows;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes folded changes to the application's tables within one merge transaction. */
 final class ChangeWriter {
@@ -23,13 +23,17 @@ final class ChangeWriter {
   void prepareMerge() {
     List<String> drift = stores.schema.findDrift();
     if (!drift.isEmpty()) {
-      throw new ApplyException("the schema was changed outside a migration: " + String.join("; ", drift));
+      throw new ApplyException(
+          "the schema was changed outside a migration: " + String.join("; ", drift));
     }
     stores.outbox.reconcile(catalog);
-refreshShadowedRows(); }
+    refreshShadowedRows();
+  }
 
   void writeReceivedRows(TableChanges changes, Consumer<RowKey> changeListener) {
-    writeChanges(changes, merger -> merger.mergeReceivedRows(changes.rows(), getUnsealedRows(), changeListener));
+    writeChanges(
+        changes,
+        merger -> merger.mergeReceivedRows(changes.rows(), getUnsealedRows(), changeListener));
   }
 
   void writeSealedRows(TableChanges changes) {
@@ -38,7 +42,9 @@ refreshShadowedRows(); }
 
   /** Shows each shadowed row under the current timestamps of its edits. */
   void refreshShadowedRows() {
-    for (int tableId : stores.database.queryList("SELECT DISTINCT table_id FROM _syncline_shadowed", row -> row.getInt(0))) {
+    for (int tableId :
+        stores.database.queryList(
+            "SELECT DISTINCT table_id FROM _syncline_shadowed", row -> row.getInt(0))) {
       Table table = catalog.getTable(tableId);
       if (table.isDropped()) {
         stores.database.execute("DELETE FROM _syncline_shadowed WHERE table_id = ?", tableId);
@@ -55,7 +61,8 @@ refreshShadowedRows(); }
 
   private void writeChanges(TableChanges changes, Consumer<TableMerger> merge) {
     if (!changes.droppedRows().isEmpty()) {
-      stores.dropped.storeValues(changes.table(), changes.droppedRows(), stores.clock.getEpochMillis());
+      stores.dropped.storeValues(
+          changes.table(), changes.droppedRows(), stores.clock.getEpochMillis());
     }
     if (!changes.rows().isEmpty()) {
       try (TableMerger merger = new TableMerger(stores.database, changes.table())) {

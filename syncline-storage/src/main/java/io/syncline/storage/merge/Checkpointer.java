@@ -1,11 +1,11 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
-import java.util.concurrent.CompletableFuture;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.syncline.storage.sqlite.StorageException;
 
 /** Copies the WAL into the database after merges, so that no application's commit has to. */
 final class Checkpointer {
@@ -43,7 +43,10 @@ final class Checkpointer {
       runCheckpoint(database::checkpointWal);
       return;
     }
-    backgroundCheckpoint = CompletableFuture.runAsync(() -> runCheckpoint(this::checkpointOnOwnConnection), task -> new Thread(task, "syncline-checkpoint").start());
+    backgroundCheckpoint =
+        CompletableFuture.runAsync(
+            () -> runCheckpoint(this::checkpointOnOwnConnection),
+            task -> new Thread(task, "syncline-checkpoint").start());
   }
 
   void awaitCheckpoint() {
@@ -66,6 +69,10 @@ final class Checkpointer {
   }
 
   private WalState readWalState() {
-    return database.queryFirst("PRAGMA wal_checkpoint(NOOP)", row -> new WalState(row.getLong(1), row.getLong(1) - row.getLong(2))).orElseThrow();
+    return database
+        .queryFirst(
+            "PRAGMA wal_checkpoint(NOOP)",
+            row -> new WalState(row.getLong(1), row.getLong(1) - row.getLong(2)))
+        .orElseThrow();
   }
 }

@@ -1,19 +1,19 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
+import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.function.Supplier;
-import io.syncline.storage.row.UnsealedRows;
 
 /**
  * The connection that merges write through. It checks no constraints, does not fsync unless asked,
  * and fires no trigger except those named {@code local_*}.
  *
- * <p>SQLite's switch for triggers is not exposed by the driver, and a guard in each trigger would slow
- * every write. So this connection parses the schema while the other triggers are deleted inside a
- * savepoint, and rolls that back. It keeps the parsed schema until SQLite reloads it, which a probe
- * trigger detects at both ends of every transaction.
+ * <p>SQLite's switch for triggers is not exposed by the driver, and a guard in each trigger would
+ * slow every write. So this connection parses the schema while the other triggers are deleted
+ * inside a savepoint, and rolls that back. It keeps the parsed schema until SQLite reloads it,
+ * which a probe trigger detects at both ends of every transaction.
  */
 final class MergeConnection implements AutoCloseable {
   private static final int CACHE_KIBIBYTES = 16 << 10;

@@ -1,12 +1,12 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
-import java.nio.file.Path;
 import io.syncline.storage.sqlite.WriterSignal;
+import java.nio.file.Path;
 
 /**
- * Sizes merge transactions. Large ones write each page once and are fastest, but hold the write lock;
- * so they are large while no application writes, and short with pauses while one does.
+ * Sizes merge transactions. Large ones write each page once and are fastest, but hold the write
+ * lock; so they are large while no application writes, and short with pauses while one does.
  */
 final class MergePacer {
   private static final long MAX_EDIT_COUNT = 1_000_000;
@@ -53,9 +53,11 @@ final class MergePacer {
 
   MergeBudget getBudget(boolean isReplay) {
     if (isRecent(lastEditMillis) || isWriterWaiting()) {
-      return createBudget(contendedEditsPerMillis * CONTENDED_TRANSACTION_MILLIS, CONTENDED_PAUSE_MILLIS);
+      return createBudget(
+          contendedEditsPerMillis * CONTENDED_TRANSACTION_MILLIS, CONTENDED_PAUSE_MILLIS);
     }
-    return createBudget(editsPerMillis * (isReplay ? REPLAY_TRANSACTION_MILLIS : IDLE_TRANSACTION_MILLIS), 0);
+    return createBudget(
+        editsPerMillis * (isReplay ? REPLAY_TRANSACTION_MILLIS : IDLE_TRANSACTION_MILLIS), 0);
   }
 
   boolean isWriterWaiting() {
@@ -67,6 +69,7 @@ final class MergePacer {
   }
 
   private static MergeBudget createBudget(double editCount, long pauseMillis) {
-    return new MergeBudget(Math.max(MIN_EDIT_COUNT, Math.min(MAX_EDIT_COUNT, (long) editCount)), pauseMillis);
+    return new MergeBudget(
+        Math.max(MIN_EDIT_COUNT, Math.min(MAX_EDIT_COUNT, (long) editCount)), pauseMillis);
   }
 }

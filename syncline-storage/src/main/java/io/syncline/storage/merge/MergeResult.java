@@ -1,14 +1,14 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.row.RowKey;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.syncline.core.row.RowKey;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** What a merge or replay step did. */
 public final class MergeResult {
@@ -41,7 +41,8 @@ public final class MergeResult {
 
   /** Returns the keys that received changes, or empty if they exceed {@link #MAX_KEY_COUNT}. */
   public Optional<List<RowKey>> findChangedKeys(String tableName) {
-    return Optional.of(changedKeys.getOrDefault(tableName, List.of())).filter(keys -> keys.size() <= MAX_KEY_COUNT);
+    return Optional.of(changedKeys.getOrDefault(tableName, List.of()))
+        .filter(keys -> keys.size() <= MAX_KEY_COUNT);
   }
 
   void addAppliedEdits(long editCount) {

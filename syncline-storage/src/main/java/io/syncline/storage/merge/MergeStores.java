@@ -1,15 +1,15 @@
 package io.syncline.storage.merge;
 
-import io.syncline.storage.capture.Outbox;
-
-import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.core.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
-import io.syncline.core.row.Timestamp;
 
 /** The parts of a replica that a merge, a seal or a snapshot join uses, on the merge connection. */
 final class MergeStores {
@@ -44,7 +44,9 @@ final class MergeStores {
     return Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS);
   }
 
-  /** Records that the replica now shows edits up to {@code clock}, so later local edits beat them. */
+  /**
+   * Records that the replica now shows edits up to {@code clock}, so later local edits beat them.
+   */
   void advanceClock(long clock) {
     outbox.recordReceivedClock(clock);
     if (clock > metadata.getLong(MAX_CLOCK)) {

@@ -1,18 +1,18 @@
 package io.syncline.storage.merge;
 
-import java.util.ArrayList;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import java.util.function.BooleanSupplier;
-import io.syncline.core.schema.Catalog;
-import java.util.function.Consumer;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Catalog;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.syncline.core.row.RowKey;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
@@ -51,8 +51,11 @@ final class MergeTransaction {
     long acceptableClock = stores.getAcceptableClock();
     for (Batch batch : batches) {
       BatchHeader header = batch.header();
-      boolean mayBeApplied = header.maxClock() <= maxAppliedClocks.computeIfAbsent(header.siteId(), stores.applied::getMaxClock);
-      if (selectedHashes.contains(batch.hash()) || (mayBeApplied && stores.applied.isApplied(batch))) {
+      boolean mayBeApplied =
+          header.maxClock()
+              <= maxAppliedClocks.computeIfAbsent(header.siteId(), stores.applied::getMaxClock);
+      if (selectedHashes.contains(batch.hash())
+          || (mayBeApplied && stores.applied.isApplied(batch))) {
         continue;
       }
       boolean isPredecessorSelected = selectedHashes.contains(header.predecessor());
@@ -100,7 +103,10 @@ final class MergeTransaction {
         batches,
         catalog,
         changes -> {
-          Consumer<RowKey> keyRecorder = changes.rows().isEmpty() ? key -> {} : result.createKeyRecorder(changes.table().getName());
+          Consumer<RowKey> keyRecorder =
+              changes.rows().isEmpty()
+                  ? key -> {}
+                  : result.createKeyRecorder(changes.table().getName());
           writer.writeReceivedRows(changes, keyRecorder.andThen(key -> checkYield(shouldYield)));
         });
     boolean hasHeldBatches = !stores.held.isEmpty();
@@ -124,8 +130,11 @@ final class MergeTransaction {
 
   private void checkSchemaHash(BatchHeader header) {
     if (header.schemaVersion() <= catalog.getVersion()
-        && header.schemaHash() != schemaHashes.computeIfAbsent(header.schemaVersion(), stores.schema::getSchemaHash)) {
-      throw new ApplyException("siteId=%d has another definition of schemaVersion=%d".formatted(header.siteId(), header.schemaVersion()));
+        && header.schemaHash()
+            != schemaHashes.computeIfAbsent(header.schemaVersion(), stores.schema::getSchemaHash)) {
+      throw new ApplyException(
+          "siteId=%d has another definition of schemaVersion=%d"
+              .formatted(header.siteId(), header.schemaVersion()));
     }
   }
 }

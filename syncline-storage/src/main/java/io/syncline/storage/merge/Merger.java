@@ -1,34 +1,34 @@
 package io.syncline.storage.merge;
 
-import java.util.ArrayList;
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import io.syncline.core.Clock;
-import io.syncline.storage.row.ClockCursor;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.storage.merge.MergeTransaction.YieldException;
+import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.StorageException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import io.syncline.core.codec.MalformedDataException;
 import java.util.Map;
-import io.syncline.storage.sqlite.Metadata;
-import java.nio.file.Path;
 import java.util.PriorityQueue;
 import java.util.Set;
-import io.syncline.storage.sqlite.StorageException;
-import io.syncline.core.SynclineException;
 import java.util.concurrent.TimeUnit;
-
-import io.syncline.storage.merge.MergeTransaction.YieldException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
 public final class Merger implements AutoCloseable {
   private static final int MAX_REPLAY_BATCH_COUNT = 50_000;
   private static final Comparator<Batch> CHAIN_ORDER =
-      Comparator.<Batch>comparingInt(batch -> batch.header().siteId()).thenComparingLong(batch -> batch.header().sequence());
+      Comparator.<Batch>comparingInt(batch -> batch.header().siteId())
+          .thenComparingLong(batch -> batch.header().sequence());
 
   private final MergeStores stores;
   private final MergePacer pacer;
@@ -71,7 +71,10 @@ public final class Merger implements AutoCloseable {
 
   public MergeResult replayBatches() {
     MergeResult result = new MergeResult();
-    List<Batch> batches = stores.held.isEmpty() ? List.of() : stores.database.callInSnapshot(this::selectReplayBatches);
+    List<Batch> batches =
+        stores.held.isEmpty()
+            ? List.of()
+            : stores.database.callInSnapshot(this::selectReplayBatches);
     if (!batches.isEmpty()) {
       mergeOrSplit(batches, Map.of(), true, result);
     }
@@ -93,7 +96,8 @@ public final class Merger implements AutoCloseable {
     long acceptableClock = stores.getAcceptableClock();
     PriorityQueue<Batch> heads =
         new PriorityQueue<>(
-            Comparator.<Batch, Boolean>comparing(batch -> !liveSiteIds.contains(batch.header().siteId()))
+            Comparator.<Batch, Boolean>comparing(
+                    batch -> !liveSiteIds.contains(batch.header().siteId()))
                 .thenComparingLong(batch -> batch.header().maxClock())
                 .thenComparing(Batch::hash));
     heads.addAll(stores.held.listReadyBatches(schemaVersion, acceptableClock));
@@ -126,7 +130,8 @@ public final class Merger implements AutoCloseable {
    * failing batch; a savepoint per batch would copy every page that the merge touches. The offsets
    * are stored with the last part.
    */
-  private void mergeOrSplit(List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
+  private void mergeOrSplit(
+      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
     try {
       result.addResult(mergeInOneTransaction(batches, streamOffsets, isReplay));
     } catch (YieldException e) {
@@ -135,30 +140,43 @@ public final class Merger implements AutoCloseable {
       if (!isCausedByBatch(e) || batches.isEmpty()) {
         throw e;
       } else if (batches.size() == 1) {
-        result.addResult(runTransaction(streamOffsets, transaction -> transaction.holdFailedBatch(batches.get(0), String.valueOf(e.getMessage()))));
+        result.addResult(
+            runTransaction(
+                streamOffsets,
+                transaction ->
+                    transaction.holdFailedBatch(batches.get(0), String.valueOf(e.getMessage()))));
       } else {
         mergeOrSplit(batches.subList(0, batches.size() / 2), Map.of(), isReplay, result);
-        mergeOrSplit(batches.subList(batches.size() / 2, batches.size()), streamOffsets, isReplay, result);
+        mergeOrSplit(
+            batches.subList(batches.size() / 2, batches.size()), streamOffsets, isReplay, result);
       }
     }
   }
 
-  private void mergeInShortTransactions(List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
+  private void mergeInShortTransactions(
+      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
     for (int start = 0, end = 0; start < batches.size(); start = end) {
       MergeBudget budget = getBudget(isReplay);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(budget.pauseMillis()));
       long editCount = batches.get(end++).header().editCount();
-      while (end < batches.size() && (editCount += batches.get(end).header().editCount()) <= budget.maxEditCount()) {
+      while (end < batches.size()
+          && (editCount += batches.get(end).header().editCount()) <= budget.maxEditCount()) {
         end++;
       }
-      mergeOrSplit(batches.subList(start, end), end == batches.size() ? streamOffsets : Map.of(), isReplay, result);
+      mergeOrSplit(
+          batches.subList(start, end),
+          end == batches.size() ? streamOffsets : Map.of(),
+          isReplay,
+          result);
     }
   }
 
-  private MergeResult mergeInOneTransaction(List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
+  private MergeResult mergeInOneTransaction(
+      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
     MergeBudget budget = getBudget(isReplay);
     long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
-    boolean canYield = batches.size() > 1 && (budget.pauseMillis() == 0 || editCount > 2 * budget.maxEditCount());
+    boolean canYield =
+        batches.size() > 1 && (budget.pauseMillis() == 0 || editCount > 2 * budget.maxEditCount());
     long[] startNanos = new long[1];
     MergeResult result =
         runTransaction(
@@ -167,10 +185,13 @@ public final class Merger implements AutoCloseable {
               startNanos[0] = stores.clock.getMonotonicNanos();
               trackSchemaVersion();
               transaction.applyBatches(
-                  isReplay ? selectStillHeld(batches) : transaction.selectApplicableBatches(batches, liveSiteIds::add),
+                  isReplay
+                      ? selectStillHeld(batches)
+                      : transaction.selectApplicableBatches(batches, liveSiteIds::add),
                   () -> canYield && pacer.isWriterWaiting());
             });
-    pacer.recordTransaction(result.getAppliedEditCount(), stores.clock.getMonotonicNanos() - startNanos[0], budget);
+    pacer.recordTransaction(
+        result.getAppliedEditCount(), stores.clock.getMonotonicNanos() - startNanos[0], budget);
     return result;
   }
 
@@ -180,7 +201,8 @@ public final class Merger implements AutoCloseable {
     List<Batch> selected = new ArrayList<>();
     for (Batch batch : batches) {
       if (stores.held.contains(batch.hash())
-          && (selectedHashes.contains(batch.header().predecessor()) || stores.applied.isPredecessorApplied(batch.header()))) {
+          && (selectedHashes.contains(batch.header().predecessor())
+              || stores.applied.isPredecessorApplied(batch.header()))) {
         selected.add(batch);
         selectedHashes.add(batch.hash());
       }
@@ -188,7 +210,8 @@ public final class Merger implements AutoCloseable {
     return selected;
   }
 
-  private MergeResult runTransaction(Map<Long, Long> streamOffsets, Consumer<MergeTransaction> work) {
+  private MergeResult runTransaction(
+      Map<Long, Long> streamOffsets, Consumer<MergeTransaction> work) {
     return stores.connection.callInTransaction(
         false,
         () -> {

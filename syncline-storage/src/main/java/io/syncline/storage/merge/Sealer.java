@@ -1,18 +1,16 @@
 package io.syncline.storage.merge;
 
-import io.syncline.storage.capture.UnsealedEdit;
-
-import java.util.ArrayList;
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.schema.Catalog;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.batch.SealedBatches.Draft;
+import io.syncline.storage.capture.UnsealedEdit;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.syncline.storage.batch.SealedBatches;
-import io.syncline.core.SynclineException;
-
-import io.syncline.storage.batch.SealedBatches.Draft;
 
 /** Turns the outbox into batches, fixing its timestamps. */
 final class Sealer {
@@ -35,7 +33,7 @@ final class Sealer {
 
   List<BatchHeader> sealEdits(Runnable clockCheck) {
     boolean hasEdits = true;
- while (hasEdits) {
+    while (hasEdits) {
       hasEdits = stores.connection.callInTransaction(true, () -> sealOldestEdits(clockCheck));
     }
     return headers;
@@ -45,13 +43,14 @@ final class Sealer {
   private boolean sealOldestEdits(Runnable clockCheck) {
     Catalog catalog = stores.schema.getCatalog();
     stores.outbox.reconcile(catalog);
-List<Batch> batches = new ArrayList<>();
+    List<Batch> batches = new ArrayList<>();
     long editCount = 0;
     long lastSequence = 0;
     boolean hasEdits;
     try (var cursor = stores.outbox.readEdits(0, catalog)) {
       Draft draft = null;
-      while ((hasEdits = cursor.hasNext()) && (draft != null || editCount < TARGET_TRANSACTION_EDIT_COUNT)) {
+      while ((hasEdits = cursor.hasNext())
+          && (draft != null || editCount < TARGET_TRANSACTION_EDIT_COUNT)) {
         UnsealedEdit edit = cursor.next();
         if (draft != null && draft.getBuilder().getSchemaVersion() != edit.schemaVersion()) {
           batches.add(storeBatch(draft));
@@ -61,7 +60,9 @@ List<Batch> batches = new ArrayList<>();
         draft.getBuilder().addEdit(edit.tableId(), edit.change());
         editCount++;
         lastSequence = edit.sequence();
-        if (edit.isCommitPoint() && (draft.getBuilder().getEditCount() >= TARGET_BATCH_EDIT_COUNT || !cursor.hasNext())) {
+        if (edit.isCommitPoint()
+            && (draft.getBuilder().getEditCount() >= TARGET_BATCH_EDIT_COUNT
+                || !cursor.hasNext())) {
           batches.add(storeBatch(draft));
           draft = null;
         }
@@ -72,7 +73,8 @@ List<Batch> batches = new ArrayList<>();
     }
     clockCheck.run();
     long lastClock = sealedBatches.getChainHead().maxClock();
-    stores.outbox.removeThrough(hasEdits ? lastSequence : stores.outbox.getLastSequence(), lastClock);
+    stores.outbox.removeThrough(
+        hasEdits ? lastSequence : stores.outbox.getLastSequence(), lastClock);
     if (lastClock > stores.metadata.getLong(MergeStores.MAX_CLOCK)) {
       stores.metadata.setValue(MergeStores.MAX_CLOCK, lastClock);
     }
@@ -81,7 +83,10 @@ List<Batch> batches = new ArrayList<>();
   }
 
   private Batch storeBatch(Draft draft) {
-    return draft.storeBatch(stores.siteId, stores.schema.getSchemaHash(draft.getBuilder().getSchemaVersion()), stores.clock.getEpochMillis());
+    return draft.storeBatch(
+        stores.siteId,
+        stores.schema.getSchemaHash(draft.getBuilder().getSchemaVersion()),
+        stores.clock.getEpochMillis());
   }
 
   private void mergeOwnBatches(List<Batch> batches, Catalog catalog) {
@@ -89,7 +94,8 @@ List<Batch> batches = new ArrayList<>();
     BatchFolder.foldBatches(batches, catalog, writer::writeSealedRows);
     for (Batch batch : batches) {
       stores.applied.recordApplied(batch);
-      stores.held.releaseBatch(stores.siteId, batch.hash()); // A clone may have sealed the same one.
+      stores.held.releaseBatch(
+          stores.siteId, batch.hash()); // A clone may have sealed the same one.
       headers.add(batch.header());
     }
     try {

@@ -1,26 +1,28 @@
 package io.syncline.storage.merge;
 
-import java.util.ArrayList;
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import io.syncline.core.schema.Catalog;
 import io.syncline.core.row.Cell;
-import io.syncline.storage.row.ClockCursor;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.batch.HeldBatches;
-import java.util.List;
-import java.nio.file.Path;
-import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.core.row.RowState;
-import io.syncline.core.SynclineException;
-import io.syncline.core.schema.Table;
-import io.syncline.storage.row.TableRows;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.ReplicaFormat;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Joins a snapshot into a live replica. A snapshot's edited rows with their clocks are changes like
  * any other, and its other rows are equal on every replica, so the ordinary merge applies: unsent
- * edits and local objects stay, and the result is that of merging every batch that the snapshot has.
+ * edits and local objects stay, and the result is that of merging every batch that the snapshot
+ * has.
  */
 final class SnapshotMerger {
   private static final long MAX_GROUP_BYTES = 16 << 20;
@@ -39,7 +41,8 @@ final class SnapshotMerger {
   MergeResult mergeSnapshot(Path snapshotFile) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       ReplicaFormat.checkFormat(snapshot);
-      return stores.connection.callInTransaction(true, () -> snapshot.callInSnapshot(() -> mergeContents(snapshot)));
+      return stores.connection.callInTransaction(
+          true, () -> snapshot.callInSnapshot(() -> mergeContents(snapshot)));
     }
   }
 
@@ -49,10 +52,14 @@ final class SnapshotMerger {
     int version = snapshotSchema.getVersion();
     if (version > catalog.getVersion()) {
       throw new SynclineException(
-          "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; unpin the site or fix its failed migration".formatted(version, catalog.getVersion()));
+          "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; unpin the site or fix its failed migration"
+              .formatted(version, catalog.getVersion()));
     }
-    if (version > 0 && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {
-      throw new SynclineException("the snapshot has another definition of schemaVersion=%d; it belongs to another fleet".formatted(version));
+    if (version > 0
+        && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {
+      throw new SynclineException(
+          "the snapshot has another definition of schemaVersion=%d; it belongs to another fleet"
+              .formatted(version));
     }
     ChangeWriter writer = new ChangeWriter(stores, catalog);
     writer.prepareMerge();
@@ -66,7 +73,8 @@ final class SnapshotMerger {
     return result;
   }
 
-  private void mergeTable(Database snapshot, Table snapshotTable, Table table, ChangeWriter writer) {
+  private void mergeTable(
+      Database snapshot, Table snapshotTable, Table table, ChangeWriter writer) {
     try (TableRows rows = new TableRows(snapshot, snapshotTable)) {
       ClockCursor.forEachClock(
           snapshot,
@@ -84,13 +92,20 @@ final class SnapshotMerger {
   /** Keeps what edits wrote: time-zero state is the same on every replica. */
   private void addChange(RowState row) {
     List<Cell> cells = row.cells().stream().filter(cell -> cell.timestamp().clock() > 0).toList();
-    group.add(row.withCells(cells).withInsertTime(Timestamp.ZERO.equals(row.insertTime()) ? null : row.insertTime()));
-    groupBytes += HEAP_BYTES_PER_CELL + cells.stream().mapToLong(cell -> HEAP_BYTES_PER_CELL + cell.requireValue().getByteCount()).sum();
+    group.add(
+        row.withCells(cells)
+            .withInsertTime(Timestamp.ZERO.equals(row.insertTime()) ? null : row.insertTime()));
+    groupBytes +=
+        HEAP_BYTES_PER_CELL
+            + cells.stream()
+                .mapToLong(cell -> HEAP_BYTES_PER_CELL + cell.requireValue().getByteCount())
+                .sum();
   }
 
   private void writeGroup(Table table, ChangeWriter writer) {
     TableChanges changes = TableChanges.fold(table, group);
-    writer.writeReceivedRows(changes, changes.rows().isEmpty() ? key -> {} : result.createKeyRecorder(table.getName()));
+    writer.writeReceivedRows(
+        changes, changes.rows().isEmpty() ? key -> {} : result.createKeyRecorder(table.getName()));
     group = new ArrayList<>();
     groupBytes = 0;
   }

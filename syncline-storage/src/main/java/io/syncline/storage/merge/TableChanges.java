@@ -1,15 +1,15 @@
 package io.syncline.storage.merge;
 
-import java.util.ArrayList;
+import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import io.syncline.core.codec.MalformedDataException;
 import java.util.Objects;
-import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Table;
-import io.syncline.core.row.Value;
 
 /**
  * Changes to one table, sorted by key and folded.
@@ -22,16 +22,23 @@ record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows
   static TableChanges fold(Table table, List<RowState> changes) {
     List<RowState> droppedRows = new ArrayList<>();
     changes.replaceAll(change -> separateDroppedCells(table, change, droppedRows));
-    changes.removeIf(change -> change.cells().isEmpty() && change.insertTime() == null && change.deleteTime() == null);
+    changes.removeIf(
+        change ->
+            change.cells().isEmpty() && change.insertTime() == null && change.deleteTime() == null);
     RowState.sortAndFold(changes);
     droppedRows.sort(Comparator.comparing(RowState::key));
     return new TableChanges(table, changes, droppedRows);
   }
 
-  private static RowState separateDroppedCells(Table table, RowState change, List<RowState> droppedRows) {
+  private static RowState separateDroppedCells(
+      Table table, RowState change, List<RowState> droppedRows) {
     if (table.isDropped()) {
       boolean isKeyOnlyInsert = change.cells().isEmpty() && change.isVisible();
-      droppedRows.add(isKeyOnlyInsert ? change.withCells(List.of(new Cell(0, Objects.requireNonNull(change.insertTime()), Value.NULL))) : change);
+      droppedRows.add(
+          isKeyOnlyInsert
+              ? change.withCells(
+                  List.of(new Cell(0, Objects.requireNonNull(change.insertTime()), Value.NULL)))
+              : change);
       return RowState.ofUpdate(change.key(), List.of());
     }
     boolean hasDroppedCell = false;
@@ -53,7 +60,8 @@ record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows
   private static boolean isDropped(Table table, Cell cell) {
     Column column = table.findColumn(cell.columnId());
     if (column == null) {
-      throw new MalformedDataException("columnId=%d is unknown in table %s".formatted(cell.columnId(), table.getName()));
+      throw new MalformedDataException(
+          "columnId=%d is unknown in table %s".formatted(cell.columnId(), table.getName()));
     }
     return column.isDropped();
   }

@@ -1,27 +1,27 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.row.Cell;
-import io.syncline.storage.row.ClockCursor;
-import java.util.function.Consumer;
-import io.syncline.storage.sqlite.Database;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Objects;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Table;
-import io.syncline.storage.row.TableRows;
 import io.syncline.core.row.Timestamp;
-import io.syncline.storage.row.UnsealedRows;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.row.UnsealedRows;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Joins changes into one table and its row clocks. Each call takes rows in ascending key order.
  *
  * <p>A row is in one of three forms. Visible: the table holds the values and the clock only their
  * timestamps. Invisible: the clock holds the values that a later INSERT could reveal. Shadowed: a
- * merge met the row while it had unsealed edits, whose timestamps can still move back. The clock then
- * holds the whole merged row without those edits, and the table shows its join with them.
+ * merge met the row while it had unsealed edits, whose timestamps can still move back. The clock
+ * then holds the whole merged row without those edits, and the table shows its join with them.
  */
 final class TableMerger implements AutoCloseable {
   private final Database database;
@@ -35,22 +35,28 @@ final class TableMerger implements AutoCloseable {
   }
 
   static void createTables(Database database) {
-    database.executeScript("CREATE TABLE _syncline_shadowed(table_id INTEGER, row_key BLOB, PRIMARY KEY(table_id, row_key)) WITHOUT ROWID");
+    database.executeScript(
+        "CREATE TABLE _syncline_shadowed(table_id INTEGER, row_key BLOB, PRIMARY KEY(table_id, row_key)) WITHOUT ROWID");
   }
 
   /** Merges changes that the table does not show yet, and reports the rows that it writes. */
-  void mergeReceivedRows(List<RowState> changes, UnsealedRows unsealedRows, Consumer<RowKey> changeListener) {
+  void mergeReceivedRows(
+      List<RowState> changes, UnsealedRows unsealedRows, Consumer<RowKey> changeListener) {
     ClockCursor clocks = new ClockCursor(database, table);
     for (RowState change : changes) {
       RowState clock = clocks.takeClock(change.key());
       RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
       if (unsealedEdits != null) {
         RowState merged = rows.loadValues(change.key(), clock).join(change);
-        database.execute("INSERT OR IGNORE INTO _syncline_shadowed VALUES (?, ?)", table.getId(), change.key().getBytes());
+        database.execute(
+            "INSERT OR IGNORE INTO _syncline_shadowed VALUES (?, ?)",
+            table.getId(),
+            change.key().getBytes());
         clocks.putClock(merged, true);
         showRow(merged.join(unsealedEdits));
       } else {
-        RowState merged = clock == null ? mergeIntoUnedited(change) : mergeIntoEdited(clock, change);
+        RowState merged =
+            clock == null ? mergeIntoUnedited(change) : mergeIntoEdited(clock, change);
         clocks.putClock(merged, !merged.isVisible());
       }
       changeListener.accept(change.key());
@@ -60,7 +66,10 @@ final class TableMerger implements AutoCloseable {
 
   /** Records the site's own edits, which the table already shows, as they are sealed. */
   void mergeSealedRows(List<RowState> changes) {
-    boolean hasShadowedRows = database.queryLong("SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId()) != 0;
+    boolean hasShadowedRows =
+        database.queryLong(
+                "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId())
+            != 0;
     ClockCursor clocks = new ClockCursor(database, table);
     for (RowState change : changes) {
       RowState clock = clocks.takeClock(change.key());
@@ -70,7 +79,9 @@ final class TableMerger implements AutoCloseable {
     clocks.flush();
   }
 
-  /** Shows a shadowed row under its edits' current timestamps, and ends the form if none is left. */
+  /**
+   * Shows a shadowed row under its edits' current timestamps, and ends the form if none is left.
+   */
   void refreshShadowedRow(RowKey key, UnsealedRows unsealedRows) {
     ClockCursor clocks = new ClockCursor(database, table);
     RowState clock = Objects.requireNonNull(clocks.takeClock(key));
@@ -79,7 +90,10 @@ final class TableMerger implements AutoCloseable {
     clocks.putClock(clock, unsealedEdits != null || !clock.isVisible());
     clocks.flush();
     if (unsealedEdits == null) {
-      database.execute("DELETE FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?", table.getId(), key.getBytes());
+      database.execute(
+          "DELETE FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?",
+          table.getId(),
+          key.getBytes());
     }
   }
 
@@ -87,7 +101,8 @@ final class TableMerger implements AutoCloseable {
   private RowState mergeIntoUnedited(RowState change) {
     if (change.isVisible()) {
       if (!rows.insertRow(change)) {
-        updateExistingRow(change.key(), change.deleteTime() != null ? rows.addDefaults(change) : change.cells());
+        updateExistingRow(
+            change.key(), change.deleteTime() != null ? rows.addDefaults(change) : change.cells());
       }
     } else if (change.deleteTime() != null) {
       deleteRow(change.key());
@@ -107,7 +122,8 @@ final class TableMerger implements AutoCloseable {
       }
       return merged;
     }
-    boolean hasLaterDelete = change.deleteTime() != null && change.deleteTime().isAfter(clock.deleteTime());
+    boolean hasLaterDelete =
+        change.deleteTime() != null && change.deleteTime().isAfter(clock.deleteTime());
     if (hasLaterDelete || hasEqualTimestamp(clock, change)) {
       RowState merged = rows.loadValues(change.key(), clock).join(change);
       showRow(merged);
@@ -129,7 +145,10 @@ final class TableMerger implements AutoCloseable {
       List<Cell> cells = rows.addDefaults(row);
       updateExistingRow(
           row.key(),
-          IntStream.range(0, cells.size()).filter(index -> !storedValues.get(index).equals(cells.get(index).value())).mapToObj(cells::get).toList());
+          IntStream.range(0, cells.size())
+              .filter(index -> !storedValues.get(index).equals(cells.get(index).value()))
+              .mapToObj(cells::get)
+              .toList());
     }
   }
 
@@ -156,7 +175,11 @@ final class TableMerger implements AutoCloseable {
   }
 
   private boolean isShadowed(RowKey key) {
-    return database.queryLong("SELECT 1 FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?", table.getId(), key.getBytes()) != 0;
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?",
+            table.getId(),
+            key.getBytes())
+        != 0;
   }
 
   /** A local UPDATE proves that the row existed. */

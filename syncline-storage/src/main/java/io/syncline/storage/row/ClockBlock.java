@@ -2,8 +2,8 @@ package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
-import org.jspecify.annotations.Nullable;
 import io.syncline.core.row.RowKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a block of row clocks. Per entry, in key order: the length of the prefix shared with the

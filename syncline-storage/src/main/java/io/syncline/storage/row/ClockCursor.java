@@ -1,12 +1,12 @@
 package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteWriter;
-import java.util.function.Consumer;
-import io.syncline.storage.sqlite.Database;
-import org.jspecify.annotations.Nullable;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.Database;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and replaces the row clocks of one table in ascending key order.
@@ -67,7 +67,9 @@ public final class ClockCursor {
     while (block.getKey() != null && block.getKey().compareTo(key) < 0) {
       block.advance();
     }
-    return key.equals(block.getKey()) ? RowClockCodec.readRecord(table, key, block.getRecord()) : null;
+    return key.equals(block.getKey())
+        ? RowClockCodec.readRecord(table, key, block.getRecord())
+        : null;
   }
 
   /**
@@ -131,14 +133,17 @@ public final class ClockCursor {
   }
 
   private void copyEntriesBefore(ClockBlock block, @Nullable RowKey limit) {
-    for (RowKey key = block.getKey(); key != null && (limit == null || key.compareTo(limit) < 0); key = block.getKey()) {
+    for (RowKey key = block.getKey();
+        key != null && (limit == null || key.compareTo(limit) < 0);
+        key = block.getKey()) {
       appendEntry(key, block.getRecord().readBytes(block.getRecord().getRemaining()));
       block.advance();
     }
   }
 
   private void appendEntry(RowKey key, byte[] recordBytes) {
-    if (output.getSize() > 0 && output.getSize() + key.getBytes().length + recordBytes.length > MAX_BLOCK_BYTES) {
+    if (output.getSize() > 0
+        && output.getSize() + key.getBytes().length + recordBytes.length > MAX_BLOCK_BYTES) {
       writeBlock();
       outputKey = key;
     }
@@ -147,7 +152,11 @@ public final class ClockCursor {
   }
 
   private void writeBlock() {
-    database.execute("INSERT OR REPLACE INTO _syncline_clock VALUES (?, ?, ?)", table.getId(), outputKey.getBytes(), output.toByteArray());
+    database.execute(
+        "INSERT OR REPLACE INTO _syncline_clock VALUES (?, ?, ?)",
+        table.getId(),
+        outputKey.getBytes(),
+        output.toByteArray());
     output.clear();
     previousKey = RowKey.MINIMUM;
   }

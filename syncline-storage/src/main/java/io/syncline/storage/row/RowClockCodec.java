@@ -1,28 +1,28 @@
 package io.syncline.storage.row;
 
-import java.util.ArrayList;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
-import io.syncline.core.schema.Column;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Table;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.ValueCodec;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs a {@link RowState} without its key.
  *
  * <p>Layout, in varints: flags (1: has an insert time, 2: has a delete time, 4: has values); those
  * times; {@code coveredColumnId}; the exception count; and per exception the column id, a timestamp
- * reference and, with flag 4, the value. Every live column up to {@code coveredColumnId} that is not
- * an exception was last written by the INSERT. A reference is an index into the timestamps read so
- * far; the next unused index is followed by a new timestamp. A timestamp is its milliseconds, then
- * {@code counter << 18 | siteId}.
+ * reference and, with flag 4, the value. Every live column up to {@code coveredColumnId} that is
+ * not an exception was last written by the INSERT. A reference is an index into the timestamps read
+ * so far; the next unused index is followed by a new timestamp. A timestamp is its milliseconds,
+ * then {@code counter << 18 | siteId}.
  */
 final class RowClockCodec {
   private static final int HAS_INSERT = 1;
@@ -35,11 +35,17 @@ final class RowClockCodec {
   /** Packs {@code row}. Without values, time-zero cells are omitted: absence means the same. */
   static void writeRecord(Table table, RowState row, boolean hasValues, ByteWriter writer) {
     Timestamp insertTime = row.insertTime();
-    writer.writeByte((insertTime != null ? HAS_INSERT : 0) | (row.deleteTime() != null ? HAS_DELETE : 0) | (hasValues ? HAS_VALUES : 0));
+    writer.writeByte(
+        (insertTime != null ? HAS_INSERT : 0)
+            | (row.deleteTime() != null ? HAS_DELETE : 0)
+            | (hasValues ? HAS_VALUES : 0));
     List<Timestamp> timestamps = new ArrayList<>(4);
     writeNewTimestamp(insertTime, timestamps, writer);
     writeNewTimestamp(row.deleteTime(), timestamps, writer);
-    int coveredColumnId = hasValues || insertTime == null || insertTime.clock() == 0 ? 0 : findCoveredColumnId(table, row);
+    int coveredColumnId =
+        hasValues || insertTime == null || insertTime.clock() == 0
+            ? 0
+            : findCoveredColumnId(table, row);
     writer.writeVarint(coveredColumnId);
     int exceptionCount = 0;
     for (Cell cell : row.cells()) {
@@ -71,10 +77,14 @@ final class RowClockCodec {
     List<Cell> cells = new ArrayList<>();
     List<Column> columns = table.getCellColumns();
     int columnIndex = 0;
-    for (int remainingCount = reader.readInt("exceptionCount"); remainingCount >= 0; remainingCount--) {
+    for (int remainingCount = reader.readInt("exceptionCount");
+        remainingCount >= 0;
+        remainingCount--) {
       Cell exception = remainingCount > 0 ? readException(flags, timestamps, reader) : null;
       int lastColumnId = exception != null ? exception.columnId() : coveredColumnId;
-      for (; columnIndex < columns.size() && columns.get(columnIndex).id() <= lastColumnId; columnIndex++) {
+      for (;
+          columnIndex < columns.size() && columns.get(columnIndex).id() <= lastColumnId;
+          columnIndex++) {
         int columnId = columns.get(columnIndex).id();
         if (exception != null && exception.columnId() == columnId) {
           cells.add(exception);
@@ -89,25 +99,34 @@ final class RowClockCodec {
   private static Cell readException(int flags, List<Timestamp> timestamps, ByteReader reader) {
     int columnId = reader.readInt("columnId");
     int reference = reader.readBoundedInt("timestampReference", timestamps.size());
-    Timestamp timestamp = reference < timestamps.size() ? timestamps.get(reference) : readNewTimestamp(timestamps, reader);
-    return new Cell(columnId, timestamp, (flags & HAS_VALUES) != 0 ? ValueCodec.readValue(reader) : null);
+    Timestamp timestamp =
+        reference < timestamps.size()
+            ? timestamps.get(reference)
+            : readNewTimestamp(timestamps, reader);
+    return new Cell(
+        columnId, timestamp, (flags & HAS_VALUES) != 0 ? ValueCodec.readValue(reader) : null);
   }
 
-  private static boolean isException(Cell cell, int coveredColumnId, @Nullable Timestamp insertTime) {
-    return cell.columnId() <= coveredColumnId ? !cell.timestamp().equals(insertTime) : cell.timestamp().clock() != 0;
+  private static boolean isException(
+      Cell cell, int coveredColumnId, @Nullable Timestamp insertTime) {
+    return cell.columnId() <= coveredColumnId
+        ? !cell.timestamp().equals(insertTime)
+        : cell.timestamp().clock() != 0;
   }
 
   /** Returns the last id of the longest prefix of the table's columns that all have a cell. */
   private static int findCoveredColumnId(Table table, RowState row) {
     List<Column> columns = table.getCellColumns();
     int count = 0;
-    while (count < row.cells().size() && row.cells().get(count).columnId() == columns.get(count).id()) {
+    while (count < row.cells().size()
+        && row.cells().get(count).columnId() == columns.get(count).id()) {
       count++;
     }
     return count == 0 ? 0 : columns.get(count - 1).id();
   }
 
-  private static void writeNewTimestamp(@Nullable Timestamp timestamp, List<Timestamp> timestamps, ByteWriter writer) {
+  private static void writeNewTimestamp(
+      @Nullable Timestamp timestamp, List<Timestamp> timestamps, ByteWriter writer) {
     if (timestamp != null) {
       long counter = timestamp.clock() - Timestamp.toClock(timestamp.getEpochMillis());
       writer.writeVarint(timestamp.getEpochMillis());
@@ -119,7 +138,9 @@ final class RowClockCodec {
   private static Timestamp readNewTimestamp(List<Timestamp> timestamps, ByteReader reader) {
     long clock = Timestamp.toClock(reader.readVarint());
     long counterAndSite = reader.readVarint();
-    Timestamp timestamp = new Timestamp(clock + (counterAndSite >>> SITE_BITS), (int) counterAndSite & Timestamp.MAX_SITE_ID);
+    Timestamp timestamp =
+        new Timestamp(
+            clock + (counterAndSite >>> SITE_BITS), (int) counterAndSite & Timestamp.MAX_SITE_ID);
     timestamps.add(timestamp);
     return timestamp;
   }

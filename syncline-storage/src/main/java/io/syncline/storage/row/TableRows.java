@@ -1,26 +1,26 @@
 package io.syncline.storage.row;
 
-import java.util.ArrayList;
-import java.util.BitSet;
 import io.syncline.core.row.Cell;
-import java.util.stream.Collectors;
-import io.syncline.core.schema.Column;
-import io.syncline.storage.sqlite.Database;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.storage.sqlite.Sql;
-import io.syncline.storage.sqlite.Statement;
-import java.util.stream.Stream;
-import io.syncline.core.schema.Table;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Sql;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the application's rows of one table by key. Statements live until close. */
 public final class TableRows implements AutoCloseable {
@@ -41,20 +41,32 @@ public final class TableRows implements AutoCloseable {
     this.database = database;
     this.table = table;
     tableName = "main." + Sql.quoteIdentifier(table.getName());
-    keyCondition = " WHERE " + joinColumns(table.getKeyColumns(), column -> quoteName(column) + " = ? COLLATE " + column.keyCollation(), " AND ");
+    keyCondition =
+        " WHERE "
+            + joinColumns(
+                table.getKeyColumns(),
+                column -> quoteName(column) + " = ? COLLATE " + column.keyCollation(),
+                " AND ");
     keyOnlyColumns = table.hasAmbiguousKey() ? List.of() : table.getKeyColumns();
   }
 
   /** Returns the stored values of the table's cell columns, or null if there is no such row. */
   public @Nullable List<Value> findValues(RowKey key) {
     if (select == null) {
-      select = database.prepare("SELECT 0" + joinColumns(table.getCellColumns(), column -> ", " + quoteName(column), "") + " FROM " + tableName + keyCondition);
+      select =
+          database.prepare(
+              "SELECT 0"
+                  + joinColumns(table.getCellColumns(), column -> ", " + quoteName(column), "")
+                  + " FROM "
+                  + tableName
+                  + keyCondition);
     }
     bindKey(select, key, 1);
     if (!select.step()) {
       return null;
     }
-    List<Value> values = IntStream.rangeClosed(1, table.getCellColumns().size()).mapToObj(select::getValue).toList();
+    List<Value> values =
+        IntStream.rangeClosed(1, table.getCellColumns().size()).mapToObj(select::getValue).toList();
     select.reset();
     return values;
   }
@@ -77,17 +89,24 @@ public final class TableRows implements AutoCloseable {
         cells.add(new Cell(column.id(), Timestamp.ZERO, value));
       }
     }
-    return state.withCells(cells).withInsertTime(state.insertTime() == null && values != null ? Timestamp.ZERO : state.insertTime());
+    return state
+        .withCells(cells)
+        .withInsertTime(
+            state.insertTime() == null && values != null ? Timestamp.ZERO : state.insertTime());
   }
 
   /** Inserts a row, with defaults for absent cells, and returns false if the key exists. */
   public boolean insertRow(RowState row) {
     if (insert == null) {
-      List<Column> columns = Stream.concat(keyOnlyColumns.stream(), table.getCellColumns().stream()).toList();
+      List<Column> columns =
+          Stream.concat(keyOnlyColumns.stream(), table.getCellColumns().stream()).toList();
       insert =
           database.prepare(
               "INSERT INTO %s(%s) VALUES (%s) ON CONFLICT DO NOTHING"
-                  .formatted(tableName, joinColumns(columns, TableRows::quoteName, ", "), joinColumns(columns, column -> "?", ", ")));
+                  .formatted(
+                      tableName,
+                      joinColumns(columns, TableRows::quoteName, ", "),
+                      joinColumns(columns, column -> "?", ", ")));
     }
     int index = keyOnlyColumns.isEmpty() ? 1 : bindKey(insert, row.key(), 1);
     for (Cell cell : addDefaults(row)) {
@@ -135,8 +154,12 @@ public final class TableRows implements AutoCloseable {
     List<Cell> cells = new ArrayList<>(table.getCellColumns().size());
     int index = 0;
     for (Column column : table.getCellColumns()) {
-      boolean hasCell = index < row.cells().size() && row.cells().get(index).columnId() == column.id();
-      cells.add(hasCell ? row.cells().get(index++) : new Cell(column.id(), Timestamp.ZERO, column.defaultValue()));
+      boolean hasCell =
+          index < row.cells().size() && row.cells().get(index).columnId() == column.id();
+      cells.add(
+          hasCell
+              ? row.cells().get(index++)
+              : new Cell(column.id(), Timestamp.ZERO, column.defaultValue()));
     }
     return cells;
   }
@@ -147,8 +170,15 @@ public final class TableRows implements AutoCloseable {
       if (updates.size() == MAX_UPDATE_STATEMENT_COUNT) {
         closeUpdates();
       }
-      List<Column> columns = table.getCellColumns().stream().filter(column -> columnIds.get(column.id())).toList();
-      update = database.prepare("UPDATE " + tableName + " SET " + joinColumns(columns, column -> quoteName(column) + " = ?", ", ") + keyCondition);
+      List<Column> columns =
+          table.getCellColumns().stream().filter(column -> columnIds.get(column.id())).toList();
+      update =
+          database.prepare(
+              "UPDATE "
+                  + tableName
+                  + " SET "
+                  + joinColumns(columns, column -> quoteName(column) + " = ?", ", ")
+                  + keyCondition);
       updates.put((BitSet) columnIds.clone(), update);
     }
     return update;
@@ -166,7 +196,8 @@ public final class TableRows implements AutoCloseable {
     return Sql.quoteIdentifier(column.name());
   }
 
-  private static String joinColumns(List<Column> columns, Function<Column, String> formatter, String separator) {
+  private static String joinColumns(
+      List<Column> columns, Function<Column, String> formatter, String separator) {
     return columns.stream().map(formatter).collect(Collectors.joining(separator));
   }
 

@@ -1,19 +1,18 @@
 package io.syncline.storage.row;
 
-import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.capture.UnsealedEdit;
-
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.UnsealedEdit;
 import io.syncline.storage.sqlite.Database;
 import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
 import java.util.Set;
-import io.syncline.core.schema.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outbox's edits indexed by row, under their provisional timestamps. The index is a temporary
@@ -39,7 +38,12 @@ public final class UnsealedRows {
         UnsealedEdit edit = cursor.next();
         record.clear();
         RowClockCodec.writeRecord(catalog.getTable(edit.tableId()), edit.change(), true, record);
-        database.execute("INSERT INTO temp._syncline_unsealed VALUES (?, ?, ?, ?)", edit.tableId(), edit.change().key().getBytes(), edit.sequence(), record.toByteArray());
+        database.execute(
+            "INSERT INTO temp._syncline_unsealed VALUES (?, ?, ?, ?)",
+            edit.tableId(),
+            edit.change().key().getBytes(),
+            edit.sequence(),
+            record.toByteArray());
         tableIds.add(edit.tableId());
       }
     }
@@ -59,14 +63,18 @@ public final class UnsealedRows {
     if (tableIds.isEmpty() || !tableIds.contains(table.getId())) {
       return null;
     }
-    if (cursorTableId != table.getId() || key.compareTo(cursorKey) < 0 || (nextKey != null && key.compareTo(nextKey) > 0)) {
+    if (cursorTableId != table.getId()
+        || key.compareTo(cursorKey) < 0
+        || (nextKey != null && key.compareTo(nextKey) > 0)) {
       cursorTableId = table.getId();
       cursorKey = key;
       nextKey =
           database
               .queryFirst(
                   "SELECT row_key FROM temp._syncline_unsealed WHERE table_id = ? AND row_key >= ? ORDER BY row_key LIMIT 1",
-                  row -> RowKey.fromBytes(row.getBytes(0)), table.getId(), key.getBytes())
+                  row -> RowKey.fromBytes(row.getBytes(0)),
+                  table.getId(),
+                  key.getBytes())
               .orElse(null);
     }
     if (!key.equals(nextKey)) {
@@ -75,7 +83,10 @@ public final class UnsealedRows {
     RowState[] edits = {RowState.ofUpdate(key, List.of())};
     database.forEachRow(
         "SELECT record FROM temp._syncline_unsealed WHERE table_id = ? AND row_key = ?",
-        row -> edits[0] = edits[0].join(RowClockCodec.readRecord(table, key, new ByteReader(row.getBytes(0)))),
+        row ->
+            edits[0] =
+                edits[0].join(
+                    RowClockCodec.readRecord(table, key, new ByteReader(row.getBytes(0)))),
         table.getId(),
         key.getBytes());
     return edits[0];

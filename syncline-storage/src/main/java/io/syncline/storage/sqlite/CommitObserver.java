@@ -2,7 +2,9 @@ package io.syncline.storage.sqlite;
 
 import java.nio.file.Path;
 
-/** Learns which writes would survive a power loss. A {@link Clock} that implements it is notified. */
+/**
+ * Learns which writes would survive a power loss. A {@link Clock} that implements it is notified.
+ */
 public interface CommitObserver {
   /**
    * Called on the committing thread after each write transaction and checkpoint.

@@ -39,7 +39,7 @@ public final class Database implements AutoCloseable {
   private boolean isDurable = true;
 
   private Database(Path file, SQLiteConnection connection, Clock clock) {
- this.observer = clock instanceof CommitObserver commitObserver ? commitObserver : null;
+    this.observer = clock instanceof CommitObserver commitObserver ? commitObserver : null;
     this.file = file;
     this.connection = connection;
   }
@@ -166,8 +166,10 @@ public final class Database implements AutoCloseable {
   /** Runs {@code work} in an immediate write transaction, or in a savepoint if one is open. */
   public <T> T callInTransaction(Supplier<T> work) {
     T result = callBetween("BEGIN IMMEDIATE", work);
- if (observer != null && !isInTransaction()) { observer.onCommit(file, isDurable); }
- return result;
+    if (observer != null && !isInTransaction()) {
+      observer.onCommit(file, isDurable);
+    }
+    return result;
   }
 
   /** Runs {@code work} in an immediate write transaction, or in a savepoint if one is open. */
@@ -195,7 +197,9 @@ public final class Database implements AutoCloseable {
   /** Fsyncs the WAL and copies into the database what no reader still needs. Does not block. */
   public void checkpointWal() {
     executeScript("PRAGMA wal_checkpoint(PASSIVE)");
-    if (observer != null) { observer.onCommit(file, true); }
+    if (observer != null) {
+      observer.onCommit(file, true);
+    }
   }
 
   public boolean isInTransaction() {

@@ -12,7 +12,8 @@ public final class Metadata {
   }
 
   public static void createTables(Database database) {
-    database.executeScript("CREATE TABLE _syncline_meta(name TEXT PRIMARY KEY, value) WITHOUT ROWID");
+    database.executeScript(
+        "CREATE TABLE _syncline_meta(name TEXT PRIMARY KEY, value) WITHOUT ROWID");
   }
 
   /** Returns 0 if {@code name} is not set. */
@@ -21,14 +22,21 @@ public final class Metadata {
   }
 
   public Optional<Hash> findHash(String name) {
-    return database.queryFirst("SELECT value FROM _syncline_meta WHERE name = ?", row -> row.getHash(0), name);
+    return database.queryFirst(
+        "SELECT value FROM _syncline_meta WHERE name = ?", row -> row.getHash(0), name);
   }
 
   public void setValue(String name, Object value) {
-    database.execute("INSERT INTO _syncline_meta VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2", name, value);
+    database.execute(
+        "INSERT INTO _syncline_meta VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2",
+        name,
+        value);
   }
 
   public void addToCounter(String name, long delta) {
-    database.execute("INSERT INTO _syncline_meta VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = value + ?2", name, delta);
+    database.execute(
+        "INSERT INTO _syncline_meta VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = value + ?2",
+        name,
+        delta);
   }
 }

@@ -13,12 +13,16 @@ public final class ReplicaFormat {
   }
 
   public static void checkFormat(Database database) {
-    if (database.queryLong("SELECT count(*) FROM sqlite_schema WHERE name = '_syncline_meta'") == 0) {
-      throw new SynclineException(database.getFile() + " is not a Syncline replica; create the site with init or join");
+    if (database.queryLong("SELECT count(*) FROM sqlite_schema WHERE name = '_syncline_meta'")
+        == 0) {
+      throw new SynclineException(
+          database.getFile() + " is not a Syncline replica; create the site with init or join");
     }
     long version = new Metadata(database).getLong("format_version");
     if (version != VERSION) {
-      throw new SynclineException("%s has formatVersion=%d, and this release reads %d; upgrade Syncline".formatted(database.getFile(), version, VERSION));
+      throw new SynclineException(
+          "%s has formatVersion=%d, and this release reads %d; upgrade Syncline"
+              .formatted(database.getFile(), version, VERSION));
     }
   }
 }
