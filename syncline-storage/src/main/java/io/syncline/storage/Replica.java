@@ -8,6 +8,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
@@ -222,11 +223,10 @@ public final class Replica implements AutoCloseable {
 
   /** Writes a snapshot. It seals the outbox first, so call it only where the clock is trusted. */
   public void writeSnapshot(Path target) {
-    List<String> drift = schema.findDrift();
+    List<Obstacle> drift = schema.findDrift();
     if (!drift.isEmpty()) {
       throw new SynclineException(
-          "cannot write a snapshot: the schema was changed outside a migration: "
-              + String.join("; ", drift));
+          "cannot write a snapshot: the schema was changed outside a migration: " + drift.get(0));
     }
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPT_COUNT; attempt++) {
       seal();
@@ -263,7 +263,7 @@ public final class Replica implements AutoCloseable {
                 outbox.getEditCount() + sealedBatches.getUnacknowledgedEditCount(),
                 heldBatches.getEditCount(),
                 new DroppedValues(database).getValueCount(),
-                schema.findDrift(),
+                schema.findDrift().stream().map(Obstacle::toString).toList(),
                 schema.findUnreplicatedTables()));
   }
 

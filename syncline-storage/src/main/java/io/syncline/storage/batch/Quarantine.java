@@ -7,6 +7,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Migration;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
@@ -128,7 +129,7 @@ public final class Quarantine {
   private Catalog getLatestCatalog() {
     return schema
         .findMigration(schema.getLatestVersion())
-        .map(migration -> migration.catalog())
+        .map(Migration::getCatalog)
         .orElse(Catalog.EMPTY);
   }
 

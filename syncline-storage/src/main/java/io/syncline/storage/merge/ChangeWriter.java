@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.UnsealedRows;
 import java.util.List;
@@ -21,10 +22,9 @@ final class ChangeWriter {
 
   /** Call before the first {@link #writeReceivedRows}. */
   void prepareMerge() {
-    List<String> drift = stores.schema.findDrift();
+    List<Obstacle> drift = stores.schema.findDrift();
     if (!drift.isEmpty()) {
-      throw new ApplyException(
-          "the schema was changed outside a migration: " + String.join("; ", drift));
+      throw new ApplyException("the schema was changed outside a migration: " + drift.get(0));
     }
     stores.outbox.reconcile(catalog);
     refreshShadowedRows();
