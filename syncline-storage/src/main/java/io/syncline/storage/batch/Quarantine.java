@@ -2,6 +2,7 @@ package io.syncline.storage.batch;
 
 import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -43,6 +44,15 @@ public final class Quarantine {
 
   /** A held edit or a dropped value. */
   public record Entry(String reason, int schemaVersion, Edit edit) {}
+
+  /** A batch that held batches wait for and that this site has never received. */
+  public record MissingPredecessor(int siteId, Hash hash) {}
+
+  public List<MissingPredecessor> listMissingPredecessors() {
+    return database.queryList(
+        "SELECT DISTINCT site_id, predecessor FROM _syncline_held WHERE is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held) ORDER BY 1, 2",
+        row -> new MissingPredecessor(row.getInt(0), row.getHash(1)));
+  }
 
   public List<Group> listGroups() {
     return database.queryList(

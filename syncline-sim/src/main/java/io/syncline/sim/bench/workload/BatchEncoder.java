@@ -2,8 +2,8 @@ package io.syncline.sim.bench.workload;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchBuilder;
+import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
-import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -29,24 +29,22 @@ public record BatchEncoder(
   public List<Batch> createBatches(Author author, int minEditCount) {
     List<Batch> batches = new ArrayList<>();
     List<Edit> edits = workload.generateEdits(author);
-    Hash predecessor = Hash.ZERO;
+    ChainHead predecessor = ChainHead.EMPTY;
     int startIndex = 0;
     for (int endIndex = 1; endIndex <= edits.size(); endIndex++) {
       boolean isFull =
           edits.get(endIndex - 1).endsTransaction() && endIndex - startIndex >= minEditCount;
       if (isFull || endIndex == edits.size()) {
-        Batch batch =
-            createBatch(
-                author, edits.subList(startIndex, endIndex), batches.size() + 1, predecessor);
+        Batch batch = createBatch(author, edits.subList(startIndex, endIndex), predecessor);
         batches.add(batch);
-        predecessor = batch.hash();
+        predecessor = batch.toChainHead();
         startIndex = endIndex;
       }
     }
     return batches;
   }
 
-  private Batch createBatch(Author author, List<Edit> edits, long sequence, Hash predecessor) {
+  private Batch createBatch(Author author, List<Edit> edits, ChainHead predecessor) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     BatchBuilder builder = new BatchBuilder(catalog, author.schemaVersion(), body::writeBytes);
     for (Edit edit : edits) {
@@ -55,11 +53,7 @@ public record BatchEncoder(
     }
     long schemaHash = schemaHashByVersion.applyAsLong(author.schemaVersion());
     return builder.buildBatch(
-        author.siteId(),
-        sequence,
-        predecessor,
-        schemaHash,
-        () -> ByteSource.of(body.toByteArray()));
+        author.siteId(), predecessor, schemaHash, () -> ByteSource.of(body.toByteArray()));
   }
 
   /** The catalog lists the columns in the order of their creation, as the workload does. */
