@@ -23,7 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Signs and stores the records that only headquarters may issue. Every method blocks. */
 public final class Authority {
@@ -55,18 +54,21 @@ public final class Authority {
     return new CredentialsFile(credentials, record.signed().toByteString(), List.of(), signer);
   }
 
-  /** Stores the first chain entry, which holds the adopted schema if there is one. */
+  /** Stores the first chain entries: the initial site ids, then the adopted schema's versions. */
   public static void startChain(
-      ControlStore store, @Nullable Migration adoptedSchema, Clock clock, RandomGenerator random) {
+      ControlStore store, List<Migration> migrations, Clock clock, RandomGenerator random) {
     Authority authority = new Authority(store, clock, random);
-    ChainEntry.Builder entry =
-        draftNextEntry(store.getView(), Incarnation.confirmIncarnation(store, random))
+    long incarnation = Incarnation.confirmIncarnation(store, random);
+    ChainEntry.Builder first =
+        draftNextEntry(store.getView(), incarnation)
             .setReservedIdBlocks(SiteIdBlocks.createInitialBlocks())
             .setOwnedIdBlocks(SiteIdBlocks.createInitialBlocks());
-    if (adoptedSchema != null) {
-      setMigration(entry, adoptedSchema);
+    store.addRecords(List.of(authority.signChainEntry(first.build())));
+    for (Migration migration : migrations) {
+      ChainEntry.Builder entry = draftNextEntry(store.getView(), incarnation);
+      setMigration(entry, migration);
+      store.addRecords(List.of(authority.signChainEntry(entry.build())));
     }
-    store.addRecords(List.of(authority.signChainEntry(entry.build())));
   }
 
   /** Returns an entry that follows the chain and changes nothing but the incarnation. */

@@ -28,6 +28,9 @@ import java.util.function.Function;
  * method but the getters blocks on the file.
  */
 public final class ControlStore implements AutoCloseable {
+  /** The file beside the store by which headquarters notices that it was copied. */
+  public static final String MARKER_FILE_NAME = "incarnation";
+
   private static final int FORMAT_VERSION = 1;
 
   private final Database database;

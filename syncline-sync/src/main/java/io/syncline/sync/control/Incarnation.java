@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
  * new incarnation, which trusts neither its own vote nor the previous one's site ids.
  */
 final class Incarnation {
-  private static final String MARKER_FILE_NAME = "incarnation";
+
   private static final String ID_STATE_NAME = "incarnation_id";
   private static final String FINGERPRINT_STATE_NAME = "incarnation_fingerprint";
 
@@ -28,7 +28,7 @@ final class Incarnation {
 
   /** Returns the id of this copy, and makes every copy taken earlier detectably stale. */
   static long confirmIncarnation(ControlStore store, RandomGenerator random) {
-    Path markerFile = store.getDirectory().resolve(MARKER_FILE_NAME);
+    Path markerFile = store.getDirectory().resolve(ControlStore.MARKER_FILE_NAME);
     return store.callInTransaction(
         view -> {
           if (!Files.exists(markerFile)

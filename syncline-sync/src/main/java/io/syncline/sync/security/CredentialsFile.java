@@ -44,12 +44,16 @@ public record CredentialsFile(
   }
 
   public static CredentialsFile read(Path file) {
-    String text;
     try (InputStream input = Files.newInputStream(file)) {
-      text = new String(input.readNBytes(MAX_FILE_BYTES), ISO_8859_1);
+      return parse(input.readNBytes(MAX_FILE_BYTES), file);
     } catch (IOException e) {
       throw FileFailures.describeFailure("read", file, e);
     }
+  }
+
+  /** Parses a file's content. Errors name {@code file}. */
+  public static CredentialsFile parse(byte[] content, Path file) {
+    String text = new String(content, ISO_8859_1);
     int magicIndex = text.indexOf(MAGIC); // An editor can put a byte order mark before it.
     int bodyIndex = text.indexOf('\n', magicIndex);
     if (magicIndex < 0 || bodyIndex < 0) {

@@ -1,0 +1,147 @@
+package io.syncline.sync.site;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.storage.Replica;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.SiteCertificate;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Copies a whole site, private keys included, to one file and back. Every method blocks. */
+public final class Backup {
+  private static final String IDENTITY_ENTRY = "identity";
+
+  private Backup() {}
+
+  /**
+   * Backs up a site, which may be running. The databases are copied one after the other, {@code
+   * data.db} first, so the log and the records cover everything that it has applied.
+   */
+  public static void create(Site site, Path file) {
+    SiteLayout layout = site.getLayout();
+    site.openReplica().close(); // A backup without data.db must not look like a success.
+    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site, file)) {
+      ArchiveWriter.writeArchive(
+          file,
+          ArchiveKind.BACKUP,
+          writer -> {
+            List<Path> sources = layout.getSqliteFiles().stream().filter(Files::exists).toList();
+            for (Path source : sources) {
+              SqliteFiles.copyDatabase(
+                  source, scratch.path().resolve(source.getFileName()), site.getClock());
+            }
+            writer.addFile(IDENTITY_ENTRY, layout.getIdentityFile());
+            for (Path source : sources) {
+              writer.addFile(getEntryName(source), scratch.path().resolve(source.getFileName()));
+            }
+          });
+    }
+  }
+
+  /**
+   * Restores a backup into a new or empty directory, or over a stopped copy of the same site. In
+   * that case the old files move to a subdirectory {@code replaced-N}, with any edits that only
+   * they hold.
+   */
+  public static void restore(Path directory, Path file, Clock clock) {
+    SiteLayout layout = new SiteLayout(directory);
+    if (!Files.exists(layout.getIdentityFile())) {
+      extractSite(directory, file, clock);
+      return;
+    }
+    checkStopped(layout);
+    SiteLayout staged = new SiteLayout(layout.getSnapshotDirectory().resolve("restore"));
+    DurableFiles.deleteRecursively(staged.directory());
+    try {
+      extractSite(staged.directory(), file, clock);
+      checkSameSite(layout, staged, file);
+      replaceDatabases(layout, staged);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("restore into", directory, e);
+    } finally {
+      DurableFiles.deleteRecursively(staged.directory());
+    }
+  }
+
+  private static void extractSite(Path directory, Path file, Clock clock) {
+    try (SiteSetup setup = SiteSetup.beginSetup(directory)) {
+      byte[] identity =
+          ArchiveReader.readArchive(
+              file,
+              ArchiveKind.BACKUP,
+              reader -> {
+                byte[] content = reader.readBytes(IDENTITY_ENTRY);
+                for (Path target : setup.getLayout().getSqliteFiles()) {
+                  if (reader.isAtEntry(getEntryName(target))) {
+                    reader.extractFile(getEntryName(target), target, TransferProgress.NONE);
+                  }
+                }
+                return content;
+              });
+      Replica.open(setup.getLayout().getDatabaseFile(), clock).close(); // Checks the format.
+      setup.commitSite(CredentialsFile.parse(identity, file), clock).close();
+    }
+  }
+
+  private static void checkStopped(SiteLayout layout) {
+    for (Path database : layout.getSqliteFiles()) {
+      if (Files.exists(database) && SqliteFiles.isInUse(database)) {
+        throw new SynclineException(
+            database + " is in use; stop Syncline and the application, then restore again");
+      }
+    }
+  }
+
+  private static void checkSameSite(SiteLayout layout, SiteLayout staged, Path file) {
+    SiteCertificate current =
+        CredentialsFile.read(layout.getIdentityFile()).credentials().certificate();
+    SiteCertificate restored =
+        CredentialsFile.read(staged.getIdentityFile()).credentials().certificate();
+    if (!current.verifyingKey().equals(restored.verifyingKey())) {
+      throw new SynclineException(
+          "%s is a backup of another site (%s) than %s; restore it into a new directory"
+              .formatted(file, restored.identity(), layout.directory()));
+    }
+  }
+
+  /**
+   * The old files form a site of their own. {@code data.db} leaves first and arrives last, so an
+   * interruption leaves a site without it, which another restore completes.
+   */
+  private static void replaceDatabases(SiteLayout layout, SiteLayout staged) throws IOException {
+    checkStopped(layout);
+    Path replacedDirectory = createReplacedDirectory(layout.directory());
+    for (Path database : layout.getSqliteFiles()) {
+      SqliteFiles.moveDatabase(database, replacedDirectory);
+    }
+    List<Path> restoredFiles = new ArrayList<>(staged.getSqliteFiles());
+    Collections.reverse(restoredFiles);
+    for (Path restored : restoredFiles) {
+      if (Files.exists(restored)) {
+        DurableFiles.publishFile(restored, layout.directory().resolve(restored.getFileName()));
+      }
+    }
+    DurableFiles.publishFile(
+        staged.getIdentityFile(), new SiteLayout(replacedDirectory).getIdentityFile());
+  }
+
+  private static Path createReplacedDirectory(Path directory) throws IOException {
+    int number = 1;
+    while (Files.exists(directory.resolve("replaced-" + number))) {
+      number++;
+    }
+    return Files.createDirectory(directory.resolve("replaced-" + number));
+  }
+
+  private static String getEntryName(Path database) {
+    return database.getFileName().toString();
+  }
+}

@@ -1,0 +1,112 @@
+package io.syncline.sync.site;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.schema.Migration;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.Adoption;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.sync.control.Authority;
+import io.syncline.sync.control.AuthorityOperations;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.SkippedPredecessor;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.SiteIdentity;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Creates a fleet, and runs the commands that need its authority key. Thread-safe. */
+public final class Headquarters {
+  private final AuthorityOperations operations;
+
+  /** Fails if {@code site} is not headquarters. */
+  public Headquarters(Environment environment, Site site) {
+    this.operations = new AuthorityOperations(environment, site.getControlStore());
+  }
+
+  /** Creates a fleet at version 0, or at version 1 with the content of {@code adoptedFile}. */
+  public static Site init(
+      Path directory,
+      String name,
+      @Nullable Path adoptedFile,
+      Clock clock,
+      RandomGenerator random) {
+    return init(directory, name, adoptedFile, 1, clock, random);
+  }
+
+  /** Creates a fleet in which {@code adoptedFile} counts as {@code baselineVersion}. */
+  public static Site init(
+      Path directory,
+      String name,
+      @Nullable Path adoptedFile,
+      int baselineVersion,
+      Clock clock,
+      RandomGenerator random) {
+    CredentialsFile identity = Authority.generateFleetKeys(name, clock, random);
+    try (SiteSetup setup = SiteSetup.beginSetup(directory)) {
+      Path databaseFile = setup.getLayout().getDatabaseFile();
+      List<Migration> migrations =
+          adoptedFile == null
+              ? List.of()
+              : Adoption.adoptDatabase(adoptedFile, databaseFile, baselineVersion, clock);
+      try (Replica replica =
+          Replica.create(databaseFile, SiteIdentity.HEADQUARTERS_SITE_ID, clock)) {
+        applyMigrations(replica.getSchema(), migrations);
+      }
+      try (ControlStore store =
+          ControlStore.create(setup.getLayout().getControlFile(), identity, clock)) {
+        Authority.startChain(store, migrations, clock, random);
+      }
+      return setup.commitSite(identity, clock);
+    }
+  }
+
+  /** Enrols all of {@code requests} or none, and returns their credentials in the same order. */
+  public CompletableFuture<List<CredentialsFile>> enroll(
+      List<EnrolmentRequest> requests, List<Address> depotAddresses) {
+    return operations.enrollSites(requests, depotAddresses);
+  }
+
+  /**
+   * Reserves {@code migration} on the voters, stores it and sends it to the reachable depots. The
+   * caller then applies it through {@link Site#installMigrations}.
+   */
+  public CompletableFuture<Void> publishMigration(Migration migration) {
+    return operations.publishMigration(migration);
+  }
+
+  /**
+   * Fetches what the reachable depots know, so that a restored headquarters plans on the fleet's
+   * real schema. Completes with the number of serving sites that answered.
+   */
+  public CompletableFuture<Integer> exchangeRecords() {
+    return operations.exchangeRecords();
+  }
+
+  /** Revokes a site. Completes with the number of serving sites that have stored the record. */
+  public CompletableFuture<Integer> revokeSite(String name) {
+    return operations.revokeSite(name);
+  }
+
+  /** Declares a batch lost, so that its successors apply. Completes like {@link #revokeSite}. */
+  public CompletableFuture<Integer> skipPredecessor(int siteId, Hash batchHash) {
+    return operations.skipPredecessor(new SkippedPredecessor(siteId, batchHash));
+  }
+
+  private static void applyMigrations(ReplicaSchema schema, List<Migration> migrations) {
+    migrations.forEach(schema::addMigration);
+    schema.applyPendingMigrations();
+    Optional<String> failure = schema.getMigrationFailure();
+    if (failure.isPresent()) {
+      throw new SynclineException("cannot adopt the database: " + failure.get());
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.syncline.sync.site;
+
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a site joins.
+ *
+ * @param pin the schema version that the site must not pass; at least the snapshot's
+ * @param snapshotFile a file from {@link SnapshotFile#export} to use instead of a depot
+ */
+public record JoinOptions(
+    @Nullable Integer pin, @Nullable Path snapshotFile, TransferProgress progress) {
+  public static final JoinOptions DEFAULT = new JoinOptions(null, null, TransferProgress.NONE);
+}

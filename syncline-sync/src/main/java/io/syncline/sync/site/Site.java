@@ -1,0 +1,166 @@
+package io.syncline.sync.site;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Migration;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.Credentials;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.SiteIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A site's directory, open. Thread-safe; several processes may open one directory. */
+public final class Site implements AutoCloseable {
+  private final SiteLayout layout;
+  private final Clock clock;
+  private final ControlStore controlStore;
+
+  private Site(SiteLayout layout, Clock clock, ControlStore controlStore) {
+    this.layout = layout;
+    this.clock = clock;
+    this.controlStore = controlStore;
+  }
+
+  /** Opens an existing site. It creates nothing if {@code directory} is not one. */
+  public static Site open(Path directory, Clock clock) {
+    SiteLayout layout = new SiteLayout(directory);
+    if (!Files.exists(layout.getIdentityFile())) {
+      throw new SynclineException(directory + " is not a Syncline site: " + findRemedy(layout));
+    }
+    CredentialsFile identity = CredentialsFile.read(layout.getIdentityFile());
+    if (!Files.exists(layout.getControlFile())) { // The records come back from any peer.
+      return new Site(layout, clock, ControlStore.create(layout.getControlFile(), identity, clock));
+    }
+    return new Site(layout, clock, ControlStore.open(layout.getControlFile(), identity, clock));
+  }
+
+  public SiteIdentity getIdentity() {
+    return controlStore.getIdentity();
+  }
+
+  /** Returns the keys with the newest known certificate. */
+  public Credentials getCredentials() {
+    return controlStore.getView().getCredentials();
+  }
+
+  public Clock getClock() {
+    return clock;
+  }
+
+  public ControlStore getControlStore() {
+    return controlStore;
+  }
+
+  /** Returns the addresses given at enrolment, then those that other depots announced. */
+  public List<Address> getDepotAddresses() {
+    return controlStore.getDepotAddresses();
+  }
+
+  public Path getDirectory() {
+    return layout.directory();
+  }
+
+  public Path getDatabaseFile() {
+    return layout.getDatabaseFile();
+  }
+
+  public Path getLogFile() {
+    return layout.getLogFile();
+  }
+
+  public Path getSnapshotDirectory() {
+    return layout.getSnapshotDirectory();
+  }
+
+  /** Returns where a snapshot download is kept, so that the next attempt can resume it. */
+  public Path getSnapshotDownloadFile() {
+    return layout.getDownloadFile();
+  }
+
+  /** Returns false if {@code data.db} was lost; {@link #installSnapshot} then replaces it. */
+  public boolean hasDatabase() {
+    return Files.exists(getDatabaseFile());
+  }
+
+  /** Opens a replica that the caller confines to one thread and closes. */
+  public Replica openReplica() {
+    if (!hasDatabase()) {
+      throw new SynclineException(
+          ("%s is missing; restore a backup, or run 'syncline join' into a new directory with"
+                  + " --credentials %s")
+              .formatted(getDatabaseFile(), layout.getIdentityFile()));
+    }
+    return Replica.open(getDatabaseFile(), clock);
+  }
+
+  /** Hands the published migrations that {@code replica} lacks to it, without applying them. */
+  public void installMigrations(Replica replica) {
+    ReplicaSchema schema = replica.getSchema();
+    int knownVersion = schema.getLatestVersion();
+    if (controlStore.refreshView().getSchemaVersion() > knownVersion) {
+      List<Migration> migrations = controlStore.listMigrations(knownVersion);
+      replica.getDatabase().runInTransaction(() -> migrations.forEach(schema::addMigration));
+    }
+  }
+
+  /** Writes a snapshot of the replica. It seals local edits, so only a depot may. */
+  public void writeSnapshot(Path file) {
+    if (!getIdentity().role().isDepot()) {
+      throw new SynclineException(
+          "cannot write a snapshot of " + getIdentity() + "; use the directory of a depot");
+    }
+    try (Replica replica = openReplica()) {
+      replica.writeSnapshot(file);
+    }
+  }
+
+  /** Consumes a snapshot file to create the missing {@code data.db}, atomically. */
+  public void installSnapshot(Path snapshotFile) {
+    installSnapshot(layout, snapshotFile, getIdentity().siteId(), clock);
+  }
+
+  @Override
+  public void close() {
+    controlStore.close();
+  }
+
+  SiteLayout getLayout() {
+    return layout;
+  }
+
+  static void installSnapshot(SiteLayout layout, Path snapshotFile, int siteId, Clock clock) {
+    Path databaseFile = layout.getDatabaseFile();
+    if (Files.exists(databaseFile)) {
+      throw new IllegalStateException(databaseFile + " exists; merge the snapshot instead");
+    }
+    Replica.createFromSnapshot(snapshotFile, siteId, clock).close();
+    SqliteFiles.deleteDatabase(databaseFile); // A leftover WAL would be replayed onto the new file.
+    try {
+      DurableFiles.publishFile(snapshotFile, databaseFile);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create", databaseFile, e);
+    }
+  }
+
+  private static String findRemedy(SiteLayout layout) {
+    if (Files.exists(layout.getSetupMarkerFile())) {
+      return "its init, join or restore did not finish; run that command again";
+    }
+    if (Files.isRegularFile(layout.directory())) {
+      return "it is a file; pass the directory that holds data.db";
+    }
+    if (Files.isDirectory(layout.directory()) && !Files.isExecutable(layout.directory())) {
+      return "permission denied; run the command as the directory's owner";
+    }
+    return (Files.exists(layout.directory()) ? "it has no identity file" : "it does not exist")
+        + "; create a site with 'syncline init' or 'syncline join'";
+  }
+}

@@ -1,0 +1,106 @@
+package io.syncline.sync.site;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.Worker;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.SiteIdentity;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates a site from its credentials and a snapshot. */
+public final class SiteJoiner {
+  private final Environment environment;
+  private final CredentialsFile identity;
+  private final JoinOptions options;
+  private final SiteSetup setup;
+  private final SiteLayout layout;
+  private final ControlStore store;
+
+  private SiteJoiner(
+      Environment environment, Path directory, CredentialsFile identity, JoinOptions options) {
+    if (identity.authority() != null) {
+      throw new SynclineException(
+          "headquarters cannot join; bring it back with 'syncline restore'");
+    }
+    this.environment = environment;
+    this.identity = identity;
+    this.options = options;
+    this.setup = SiteSetup.beginSetup(directory);
+    this.layout = setup.getLayout();
+    try {
+      this.store = ControlStore.create(layout.getControlFile(), identity, environment.getClock());
+    } catch (RuntimeException e) {
+      setup.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Joins, from any thread. A failure leaves no site, only a partial download that the next call
+   * resumes. If no depot served a snapshot, the failure is a {@link TransportException}.
+   */
+  public static CompletableFuture<Site> join(
+      Environment environment, Path directory, CredentialsFile identity, JoinOptions options) {
+    Worker worker = environment.createWorker("join");
+    return environment
+        .getEventLoop()
+        .startOperation(
+            () ->
+                worker
+                    .submit(() -> new SiteJoiner(environment, directory, identity, options))
+                    .thenCompose(joiner -> joiner.createSite(worker)));
+  }
+
+  private CompletableFuture<Site> createSite(Worker worker) {
+    return fetchSnapshot(worker)
+        .thenCompose(snapshot -> worker.submit(() -> installSnapshot(snapshot)))
+        .exceptionallyCompose(
+            failure ->
+                worker.submit(
+                    () -> {
+                      store.close();
+                      setup.close();
+                      throw Futures.unwrapFailure(failure);
+                    }));
+  }
+
+  private CompletableFuture<Path> fetchSnapshot(Worker worker) {
+    Path snapshotFile = options.snapshotFile();
+    Path target = layout.getDownloadFile();
+    if (snapshotFile == null) {
+      return new SnapshotFetcher(environment, store, target, options.progress()).fetchSnapshot();
+    }
+    return worker.submit(
+        () -> {
+          SnapshotFile.extractSnapshot(snapshotFile, store, target, options.progress());
+          return target;
+        });
+  }
+
+  private Site installSnapshot(Path snapshot) {
+    SiteIdentity site = identity.getIdentity();
+    if (store.refreshView().isRevoked(site.siteId())) {
+      DurableFiles.deleteRecursively(snapshot);
+      throw new SynclineException(site + " has been revoked; enrol it again");
+    }
+    Clock clock = environment.getClock();
+    Site.installSnapshot(layout, snapshot, site.siteId(), clock);
+    try (Replica replica = Replica.open(layout.getDatabaseFile(), clock)) {
+      ReplicaSchema schema = replica.getSchema();
+      if (options.pin() != null) {
+        schema.setPin(options.pin());
+      }
+      store.listMigrations(schema.getLatestVersion()).forEach(schema::addMigration);
+      schema.applyPendingMigrations();
+    }
+    store.close();
+    return setup.commitSite(identity, clock);
+  }
+}

@@ -1,0 +1,43 @@
+package io.syncline.sync.site;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** The files of a site's directory. */
+record SiteLayout(Path directory) {
+  /** Written last: a directory is a site exactly if it has this file. */
+  Path getIdentityFile() {
+    return directory.resolve("identity");
+  }
+
+  Path getDatabaseFile() {
+    return directory.resolve("data.db");
+  }
+
+  Path getLogFile() {
+    return directory.resolve("log.db");
+  }
+
+  Path getControlFile() {
+    return directory.resolve("control.db");
+  }
+
+  /** Holds only files that can be built or fetched again. */
+  Path getSnapshotDirectory() {
+    return directory.resolve("snapshots");
+  }
+
+  Path getDownloadFile() {
+    return getSnapshotDirectory().resolve("download.db");
+  }
+
+  /** Exists while {@code init}, {@code join} or {@code restore} has not finished. */
+  Path getSetupMarkerFile() {
+    return directory.resolve("setup.incomplete");
+  }
+
+  /** Returns the SQLite files, each before those that must be at least as new in a backup. */
+  List<Path> getSqliteFiles() {
+    return List.of(getDatabaseFile(), getLogFile(), getControlFile());
+  }
+}

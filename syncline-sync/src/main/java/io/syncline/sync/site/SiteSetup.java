@@ -1,0 +1,136 @@
+package io.syncline.sync.site;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.security.CredentialsFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.regex.Pattern;
+
+/**
+ * A directory that is becoming a site. It is marked and locked until the identity file appears, so
+ * a failure or a crash never leaves half a site, and the next attempt starts over. Only a partial
+ * download is kept between attempts.
+ */
+final class SiteSetup implements AutoCloseable {
+  /** Entries that may share the directory: a mount point's and a file manager's. */
+  private static final Pattern FOREIGN_ENTRY =
+      Pattern.compile("lost\\+found|\\.DS_Store|desktop\\.ini");
+
+  private final SiteLayout layout;
+  private final FileChannel marker;
+  private final boolean isDirectoryNew;
+  private boolean isClosed;
+
+  private SiteSetup(SiteLayout layout, FileChannel marker, boolean isDirectoryNew) {
+    this.layout = layout;
+    this.marker = marker;
+    this.isDirectoryNew = isDirectoryNew;
+  }
+
+  /** Claims a directory that is missing, empty or left by an unfinished setup. */
+  static SiteSetup beginSetup(Path directory) {
+    SiteLayout layout = new SiteLayout(directory);
+    try {
+      boolean isDirectoryNew = !Files.exists(directory);
+      Files.createDirectories(directory);
+      checkUnused(layout);
+      SiteSetup setup = new SiteSetup(layout, lockMarker(layout), isDirectoryNew);
+      setup.deleteSiteFiles();
+      return setup;
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create a site in", directory, e);
+    }
+  }
+
+  private static boolean isForeignEntry(Path entry) {
+    return FOREIGN_ENTRY.matcher(entry.getFileName().toString()).matches();
+  }
+
+  SiteLayout getLayout() {
+    return layout;
+  }
+
+  /** Makes the directory a site. Every other file must be durable and closed. */
+  Site commitSite(CredentialsFile identity, Clock clock) {
+    identity.write(layout.getIdentityFile());
+    close();
+    return Site.open(layout.directory(), clock);
+  }
+
+  /** Undoes the setup unless it was committed. */
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    try {
+      boolean isCommitted = Files.exists(layout.getIdentityFile());
+      if (!isCommitted) {
+        deleteSiteFiles();
+      }
+      marker.close();
+      if (isCommitted || !Files.exists(layout.getDownloadFile())) {
+        DurableFiles.deleteRecursively(layout.getSnapshotDirectory());
+        Files.deleteIfExists(layout.getSetupMarkerFile());
+      }
+      if (isDirectoryNew && DurableFiles.listDirectory(layout.directory()).isEmpty()) {
+        Files.delete(layout.directory());
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("clean up", layout.directory(), e);
+    }
+  }
+
+  private static void checkUnused(SiteLayout layout) throws IOException {
+    Path directory = layout.directory();
+    if (Files.exists(layout.getIdentityFile())) {
+      throw new SynclineException(
+          directory + " is already a Syncline site; choose a new or empty directory");
+    }
+    if (Files.exists(layout.getSetupMarkerFile())) {
+      return;
+    }
+    for (Path entry : DurableFiles.listDirectory(directory)) {
+      if (!isForeignEntry(entry)) {
+        throw new SynclineException(
+            "%s is not empty (it holds %s); choose a new or empty directory"
+                .formatted(directory, entry.getFileName()));
+      }
+    }
+  }
+
+  private static FileChannel lockMarker(SiteLayout layout) throws IOException {
+    FileChannel marker =
+        FileChannel.open(
+            layout.getSetupMarkerFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (!tryLockFile(marker) || Files.exists(layout.getIdentityFile())) {
+      marker.close();
+      throw new SynclineException(
+          "another init, join or restore is using " + layout.directory() + "; wait for it");
+    }
+    return marker;
+  }
+
+  private static boolean tryLockFile(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  /** Deletes by name, so a file that a user has put here since survives. */
+  private void deleteSiteFiles() {
+    layout.getSqliteFiles().forEach(SqliteFiles::deleteDatabase);
+    DurableFiles.deleteRecursively(layout.directory().resolve(ControlStore.MARKER_FILE_NAME));
+  }
+}

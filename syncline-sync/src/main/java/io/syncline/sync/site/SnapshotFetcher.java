@@ -1,0 +1,93 @@
+package io.syncline.sync.site;
+
+import io.syncline.sync.control.ControlService;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.runtime.TransportException.Reason;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Downloads the control records and a snapshot from the first depot that serves them. A depot whose
+ * transfer broke after making progress is tried again. Confined to the event loop.
+ */
+final class SnapshotFetcher {
+  private static final int MAX_REPORTED_FAILURE_COUNT = 5;
+
+  private final ControlService service;
+  private final ControlStore store;
+  private final Path target;
+  private final TransferProgress progress;
+  private final Map<Address, TransportException> failures = new LinkedHashMap<>();
+  private long mostDoneByteCount;
+
+  SnapshotFetcher(
+      Environment environment, ControlStore store, Path target, TransferProgress progress) {
+    this.service = new ControlService(environment, store);
+    this.store = store;
+    this.target = target;
+    this.progress = progress;
+  }
+
+  CompletableFuture<Path> fetchSnapshot() {
+    return tryNextDepot().whenComplete((file, failure) -> service.close());
+  }
+
+  private CompletableFuture<Path> tryNextDepot() {
+    List<Address> addresses = new ArrayList<>(store.getDepotAddresses());
+    addresses.removeAll(failures.keySet());
+    if (addresses.isEmpty()) {
+      return CompletableFuture.failedFuture(summarizeFailures());
+    }
+    Address address = addresses.get(0);
+    long initialByteCount = mostDoneByteCount;
+    return service
+        .openSession(address)
+        .thenCompose(
+            connection ->
+                service
+                    .downloadSnapshot(connection, target, this::recordProgress)
+                    .whenComplete((file, failure) -> connection.close()))
+        .exceptionallyCompose(
+            failure -> {
+              if (!(Futures.unwrapFailure(failure) instanceof TransportException cause)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              if (mostDoneByteCount == initialByteCount) {
+                failures.put(address, cause);
+              }
+              return tryNextDepot();
+            });
+  }
+
+  private void recordProgress(long doneByteCount, long totalByteCount) {
+    mostDoneByteCount = Math.max(mostDoneByteCount, doneByteCount);
+    progress.reportProgress(doneByteCount, totalByteCount);
+  }
+
+  private TransportException summarizeFailures() {
+    for (TransportException failure : failures.values()) {
+      if (failure.getReason() == Reason.UNAUTHORIZED) {
+        return failure;
+      }
+    }
+    String details =
+        failures.values().stream()
+            .limit(MAX_REPORTED_FAILURE_COUNT)
+            .map(TransportException::getMessage)
+            .collect(Collectors.joining("; "));
+    return new TransportException(
+        Reason.UNREACHABLE,
+        "no depot is reachable (%s); start one with 'syncline serve' and join again"
+            .formatted(failures.isEmpty() ? "the credentials name none" : details));
+  }
+}

@@ -1,0 +1,60 @@
+package io.syncline.sync.site;
+
+import io.syncline.core.SynclineException;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** A snapshot with the fleet's control records and no private key, for joining without a depot. */
+public final class SnapshotFile {
+  private static final String AUTHORITY_ENTRY = "authority";
+  private static final String RECORDS_ENTRY = "records";
+  private static final String DATABASE_ENTRY = "snapshot.db";
+
+  private SnapshotFile() {}
+
+  /** Exports a snapshot of a depot, which may be running. Blocks. */
+  public static void export(Site site, Path file) {
+    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site, file)) {
+      Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
+      ArchiveWriter.writeArchive(
+          file,
+          ArchiveKind.SNAPSHOT,
+          writer -> {
+            site.writeSnapshot(snapshot);
+            writer.addBytes(AUTHORITY_ENTRY, getAuthorityKey(site.getControlStore()));
+            writer.addBytes(RECORDS_ENTRY, site.getControlStore().exportRecords());
+            writer.addFile(DATABASE_ENTRY, snapshot);
+          });
+    }
+  }
+
+  /** Stores the file's records in {@code store} and writes its database to {@code target}. */
+  static void extractSnapshot(
+      Path file, ControlStore store, Path target, TransferProgress progress) {
+    try {
+      store.importRecords(
+          ArchiveReader.readArchive(
+              file,
+              ArchiveKind.SNAPSHOT,
+              reader -> {
+                if (!Arrays.equals(reader.readBytes(AUTHORITY_ENTRY), getAuthorityKey(store))) {
+                  throw new SynclineException(
+                      file + " is a snapshot of another fleet than that of the credentials");
+                }
+                byte[] records = reader.readBytes(RECORDS_ENTRY);
+                reader.extractFile(DATABASE_ENTRY, target, progress);
+                return records;
+              }));
+    } catch (RuntimeException e) {
+      DurableFiles.deleteRecursively(target);
+      throw e;
+    }
+  }
+
+  private static byte[] getAuthorityKey(ControlStore store) {
+    return store.getView().getCredentials().authorityKey().encoded().toByteArray();
+  }
+}

@@ -1,0 +1,70 @@
+package io.syncline.sync.site;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import io.syncline.sync.files.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.stream.Stream;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.core.DB;
+
+/** Handles an SQLite database as files. */
+final class SqliteFiles {
+  private static final int ALL_PAGES = -1;
+  private static final int BUSY_SLEEP_MILLIS = 100;
+
+  private SqliteFiles() {}
+
+  /** Copies one read snapshot of a database that others may be writing. */
+  static void copyDatabase(Path source, Path target, Clock clock) {
+    try (Database database = Database.open(source, clock)) {
+      DB handle = database.getConnection().getDatabase();
+      int retryCount = Database.BUSY_TIMEOUT_MILLIS / BUSY_SLEEP_MILLIS;
+      int resultCode =
+          handle.backup(
+              "main", Database.toUri(target), null, BUSY_SLEEP_MILLIS, retryCount, ALL_PAGES);
+      if (resultCode != 0) {
+        throw DB.newSQLException(resultCode, "cannot copy to " + target);
+      }
+    } catch (SQLException e) {
+      throw new StorageException(source, e);
+    }
+  }
+
+  /** Returns whether another connection, in any process, has the WAL database open. */
+  static boolean isInUse(Path file) {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setBusyTimeout(0);
+    try (Connection connection = config.createConnection("jdbc:sqlite:" + Database.toUri(file));
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; ROLLBACK");
+      return false;
+    } catch (SQLException e) {
+      return new StorageException(file, e).isBusy(); // A corrupt file is what restore is for.
+    }
+  }
+
+  static void deleteDatabase(Path file) {
+    listDatabaseFiles(file).forEach(DurableFiles::deleteRecursively);
+  }
+
+  static void moveDatabase(Path file, Path targetDirectory) throws IOException {
+    for (Path source : listDatabaseFiles(file)) {
+      Files.move(source, targetDirectory.resolve(source.getFileName()));
+    }
+  }
+
+  private static List<Path> listDatabaseFiles(Path file) {
+    return Stream.of("", "-wal", "-shm", "-journal")
+        .map(suffix -> file.resolveSibling(file.getFileName() + suffix))
+        .filter(Files::exists)
+        .toList();
+  }
+}
