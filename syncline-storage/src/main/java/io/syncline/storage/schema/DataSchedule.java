@@ -68,6 +68,11 @@ final class DataSchedule {
       statements.add(
           new DataStatement(position, entry.statement.getLine(), entry.statement.getSql()));
     }
+    if (!statements.isEmpty() && draft.hasDroppedReferencedTable()) {
+      findings.addObstacle(
+          "data statements enforce foreign keys, so DROP TABLE would delete or reject the rows that reference the table",
+          "put the data statements into a separate migration");
+    }
     if (!statements.isEmpty()) {
       findings.addChange(
           "run %d data statement(s) at headquarters, replicated as edits"

@@ -70,6 +70,14 @@ final class ReferenceRules {
     return obstacles;
   }
 
+  /** Returns whether any foreign key names {@code tableName} as its parent. */
+  static boolean isReferenced(Database database, String tableName) {
+    return database.queryLong(
+            "SELECT count(*) FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) WHERE child.type = 'table' AND \"table\" = ? COLLATE NOCASE",
+            tableName)
+        > 0;
+  }
+
   static Optional<String> findCompileError(Database database, String sql) {
     try {
       database.prepare(sql).close();

@@ -27,6 +27,7 @@ final class SchemaDraft {
   private final CatalogBuilder catalog;
   private final UniqueIndexes uniqueIndexes;
   private final List<String> statements = new ArrayList<>();
+  private boolean hasDroppedReferencedTable;
 
   /** Starts from {@code database}, which holds the replicated objects of {@code previous}. */
   SchemaDraft(Database database, Catalog previous, Findings findings) {
@@ -43,6 +44,10 @@ final class SchemaDraft {
 
   List<Table> getLiveTables() {
     return catalog.getLiveTables();
+  }
+
+  boolean hasDroppedReferencedTable() {
+    return hasDroppedReferencedTable;
   }
 
   /** Runs one DDL statement and records its obstacles. Returns false if it could not run. */
@@ -181,6 +186,7 @@ final class SchemaDraft {
     if (object.get().isTable()) {
       catalog.findLiveTable(object.get().name()).ifPresent(catalog::dropTable);
       addDropNote(object.get().name());
+      hasDroppedReferencedTable |= ReferenceRules.isReferenced(database, object.get().name());
     }
   }
 

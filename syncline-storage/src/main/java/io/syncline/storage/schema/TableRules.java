@@ -18,12 +18,14 @@ final class TableRules {
   static final int MAX_COLUMN_COUNT = 1000;
   private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_", "oid");
 
+  private final Database database;
   private final TableInfo table;
   private final TableDefinition definition;
   private final ExpressionRules expressionRules;
   private final Findings findings;
 
   TableRules(Database database, TableInfo table, Findings findings) {
+    this.database = database;
     this.table = table;
     this.findings = findings;
     definition =
@@ -60,6 +62,7 @@ final class TableRules {
           "split it into tables that share the key");
     }
     checkColumnName(column);
+    checkDefaultFunctions(column);
     if (column.isGenerated()) {
       checkGeneratedColumn(column, hasOlderRows);
     }
@@ -79,6 +82,24 @@ final class TableRules {
     if (!index.predicate().isEmpty()) {
       checkExpression(index.predicate(), false, hasOlderRows);
     }
+  }
+
+  /** SQLite resolves the functions of a DEFAULT only when a row needs it. */
+  private void checkDefaultFunctions(ColumnInfo column) {
+    definition
+        .findColumn(column.name())
+        .flatMap(stored -> stored.findConstraint(Constraint.Kind.DEFAULT))
+        .map(Constraint::operand)
+        .filter(operand -> operand.get(0).matches("("))
+        .flatMap(
+            operand ->
+                ReferenceRules.findCompileError(
+                    database, "SELECT " + SqlText.getSource(definition.sql(), operand)))
+        .ifPresent(
+            error ->
+                findings.addObstacle(
+                    "the default of %s fails: %s".formatted(column.name(), error),
+                    "use SQLite's built-in functions, which every client has"));
   }
 
   private void checkGeneratedColumn(ColumnInfo column, boolean hasOlderRows) {

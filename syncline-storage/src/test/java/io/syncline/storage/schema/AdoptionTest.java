@@ -1,0 +1,132 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.Clock;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.storage.sqlite.Database;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdoptionTest {
+  @TempDir Path directory;
+
+  private Path createSource(String sql) {
+    Path file = directory.resolve("source.db");
+    try (Database source = DatabaseFiles.createWithRollbackJournal(file)) {
+      source.executeScript(sql);
+    }
+    return file;
+  }
+
+  private TestSite adoptFile(Path source, int baselineVersion) {
+    Path file = directory.resolve("data.db");
+    List<Migration> migrations =
+        Adoption.adoptDatabase(source, file, baselineVersion, Clock.SYSTEM);
+    TestSite site = new TestSite(file, 1);
+    site.applyMigrations(migrations);
+    return site;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, u TEXT UNIQUE, v)",
+        "CREATE TABLE t(id INTEGER NOT NULL UNIQUE, u, v, PRIMARY KEY(id DESC), UNIQUE(u))",
+        "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, u UNIQUE, v UNIQUE -- last\n)",
+        "CREATE TABLE t(id INTEGER PRIMARY KEY DESC, u UNIQUE, v)",
+        "CREATE TABLE t(id, u UNIQUE, v UNIQUE, UNIQUE(v, u DESC) PRIMARY KEY(id) UNIQUE(u))",
+        "CREATE TABLE t(id UNIQUE PRIMARY KEY, u COLLATE nocase CONSTRAINT named UNIQUE, v)",
+        "CREATE TABLE t(id, u UNIQUE, v, UNIQUE(id, v), PRIMARY KEY(id)) WITHOUT ROWID",
+        "CREATE TABLE t(id, u UNIQUE, v, PRIMARY KEY(v DESC, id)) WITHOUT ROWID",
+        "CREATE TABLE t(id INTEGER PRIMARY KEY UNIQUE, u UNIQUE, v) WITHOUT ROWID",
+        "CREATE TABLE t(id TEXT PRIMARY KEY, u, v); CREATE UNIQUE INDEX i ON t(u) WHERE v > 0"
+      })
+  void rewritesConstraintsInPlace(String ddl) throws IOException {
+    Path source =
+        createSource(ddl + "; INSERT INTO t VALUES (1, 'a', 3), (2, 'b', 2), (3, 'c', 1)");
+    byte[] sourceBytes = Files.readAllBytes(source);
+    try (TestSite site = adoptFile(source, 1)) {
+      assertThat(site.queryRows("PRAGMA integrity_check")).containsExactly("'ok'");
+      assertThat(site.queryRows("SELECT v FROM t WHERE u = 'b'")).containsExactly("2");
+      assertThat(site.readEditVersions()).isEmpty();
+      assertThatThrownBy(() -> site.executeSql("INSERT INTO t VALUES (4, 'a', 4)"))
+          .hasMessageContaining("UNIQUE");
+      site.executeSql("INSERT INTO t VALUES (4, 'd', 4)");
+      site.publishSql("ALTER TABLE t ADD w; ALTER TABLE t RENAME TO s");
+      assertThat(site.readEditVersions()).containsExactly(1);
+      assertThat(site.queryRows("PRAGMA integrity_check")).containsExactly("'ok'");
+    }
+    assertThat(source).hasBinaryContent(sourceBytes);
+  }
+
+  @Test
+  void listsEveryObstacleAndCreatesNothing() {
+    Path source =
+        createSource(
+            """
+            PRAGMA encoding = 'UTF-16le';
+            CREATE TABLE log(message); CREATE INDEX log_message ON log(message);
+            CREATE TABLE tag(name TEXT PRIMARY KEY, code UNIQUE); INSERT INTO tag VALUES (NULL, 1);
+            CREATE TABLE item(id INTEGER PRIMARY KEY, code REFERENCES tag(code));
+            CREATE VIRTUAL TABLE search USING fts5(body);
+            CREATE VIEW names AS SELECT concat(name, code) FROM tag;
+            CREATE TABLE syncline_notes(id TEXT PRIMARY KEY);
+            CREATE UNIQUE INDEX local_code ON item(code);
+            CREATE TABLE local_cache(anything); CREATE INDEX cache_index ON local_cache(anything);
+            """);
+    assertThat(Adoption.findObstacles(source))
+        .extracting(Obstacle::object)
+        .containsExactlyInAnyOrder(
+            "database",
+            "table log",
+            "table tag",
+            "table item",
+            "table search",
+            "view names",
+            "table syncline_notes",
+            "index local_code");
+    assertThatThrownBy(() -> adoptFile(source, 1)).isInstanceOf(SchemaRefusedException.class);
+    assertThat(directory.resolve("data.db")).doesNotExist();
+  }
+
+  @Test
+  void includesCommitsThatAreStillInTheWal() {
+    Path source = createSource("CREATE TABLE t(id INTEGER PRIMARY KEY); CREATE TABLE local_x(a)");
+    try (Database writer = Database.open(source, Clock.SYSTEM)) {
+      writer.executeScript("INSERT INTO t VALUES (1); INSERT INTO local_x VALUES (2)");
+      try (TestSite site = adoptFile(source, 1)) {
+        assertThat(site.queryRows("SELECT * FROM t, local_x")).containsExactly("1,2");
+      }
+    }
+  }
+
+  @Test
+  void skipsMigrationFilesUpToTheBaselineVersion() throws IOException {
+    Files.writeString(directory.resolve("V1__old.sql"), "anything");
+    Files.writeString(directory.resolve("V3__old.sql"), "anything");
+    Files.writeString(directory.resolve("V4__new.sql"), "ALTER TABLE t ADD a");
+    try (TestSite site = adoptFile(createSource("CREATE TABLE t(id TEXT PRIMARY KEY)"), 3)) {
+      site.workflow.planDirectory(directory).forEach(site::publishPlan);
+      assertThat(site.schema.getVersion()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void refusesMissingAndInvalidFiles() throws IOException {
+    Path file = directory.resolve("notes.txt");
+    assertThatThrownBy(() -> Adoption.findObstacles(file)).hasMessageContaining("is not a file");
+    Files.writeString(file, "This is not a database. ".repeat(20));
+    assertThatThrownBy(() -> Adoption.findObstacles(file))
+        .hasMessageContaining("as a SQLite database");
+  }
+}

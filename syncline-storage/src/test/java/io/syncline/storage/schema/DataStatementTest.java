@@ -1,0 +1,94 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.SchemaRefusedException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DataStatementTest extends TwoSiteTest {
+  private static final String INCREMENT = "ALTER TABLE job ADD a; UPDATE job SET n = n + 1";
+
+  @BeforeEach
+  void createJobTable() {
+    migrateBothSites("CREATE TABLE job(id TEXT PRIMARY KEY, n INTEGER CHECK (n < 10))");
+    headquarters.executeSql("INSERT INTO job VALUES ('j1', 1)");
+    device.executeSql("INSERT INTO job VALUES ('j2', 1)");
+  }
+
+  @Test
+  void runsAtHeadquartersOnlyAndAsEdits() {
+    migrateBothSites(
+        """
+        UPDATE job SET n = 2;
+        ALTER TABLE job RENAME n TO m;
+        CREATE TABLE state(id INTEGER PRIMARY KEY, name TEXT UNIQUE);
+        INSERT INTO state(name) VALUES ('new'), ('done');
+        ALTER TABLE job ADD twice INTEGER;
+        UPDATE job SET twice = 2 * m;
+        CREATE TRIGGER forbid BEFORE INSERT ON state BEGIN SELECT RAISE(ABORT, 'closed'); END;
+        """);
+    assertThat(headquarters.queryRows("SELECT * FROM job")).containsExactly("'j1',2,4");
+    assertThat(headquarters.readEditVersions()).containsExactly(1, 1, 2, 2, 2);
+    assertThat(device.queryRows("SELECT * FROM job")).containsExactly("'j2',1,NULL");
+    assertThat(device.readEditVersions()).containsExactly(1);
+  }
+
+  @Test
+  void cascadesForeignKeysButNotWhenDroppingTables() {
+    migrateBothSites(
+        """
+        CREATE TABLE line(id TEXT PRIMARY KEY, job REFERENCES job ON DELETE CASCADE);
+        INSERT INTO line VALUES ('l1', 'j1'); DELETE FROM job
+        """);
+    assertThat(headquarters.queryRows("SELECT * FROM line")).isEmpty();
+
+    assertThatThrownBy(
+            () ->
+                headquarters.publishSql(
+                    "DROP TABLE job; CREATE TABLE job(id TEXT PRIMARY KEY);"
+                        + " INSERT INTO job VALUES ('j1')"))
+        .hasMessageContaining("separate migration");
+  }
+
+  @Test
+  void runsOnceAfterCrashBetweenReservationAndApplication() {
+    MigrationPlan reserved = headquarters.workflow.planSql("first_attempt", INCREMENT);
+    headquarters.workflow.prepareToPublish(reserved, directory);
+    try (TestSite restarted = new TestSite(headquarters.database.getFile(), 1)) {
+      restarted.workflow.prepareToPublish(
+          restarted.workflow.planSql("second_attempt", INCREMENT), directory);
+      restarted.applyMigrations(List.of(reserved.migration()));
+      restarted.applyMigrations(List.of(reserved.migration()));
+    }
+    assertThat(headquarters.queryRows("SELECT n FROM job")).containsExactly("2");
+  }
+
+  @Test
+  void doesNotRunAgainOnRestoredHeadquarters() {
+    Path backup = directory.resolve("backup.db");
+    headquarters.database.execute("VACUUM INTO ?", backup.toString());
+    Migration published = headquarters.publishSql(INCREMENT);
+    try (TestSite restored = new TestSite(backup, 1)) {
+      restored.workflow.prepareToPublish(restored.workflow.planSql("again", INCREMENT), directory);
+      restored.applyMigrations(List.of(published));
+      assertThat(restored.queryRows("SELECT n FROM job")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void refusesBeforePublishingWhenItFailsOnHeadquartersRows() {
+    assertThatThrownBy(
+            () -> headquarters.publishSql("ALTER TABLE job ADD a;\nUPDATE job SET n = 99"))
+        .isInstanceOf(SchemaRefusedException.class)
+        .hasMessageContaining("line 2")
+        .hasMessageContaining("CHECK");
+    assertThat(headquarters.schema.getLatestVersion()).isOne();
+    assertThat(headquarters.schema.findDrift()).isEmpty();
+    assertThat(headquarters.queryRows("SELECT * FROM job")).containsExactly("'j1',1");
+  }
+}

@@ -1,0 +1,153 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.Clock;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.SchemaRefusedException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MigrationRefusalTest {
+  private static final List<Migration> HISTORY =
+      CatalogDerivationTest.planMigrations(
+          """
+          CREATE TABLE job(id INTEGER PRIMARY KEY, code TEXT UNIQUE, hours TEXT, rate REAL, doc TEXT);
+          CREATE TABLE line(id TEXT PRIMARY KEY, job INTEGER REFERENCES job, note TEXT, n INTEGER);
+          CREATE TABLE part(id TEXT PRIMARY KEY, n INTEGER) STRICT;
+          """);
+
+  private static MigrationPlan planSql(String sql) {
+    return MigrationPlanner.planNext(HISTORY, sql, Clock.SYSTEM);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CREATE TABLE t(a, b) => has no primary key
+          CREATE TABLE t AS SELECT * FROM job => CREATE TABLE AS
+          CREATE VIRTUAL TABLE t USING fts5(a) => virtual table
+          CREATE TEMP TABLE t(id TEXT PRIMARY KEY) => not in the main database
+          CREATE TABLE temp.t(id TEXT PRIMARY KEY) => not in the main database
+          CREATE TABLE Local_t(id TEXT PRIMARY KEY) => belongs to one site
+          ALTER TABLE part RENAME TO local_part => belongs to one site
+          CREATE TABLE _syncline_t(id TEXT PRIMARY KEY) => is reserved
+          CREATE VIEW syncline_v AS SELECT 1 => is reserved
+          CREATE TABLE t(id TEXT PRIMARY KEY, rowid) => 'rowid' is reserved
+          ALTER TABLE line ADD _ROWID_ => is reserved
+          CREATE TABLE t(id TEXT PRIMARY KEY COLLATE german) => built-in
+          CREATE TABLE t(id TEXT PRIMARY KEY, c REFERENCES job(code)) => reference the primary key
+          CREATE TABLE t(id TEXT PRIMARY KEY, c REFERENCES missing) => not a replicated table
+          DROP TABLE job => not a replicated table
+          ALTER TABLE job ADD c TEXT NOT NULL => NOT NULL without a default
+          ALTER TABLE job ADD c TEXT DEFAULT CURRENT_TIMESTAMP => not a literal of its type
+          ALTER TABLE job ADD c INTEGER DEFAULT (1 + 1) => not a literal of its type
+          ALTER TABLE job ADD c TEXT DEFAULT 1.50 => not a literal of its type
+          ALTER TABLE job ADD c DEFAULT 5.0 => not a literal of its type
+          ALTER TABLE job ADD c INTEGER AS (id + 1) STORED => use VIRTUAL
+          ALTER TABLE job ADD c TEXT AS (hours) NOT NULL => NOT NULL on the generated column
+          ALTER TABLE job ADD c INTEGER DEFAULT 1 REFERENCES job => REFERENCES with a default
+          ALTER TABLE job ADD c INTEGER DEFAULT 0 CHECK (c > 0) => fails on a site whose table has rows
+          ALTER TABLE job ADD c INTEGER CHECK (c > rate) => reads other columns
+          ALTER TABLE part ADD c INTEGER DEFAULT 'many' => fails on a site whose table has rows
+          ALTER TABLE part ADD c INTEGER AS (id) => STRICT type
+          ALTER TABLE job ADD c TEXT UNIQUE => CREATE UNIQUE INDEX
+          ALTER TABLE job ALTER COLUMN hours SET NOT NULL => disagree on which values are valid
+          ALTER TABLE job DROP CONSTRAINT _syncline_key_marker => disagree on which values are valid
+          ALTER TABLE job ADD CHECK (rate > 0) => depending on a site's rows
+          ALTER TABLE job DROP code => drop that index
+          CREATE VIEW v AS SELECT "hours" FROM job; ALTER TABLE job DROP hours => view v
+          CREATE TRIGGER g AFTER INSERT ON line BEGIN UPDATE job SET hours = 1; END; ALTER TABLE job DROP hours => trigger g
+          CREATE TRIGGER g AFTER DELETE ON job BEGIN DELETE FROM local_log; END => name it local_*
+          CREATE TRIGGER g AFTER INSERT ON line BEGIN INSERT INTO job(code) VALUES (1) ON CONFLICT(code) DO NOTHING; END => must be the primary key
+          CREATE VIEW v AS SELECT missing FROM job => no such column: missing
+          CREATE INDEX i ON job(rate || '') => real number to text
+          CREATE INDEX i ON job(CAST(rate AS VARCHAR)) => real number to text
+          ALTER TABLE job ADD c TEXT AS (rate * 2) => real number to text
+          ALTER TABLE job ADD c AS (rate); CREATE INDEX i ON job(id) WHERE length(c) > 3 => real number to text
+          CREATE INDEX i ON job(json_extract(doc, '$.a')) => depends on a site's rows
+          ALTER TABLE job ADD c AS (doc ->> 'a') => depends on a site's rows
+          CREATE INDEX i ON line(abs(n)) => depends on a site's rows
+          CREATE TABLE t(id TEXT PRIMARY KEY, a, b, c AS (coalesce(a, b)) NOT NULL) => merged rows
+          CREATE TABLE t(id TEXT PRIMARY KEY, n DEFAULT 1_000) => digit separators
+          CREATE TABLE t(id TEXT PRIMARY KEY CHECK (octet_length(id) < 9)) => octet_length()
+          CREATE TABLE t(id TEXT PRIMARY KEY, at DEFAULT (unixepoch('subsec'))) => 'subsec'
+          CREATE TABLE t(id TEXT PRIMARY KEY DEFAULT (uuid())) => no such function: uuid
+          CREATE VIEW v AS SELECT concat(code, hours) FROM job => concat()
+          CREATE VIEW v AS SELECT group_concat(code ORDER BY code) FROM job => ORDER BY inside
+          CREATE VIEW v AS SELECT iif(id, 1) FROM job => iif() with 2 arguments
+          CREATE VIEW v AS SELECT strftime('%F', hours) FROM job => '%F'
+          CREATE TRIGGER g BEFORE INSERT ON job BEGIN SELECT RAISE(ABORT, 'a' || NEW.id); END => RAISE
+          CREATE TABLE p2(id TEXT PRIMARY KEY, n REAL); INSERT INTO p2 SELECT * FROM part; DROP TABLE part; ALTER TABLE p2 RENAME TO part => uses part, which this migration drops
+          ALTER TABLE job ADD h REAL; UPDATE job SET h = hours; ALTER TABLE job DROP hours => uses job.hours
+          UPDATE job SET doc = hours; ALTER TABLE job RENAME hours TO old; ALTER TABLE job DROP old => uses job.hours
+          CREATE VIEW v AS SELECT n FROM part; UPDATE job SET rate = (SELECT * FROM v); DROP VIEW v; DROP TABLE part => uses part
+          ALTER TABLE job ADD a; UPDATE job SET a = hours; ALTER TABLE job RENAME hours TO b => later DDL
+          ALTER TABLE job ADD a; INSERT INTO part VALUES ('p', 1); ALTER TABLE part ADD b TEXT => later DDL
+          UPDATE job SET missing = 1 => no such column
+          UPDATE job SET rate = ? => parameter
+          DELETE FROM sqlite_sequence => internal table
+          PRAGMA writable_schema = ON => cannot be part of a migration
+          ATTACH 'other.db' AS other => cannot be part of a migration
+          BEGIN; ALTER TABLE job ADD a; ROLLBACK => cannot be part of a migration
+          BEGIN ALTER TABLE job ADD a; COMMIT => ended by a semicolon
+          BEGIN; ALTER TABLE job ADD a => may be truncated
+          CREATE TABLE t(id TEXT PRIMARY KEY, a DEFAULT 'x) => never closed
+          CREATE TABLE => incomplete
+          """)
+  void refusesWithReasonAndFix(String sql, String expectedText) {
+    assertThatThrownBy(() -> planSql(sql))
+        .isInstanceOf(SchemaRefusedException.class)
+        .hasMessageContaining("migration V2__")
+        .hasMessageContaining(expectedText)
+        .hasMessageContaining("Fix: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX i ON job(lower(code), rate * 2) WHERE rate > 0.5",
+        "CREATE INDEX i ON job(CASE WHEN json_valid(doc) THEN doc ->> 'a' END)",
+        "CREATE TABLE t(id TEXT PRIMARY KEY, doc TEXT, a AS (doc ->> 'a') STORED)",
+        "ALTER TABLE job ADD size TEXT AS (CASE WHEN rate > 1.5 THEN 'large' END)",
+        "ALTER TABLE job ADD state TEXT NOT NULL DEFAULT 'new' CHECK (state IN ('new', 'done'))",
+        "CREATE TABLE reverse(id TEXT PRIMARY KEY, at DEFAULT (strftime('%Y-%m-%d', 'now')))",
+        "CREATE TABLE t(rowid INTEGER PRIMARY KEY, at DEFAULT CURRENT_TIMESTAMP, n DEFAULT (1 + (2)))",
+        "CREATE VIEW v AS SELECT \"n\" FROM part; ALTER TABLE line DROP n",
+        "CREATE VIEW v(a) AS WITH c(x) AS (SELECT 1) SELECT sum(x) OVER (ORDER BY x) FROM c",
+        "DROP TABLE job; DROP TABLE line",
+        "UPDATE line SET n = 1; ALTER TABLE line DROP note",
+        "PRAGMA foreign_keys = OFF; BEGIN TRANSACTION; DROP TABLE part; END; VACUUM"
+      })
+  void acceptsSafeStatements(String sql) {
+    assertThatCode(() -> planSql(sql)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesNestingThatOverflowsTheOldParser() {
+    String expression = "replace(1, 2, ".repeat(18) + "3" + ")".repeat(18);
+    assertThatThrownBy(() -> planSql("CREATE VIEW v AS SELECT " + expression))
+        .hasMessageContaining("nesting is too deep");
+  }
+
+  @Test
+  void reportsEveryObstacleWithItsLine() {
+    assertThatThrownBy(
+            () -> planSql("-- note\nCREATE TABLE t(a);\n\nALTER TABLE job ADD c NOT NULL"))
+        .isInstanceOfSatisfying(
+            SchemaRefusedException.class,
+            error ->
+                assertThat(error.getObstacles())
+                    .extracting(Obstacle::object)
+                    .containsExactly("line 2", "line 4"));
+  }
+}

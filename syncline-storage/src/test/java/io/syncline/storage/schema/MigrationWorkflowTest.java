@@ -1,0 +1,107 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.storage.sqlite.Database;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MigrationWorkflowTest extends TwoSiteTest {
+  private static final String JOB = "CREATE TABLE job(id TEXT PRIMARY KEY, fax DEFAULT 'a\nb');\n";
+
+  private void writeFile(String name, String sql) throws IOException {
+    Files.writeString(directory.resolve(name), sql);
+  }
+
+  private List<MigrationPlan> planFiles() {
+    return headquarters.workflow.planDirectory(directory);
+  }
+
+  @Test
+  void ordersFilesNumericallyAndSkipsPublishedOnes() throws IOException {
+    writeFile("v01__Initial.SQL", JOB);
+    for (int version = 2; version <= 10; version++) {
+      writeFile("V" + version + "__add.sql", "ALTER TABLE job ADD c" + version);
+    }
+    writeFile("README.md", "notes");
+    writeFile("._V1__metadata.sql", "not SQL");
+    planFiles().subList(0, 8).forEach(headquarters::publishPlan);
+    assertThat(planFiles().stream().map(plan -> plan.migration().toString()))
+        .containsExactly("V9__add", "V10__add");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void treatsByteOrderMarkLineEndingsAndCommentsAsUnedited(String charset) throws IOException {
+    writeFile("V1__initial.sql", JOB);
+    planFiles().forEach(headquarters::publishPlan);
+    String resaved = (char) 0xFEFF + ("-- it's; new\n/* ; */ " + JOB + ";").replace("\n", "\r\n");
+    Files.writeString(directory.resolve("V1__initial.sql"), resaved, Charset.forName(charset));
+    assertThat(planFiles()).isEmpty();
+  }
+
+  @Test
+  void refusesEditedPublishedFile() throws IOException {
+    writeFile("V1__initial.sql", JOB);
+    planFiles().forEach(headquarters::publishPlan);
+    writeFile("V1__initial.sql", JOB.replace("fax", "mail"));
+    assertThatThrownBy(this::planFiles).hasMessageContaining("edited").hasMessageContaining("V2");
+  }
+
+  @Test
+  void refusesGapsDuplicatesMisnamedEmptyAndUndecodableFiles() throws IOException {
+    writeFile("V2__job.sql", JOB);
+    assertThatThrownBy(this::planFiles).hasMessageContaining("version 1 is missing");
+    writeFile("V1__empty.sql", "-- later");
+    assertThatThrownBy(this::planFiles).hasMessageContaining("no statement");
+    Files.write(directory.resolve("V1__empty.sql"), new byte[] {'-', '-', (byte) 0xE9, '\n'});
+    assertThatThrownBy(this::planFiles).hasMessageContaining("save it as UTF-8");
+    writeFile("V02__again.sql", JOB);
+    assertThatThrownBy(this::planFiles).hasMessageContaining("same version");
+    writeFile("V3_typo.sql", JOB);
+    assertThatThrownBy(this::planFiles).hasMessageContaining("V3_typo.sql is not named");
+  }
+
+  @Test
+  void describesAndArchivesDroppedData() {
+    headquarters.publishSql(JOB + "CREATE TABLE van(id INTEGER PRIMARY KEY, plate TEXT)");
+    headquarters.executeSql(
+        "INSERT INTO job VALUES ('j1', x'00ff'), ('j2', NULL); INSERT INTO van VALUES (7, 'X1')");
+    MigrationPlan plan =
+        headquarters.workflow.planSql(
+            "drop", "ALTER TABLE job RENAME fax TO old; ALTER TABLE job DROP old; DROP TABLE van");
+
+    assertThat(headquarters.workflow.describePlan(plan))
+        .contains(
+            "  drop table van",
+            "  removes 1 values (2 bytes) of column job.fax",
+            "  removes 1 rows of table van");
+    try (Database archive = Database.openReadOnly(headquarters.publishPlan(plan).orElseThrow())) {
+      assertThat(TestSite.queryRows(archive, "SELECT id, fax FROM job"))
+          .containsExactly("'j1',x'00ff'", "'j2',NULL");
+      assertThat(TestSite.queryRows(archive, "SELECT * FROM van")).containsExactly("7,'X1'");
+    }
+  }
+
+  @Test
+  void runsOnCopyWithoutChangingTheSite() throws IOException {
+    writeFile("V1__initial.sql", JOB);
+    writeFile("V2__seed.sql", "INSERT INTO job(id) VALUES ('j1')");
+    Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
+    headquarters.workflow.runOnCopy(planFiles(), scratchDirectory);
+
+    writeFile("V3__duplicate.sql", "INSERT INTO job(id) VALUES ('j1')");
+    assertThatThrownBy(() -> headquarters.workflow.runOnCopy(planFiles(), scratchDirectory))
+        .hasMessageContaining("V3__duplicate")
+        .hasMessageContaining("UNIQUE");
+    assertThat(headquarters.schema.getLatestVersion()).isZero();
+    assertThat(scratchDirectory).isEmptyDirectory();
+  }
+}

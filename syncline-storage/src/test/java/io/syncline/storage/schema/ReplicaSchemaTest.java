@@ -1,0 +1,135 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.schema.Migration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReplicaSchemaTest extends TwoSiteTest {
+  @BeforeEach
+  void createJobTable() {
+    migrateBothSites(
+        "CREATE TABLE job(id TEXT PRIMARY KEY, fax TEXT, n INTEGER CHECK (n > 0), code UNIQUE)");
+    device.executeSql("INSERT INTO job VALUES ('j1', 'f', 1, 'c')");
+  }
+
+  @Test
+  void generatesNoEditsAndCapturesUnderTheNewVersion() {
+    migrateBothSites("ALTER TABLE job DROP fax; ALTER TABLE job ADD mail TEXT DEFAULT 'none'");
+    assertThat(device.readEditVersions()).containsExactly(1);
+    device.executeSql("UPDATE job SET mail = 'm'");
+    assertThat(device.readEditVersions()).containsExactly(1, 2);
+  }
+
+  @Test
+  void enforcesUniqueAndNotNullKeysAfterRenames() {
+    migrateBothSites("ALTER TABLE job RENAME code TO serial; ALTER TABLE job RENAME TO task");
+    assertThatThrownBy(() -> device.executeSql("INSERT INTO task(id, serial) VALUES ('j2', 'c')"))
+        .hasMessageContaining("UNIQUE");
+    assertThatThrownBy(() -> device.executeSql("INSERT INTO task(id) VALUES (NULL)"))
+        .hasMessageContaining("NULL");
+  }
+
+  @Test
+  void migratesDespiteRowsThatViolateConstraints() {
+    device.executeSql(
+        "PRAGMA ignore_check_constraints = ON; INSERT INTO job VALUES ('j2', 'f', -1, 'd');"
+            + " PRAGMA ignore_check_constraints = OFF");
+    migrateBothSites("ALTER TABLE job ADD m CHECK (m > 0); CREATE UNIQUE INDEX by_fax ON job(fax)");
+    assertThat(device.queryRows("SELECT count(*) FROM job WHERE fax = 'f'")).containsExactly("2");
+    assertThat(device.queryRows("PRAGMA ignore_check_constraints")).containsExactly("0");
+  }
+
+  @Test
+  void keepsLocalObjectsAcrossRenames() {
+    device.executeSql(
+        """
+        CREATE TABLE local_log(id); CREATE INDEX local_by_n ON job(n);
+        CREATE VIEW local_view AS SELECT n FROM job;
+        CREATE TRIGGER local_audit AFTER UPDATE ON job BEGIN INSERT INTO local_log VALUES (NEW.n); END
+        """);
+    migrateBothSites("ALTER TABLE job RENAME n TO m; ALTER TABLE job RENAME TO task");
+    device.executeSql("UPDATE task SET m = 5");
+    assertThat(device.queryRows("SELECT * FROM local_log, local_view")).containsExactly("5,5");
+  }
+
+  @Test
+  void staysWholeAfterFailureAndFinishesOnceTheCauseIsGone() {
+    device.executeSql("CREATE INDEX local_by_fax ON job(fax)");
+    device.schema.addMigration(
+        headquarters.publishSql("ALTER TABLE job ADD mail TEXT; ALTER TABLE job DROP fax"));
+
+    assertThat(device.schema.applyPendingMigrations()).isZero();
+    assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("V2__", "local_by_fax");
+    assertThat(device.schema.findDrift()).isEmpty();
+    device.executeSql("INSERT INTO job VALUES ('j2', 'g', 2, 'd')");
+    assertThat(device.readEditVersions()).containsExactly(1, 1);
+
+    device.executeSql("DROP INDEX local_by_fax");
+    assertThat(device.schema.applyPendingMigrations()).isOne();
+    assertThat(device.schema.getMigrationFailure()).isEmpty();
+  }
+
+  @Test
+  void failsWhenDropWouldBreakLocalTrigger() {
+    migrateBothSites("CREATE TABLE van(id TEXT PRIMARY KEY)");
+    device.executeSql(
+        "CREATE TABLE local_log(id); CREATE TRIGGER local_audit AFTER INSERT ON job"
+            + " BEGIN INSERT INTO local_log SELECT id FROM van; END");
+    device.schema.addMigration(headquarters.publishSql("DROP TABLE van"));
+    device.schema.applyPendingMigrations();
+    assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("local_audit");
+    assertThat(device.schema.getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void neverOverwritesOrDropsUnreplicatedTable() {
+    device.executeSql("CREATE TABLE notes(text); INSERT INTO notes VALUES ('mine')");
+    migrateBothSites("DROP TABLE IF EXISTS notes");
+    device.schema.addMigration(
+        headquarters.publishSql("CREATE TABLE IF NOT EXISTS notes(id TEXT PRIMARY KEY)"));
+    device.schema.applyPendingMigrations();
+    assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("already exists");
+    assertThat(device.schema.findUnreplicatedTables()).containsExactly("notes");
+    assertThat(device.queryRows("SELECT * FROM notes")).containsExactly("'mine'");
+  }
+
+  @Test
+  void migratesUpToThePin() {
+    device.schema.setPin(2);
+    migrateBothSites("ALTER TABLE job ADD a");
+    migrateBothSites("ALTER TABLE job ADD b");
+    assertThat(device.schema.getVersion()).isEqualTo(2);
+    assertThat(device.schema.getLatestVersion()).isEqualTo(3);
+    assertThatThrownBy(() -> device.schema.setPin(1)).hasMessageContaining("at version 2");
+
+    device.schema.clearPin();
+    assertThat(device.schema.applyPendingMigrations()).isOne();
+  }
+
+  @Test
+  void refusesMigrationOutsideItsHistory() {
+    Migration competing = device.workflow.planSql("other", "ALTER TABLE job ADD z").migration();
+    migrateBothSites("ALTER TABLE job ADD a");
+    headquarters.publishSql("ALTER TABLE job ADD b");
+    Migration fourth = headquarters.publishSql("ALTER TABLE job ADD c");
+
+    assertThatThrownBy(() -> device.schema.addMigration(competing))
+        .hasMessageContaining("does not continue");
+    assertThatThrownBy(() -> device.schema.addMigration(fourth))
+        .hasMessageContaining("latestVersion=2");
+  }
+
+  @Test
+  void seesMigrationAppliedByAnotherConnection() {
+    try (TestSite otherProcess = new TestSite(device.database.getFile(), 2)) {
+      assertThat(otherProcess.schema.findDrift()).isEmpty();
+      migrateBothSites("ALTER TABLE job ADD a");
+      assertThat(otherProcess.schema.getCatalog().getVersion()).isEqualTo(2);
+      assertThat(otherProcess.schema.findDrift()).isEmpty();
+      assertThat(otherProcess.schema.applyPendingMigrations()).isZero();
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.Clock;
+import io.syncline.core.schema.Migration;
+import io.syncline.storage.capture.EditCursor;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A replica's schema and outbox, without the merge. */
+final class TestSite implements AutoCloseable {
+  final Database database;
+  final ReplicaSchema schema;
+  final MigrationWorkflow workflow;
+  private final Outbox outbox;
+  private final Path archiveDirectory;
+
+  TestSite(Path file, int siteId) {
+    database = Database.create(file, Clock.SYSTEM);
+    database.executeScript("PRAGMA synchronous = OFF");
+    if (SchemaObject.find(database, "table", "_syncline_migration").isEmpty()) {
+      database.runInTransaction(
+          () -> {
+            ReplicaSchema.createTables(database);
+            Outbox.createTables(database);
+          });
+    }
+    schema = new ReplicaSchema(database, siteId, Clock.SYSTEM);
+    workflow = new MigrationWorkflow(schema);
+    outbox = new Outbox(database, siteId, Clock.SYSTEM);
+    archiveDirectory = file.resolveSibling("archive");
+  }
+
+  /** Plans, publishes and applies {@code sql} as headquarters does. */
+  Migration publishSql(String sql) {
+    MigrationPlan plan = workflow.planSql("test", sql);
+    publishPlan(plan);
+    return plan.migration();
+  }
+
+  Optional<Path> publishPlan(MigrationPlan plan) {
+    Optional<Path> archive = workflow.prepareToPublish(plan, archiveDirectory);
+    applyMigrations(List.of(plan.migration()));
+    return archive;
+  }
+
+  void applyMigrations(List<Migration> migrations) {
+    migrations.forEach(schema::addMigration);
+    schema.applyPendingMigrations();
+    assertThat(schema.getMigrationFailure()).isEmpty();
+    assertThat(schema.findDrift()).isEmpty();
+  }
+
+  void executeSql(String sql) {
+    database.executeScript(sql);
+  }
+
+  /** Returns each row as its comma-separated SQL literals. */
+  List<String> queryRows(String sql) {
+    return queryRows(database, sql);
+  }
+
+  static List<String> queryRows(Database database, String sql) {
+    return database.queryList(
+        sql,
+        row ->
+            IntStream.range(0, row.getColumnCount())
+                .mapToObj(index -> row.getValue(index).toString())
+                .collect(Collectors.joining(",")));
+  }
+
+  /** Returns the schema version of each unsealed edit. */
+  List<Integer> readEditVersions() {
+    List<Integer> versions = new ArrayList<>();
+    database.runInTransaction(
+        () -> {
+          outbox.reconcile(schema.getCatalog());
+          try (EditCursor cursor = outbox.readEdits(0, schema.getCatalog())) {
+            cursor.forEachRemaining(edit -> versions.add(edit.schemaVersion()));
+          }
+        });
+    return versions;
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}
