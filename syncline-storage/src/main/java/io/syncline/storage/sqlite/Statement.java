@@ -7,11 +7,11 @@ import io.syncline.core.row.Value.BlobValue;
 import io.syncline.core.row.Value.IntegerValue;
 import io.syncline.core.row.Value.RealValue;
 import io.syncline.core.row.Value.TextValue;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.Codes;
 import org.sqlite.core.CoreStatement;
@@ -164,7 +164,8 @@ public final class Statement implements AutoCloseable {
 
   /** Returns an empty string for NULL. */
   public String getString(int column) {
-    return new String(getBytes(column), StandardCharsets.UTF_8);
+    checkOpen();
+    return Objects.requireNonNullElse(nativeDatabase.column_text(pointer, column), "");
   }
 
   public Hash getHash(int column) {

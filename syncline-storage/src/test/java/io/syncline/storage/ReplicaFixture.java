@@ -1,0 +1,107 @@
+package io.syncline.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.Clock;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.schema.Migration;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.schema.MigrationPlanner;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Replicas in one directory that share a manual clock and a migration history. */
+final class ReplicaFixture implements Clock, AutoCloseable {
+  private final Path directory;
+  private final List<Migration> migrations = new ArrayList<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  private long epochMillis = 1_800_000_000_000L;
+
+  ReplicaFixture(Path directory) {
+    this.directory = directory;
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return epochMillis;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return 0;
+  }
+
+  void advanceClock(long millis) {
+    epochMillis += millis;
+  }
+
+  void publishMigration(String sql) {
+    migrations.add(MigrationPlanner.planNext(migrations, sql, this).migration());
+  }
+
+  void migrate(Replica replica) {
+    migrations.forEach(replica.getSchema()::addMigration);
+    replica.getSchema().applyPendingMigrations();
+  }
+
+  Replica createReplica() {
+    Replica replica =
+        Replica.create(directory.resolve(replicas.size() + ".db"), replicas.size() + 1, this);
+    replicas.add(replica);
+    migrate(replica);
+    return replica;
+  }
+
+  Replica joinFrom(Replica source) {
+    Path file = directory.resolve(replicas.size() + ".db");
+    source.writeSnapshot(file);
+    replicas.add(Replica.createFromSnapshot(file, replicas.size() + 1, this));
+    return replicas.get(replicas.size() - 1);
+  }
+
+  void execute(Replica replica, String sql) {
+    advanceClock(1_000);
+    replica.getDatabase().executeScript(sql);
+  }
+
+  /** Runs {@code sql} and returns the batch that it seals into. */
+  Batch commit(Replica replica, String sql) {
+    execute(replica, sql);
+    return seal(replica);
+  }
+
+  static Batch seal(Replica replica) {
+    long sequence = replica.getSealedBatches().getChainHead().sequence();
+    assertThat(replica.seal()).hasSize(1);
+    Batch batch =
+        Batch.decode(
+            replica.getSealedBatches().listBatches(sequence, 1).get(0).getEncoded().readAll());
+    BatchValidator.validateBatch(batch, replica.getSchema().getCatalog());
+    return batch;
+  }
+
+  static MergeResult merge(Replica replica, Batch... batches) {
+    return replica.merge(List.of(batches), Map.of());
+  }
+
+  static List<String> query(Replica replica, String sql) {
+    return replica
+        .getDatabase()
+        .queryList(
+            sql,
+            row ->
+                IntStream.range(0, row.getColumnCount())
+                    .mapToObj(index -> row.getValue(index).toString())
+                    .collect(Collectors.joining(",")));
+  }
+
+  @Override
+  public void close() {
+    replicas.forEach(Replica::close);
+  }
+}

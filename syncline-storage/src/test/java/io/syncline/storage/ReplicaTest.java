@@ -1,0 +1,225 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.merge;
+import static io.syncline.storage.ReplicaFixture.query;
+import static io.syncline.storage.ReplicaFixture.seal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.Value;
+import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.inspect.WriteHistory.Outcome;
+import io.syncline.storage.inspect.WriteHistory.Write;
+import io.syncline.storage.sqlite.WriterSignal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaTest {
+  private static final String SELECT_JOBS = "SELECT * FROM job ORDER BY id";
+
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica first;
+  private Replica second;
+
+  @BeforeEach
+  void createReplicas() {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, note TEXT)");
+    first = fleet.createReplica();
+    second = fleet.createReplica();
+    merge(second, fleet.commit(first, "INSERT INTO job VALUES (1, 'new', 'n')"));
+  }
+
+  @AfterEach
+  void closeReplicas() {
+    fleet.close();
+  }
+
+  @Test
+  void mergesPerColumnWithoutCapturing() {
+    Batch earlier = fleet.commit(first, "UPDATE job SET state = 'a', note = 'a'");
+    Batch later = fleet.commit(second, "UPDATE job SET state = 'b'");
+    merge(first, later);
+    merge(second, earlier);
+
+    assertThat(query(first, SELECT_JOBS)).containsExactly("1,'b','a'");
+    assertThat(second.computeDigest().hash()).isEqualTo(first.computeDigest().hash());
+    assertThat(second.getOutbox().getEditCount()).isZero();
+  }
+
+  @Test
+  void firesLocalTriggersOnly() {
+    fleet.publishMigration(
+        "CREATE TRIGGER stamp AFTER UPDATE OF state ON job BEGIN UPDATE job SET note = note || '+' WHERE id = NEW.id; END");
+    fleet.migrate(first);
+    fleet.migrate(second);
+    fleet.execute(
+        second,
+        "CREATE TABLE local_log(id); CREATE TRIGGER local_audit AFTER UPDATE ON job BEGIN INSERT INTO local_log VALUES (NEW.id); END");
+    merge(second, fleet.commit(first, "UPDATE job SET state = 'a'"));
+
+    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'a','n+'");
+    assertThat(query(second, "SELECT * FROM local_log")).containsExactly("1");
+  }
+
+  @Test
+  void revealsMergedValueWhenUnsealedEditIsRestamped() {
+    fleet.advanceClock(7_200_000);
+    fleet.execute(second, "UPDATE job SET state = 'fast', note = 'fast'");
+    second.getOutbox().recordClockRefusal(7_200_000, true);
+    fleet.advanceClock(-7_100_000);
+    merge(second, fleet.commit(first, "UPDATE job SET state = 'right'"));
+    second.getOutbox().recordClockAccepted(0);
+    merge(first, seal(second));
+
+    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'right','fast'");
+    assertThat(query(first, SELECT_JOBS)).containsExactly("1,'right','fast'");
+  }
+
+  @Test
+  void holdsBatchesUntilSchemaAndPredecessorArrive() {
+    fleet.publishMigration("ALTER TABLE job ADD COLUMN urgency INTEGER");
+    fleet.migrate(first);
+    Batch newColumn = fleet.commit(first, "UPDATE job SET urgency = 3, state = 'open'");
+    Batch successor = fleet.commit(first, "UPDATE job SET note = 'later'");
+    merge(second, successor);
+    assertThat(second.getQuarantine().listMissingPredecessors())
+        .extracting(Quarantine.MissingPredecessor::hash)
+        .containsExactly(newColumn.hash());
+    merge(second, newColumn, successor);
+
+    assertThat(second.getQuarantine().listGroups())
+        .extracting(Quarantine.Group::reason)
+        .containsExactly("predecessor", "schema_version");
+    assertThat(second.getQuarantine().listHeldEdits(1, 5))
+        .singleElement()
+        .satisfies(
+            entry ->
+                assertThat(entry.edit().values()).containsEntry("note", Value.ofText("later")));
+    assertThat(second.replay().hasProgress()).isFalse();
+    fleet.migrate(second);
+    assertThat(second.replay().getAppliedEditCount()).isEqualTo(2);
+    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'open','later',3");
+    assertThat(second.getStatus().quarantinedEditCount()).isZero();
+  }
+
+  @Test
+  void isolatesFailingBatchAndRetriesItWhenTheCauseIsGone() {
+    Replica third = fleet.createReplica();
+    fleet.execute(
+        second,
+        "CREATE TRIGGER local_guard BEFORE INSERT ON job WHEN NEW.id = 2 BEGIN SELECT RAISE(ABORT, 'no twos'); END");
+    second.merge(
+        List.of(
+            fleet.commit(first, "INSERT INTO job(id) VALUES (2)"),
+            fleet.commit(first, "INSERT INTO job(id) VALUES (3)"),
+            fleet.commit(third, "INSERT INTO job(id) VALUES (4)")),
+        Map.of(5L, 3L));
+
+    assertThat(query(second, "SELECT id FROM job")).containsExactly("1", "4");
+    assertThat(second.getAppliedVector()).containsEntry(5L, 3L);
+    assertThat(second.getQuarantine().listGroups().get(0).error()).contains("no twos");
+    assertThat(second.replay().hasProgress()).isFalse();
+    fleet.execute(second, "DROP TRIGGER local_guard");
+    second.replay();
+    assertThat(query(second, "SELECT id FROM job")).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void defersBatchFromTheFuture() {
+    fleet.advanceClock(600_000);
+    Batch early = fleet.commit(first, "UPDATE job SET state = 'early'");
+    fleet.advanceClock(-600_000);
+
+    assertThat(merge(second, early).getHeldEditCount()).isEqualTo(1);
+    assertThat(second.replay().hasProgress()).isFalse();
+    fleet.advanceClock(600_000);
+    assertThat(second.replay().getAppliedEditCount()).isEqualTo(1);
+  }
+
+  @Test
+  void appliesSuccessorOfSkippedOrPrunedBatch() {
+    Batch lost = fleet.commit(first, "UPDATE job SET state = 'lost'");
+    merge(second, fleet.commit(first, "UPDATE job SET note = 'kept'"));
+    second.skipPredecessor(first.getSiteId(), lost.hash());
+    second.replay();
+    second.pruneHistory(fleet.getEpochMillis() + 1);
+    merge(second, fleet.commit(first, "INSERT INTO job(id) VALUES (2)"));
+
+    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'new','kept'", "2,NULL,NULL");
+  }
+
+  @Test
+  void listsAndPurgesDroppedValues() {
+    Batch late = fleet.commit(first, "UPDATE job SET state = 'done', note = 'late'");
+    fleet.publishMigration("ALTER TABLE job DROP COLUMN note");
+    fleet.migrate(second);
+    merge(second, late, late);
+
+    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'done'");
+    assertThat(second.getQuarantine().listDroppedValues(0, 9))
+        .singleElement()
+        .satisfies(
+            entry -> assertThat(entry.edit().values()).containsEntry("note", Value.ofText("late")));
+    assertThat(second.getQuarantine().purgeDroppedValues(Long.MAX_VALUE)).isEqualTo(1);
+    assertThat(second.getStatus().droppedValueCount()).isZero();
+  }
+
+  @Test
+  void joinsSnapshotKeepingUnsentEditsAndOmittingLocalTables() {
+    fleet.execute(
+        first,
+        "CREATE TABLE local_secret(text); INSERT INTO local_secret VALUES ('private'); UPDATE job SET state = 'a'; INSERT INTO job(id) VALUES (2)");
+    fleet.execute(second, "UPDATE job SET note = 'unsent'");
+    Path snapshot = directory.resolve("snapshot.db");
+    first.writeSnapshot(snapshot);
+    second.mergeSnapshot(snapshot);
+    Replica joined = fleet.joinFrom(first);
+    merge(joined, seal(second));
+
+    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'a','unsent'", "2,NULL,NULL");
+    assertThat(joined.computeDigest().hash()).isEqualTo(second.computeDigest().hash());
+    assertThat(snapshot).content(StandardCharsets.ISO_8859_1).doesNotContain("private");
+  }
+
+  @Test
+  void explainsLostWrite() {
+    Batch lost = fleet.commit(first, "UPDATE job SET state = 'a', note = 'a'");
+    merge(first, fleet.commit(second, "UPDATE job SET state = 'b'"));
+    List<Write> writes =
+        first
+            .getWriteHistory()
+            .listLostWrites(first.getSiteId(), consumer -> consumer.accept(lost));
+
+    assertThat(writes)
+        .extracting(Write::column, Write::outcome, Write::winnerValue)
+        .containsExactly(
+            org.assertj.core.groups.Tuple.tuple("state", Outcome.SUPERSEDED, Value.ofText("b")));
+  }
+
+  @Test
+  void finishesInShortTransactionsWhenWriterWaits() {
+    List<Batch> batches = new ArrayList<>();
+    for (int index = 1; index <= 3; index++) {
+      batches.add(
+          fleet.commit(
+              first,
+              "WITH RECURSIVE n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 9999) INSERT INTO job SELECT i * 3 + 10 + %d, 's', i FROM n"
+                  .formatted(index)));
+    }
+    new WriterSignal(second.getDatabase().getFile(), fleet).signalWriter();
+
+    assertThat(second.getMergeBudget().pauseMillis()).isPositive();
+    assertThat(second.merge(batches, Map.of(1L, 3L)).getAppliedEditCount()).isEqualTo(30_000);
+    assertThat(second.computeDigest().hash()).isEqualTo(first.computeDigest().hash());
+    assertThat(second.getAppliedVector()).containsEntry(1L, 3L);
+  }
+}
