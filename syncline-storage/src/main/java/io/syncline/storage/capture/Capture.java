@@ -32,14 +32,13 @@ public final class Capture {
    * Replaces the generated objects with those for the live tables of {@code catalog}. A table with
    * an INTEGER PRIMARY KEY must have AUTOINCREMENT and {@link #KEY_MARKER_CHECK}.
    */
-  public static void install(
-      Database database, Catalog catalog, int siteId, List<UniqueConstraint> uniqueConstraints) {
+  public static void install(Database database, Catalog catalog, int siteId) {
     uninstall(database);
     List<String> statements = new ArrayList<>(List.of(RowTriggers.CREATE_UPDATE_SIZE_VIEW));
     List<Table> rowidTables = new ArrayList<>();
     for (Table table : catalog.getLiveTables()) {
       CapturedTable captured = CapturedTable.load(database, table);
-      statements.addAll(createObjects(database, captured, siteId, uniqueConstraints));
+      statements.addAll(createObjects(database, captured, siteId));
       if (captured.rowidKind() != RowidKind.NONE) {
         rowidTables.add(table);
       }
@@ -63,11 +62,10 @@ public final class Capture {
    * SQLite fires the newest trigger first. The generated BEFORE triggers are the oldest and the
    * AFTER triggers the newest, so that no application trigger runs between a write's two records.
    */
-  private static List<String> createObjects(
-      Database database, CapturedTable table, int siteId, List<UniqueConstraint> constraints) {
+  private static List<String> createObjects(Database database, CapturedTable table, int siteId) {
     List<String> statements = new ArrayList<>();
     List<String> beforeTriggers = new ArrayList<>();
-    List<UniqueIndex> indexes = new ArrayList<>(UniqueIndex.loadAll(database, table, constraints));
+    List<UniqueIndex> indexes = new ArrayList<>(UniqueIndex.loadAll(database, table));
     // As in SQLite, REPLACE deletes a row only after the other constraints have passed.
     indexes.sort(
         Comparator.comparing(index -> index.constraint().conflictAction().equals("replace")));

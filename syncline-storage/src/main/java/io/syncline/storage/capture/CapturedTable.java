@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.ColumnDefinition;
@@ -30,13 +31,7 @@ record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKin
   }
 
   static CapturedTable load(Database database, Table table) {
-    String sql =
-        database
-            .queryFirst(
-                "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE",
-                row -> row.getString(0),
-                table.getName())
-            .orElseThrow(() -> new IllegalStateException("missing table " + table.getName()));
+    String sql = readSql(database, "table", table.getName());
     RowidKind rowidKind =
         database
             .queryFirst(
@@ -46,6 +41,20 @@ record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKin
                 table.getName())
             .orElse(RowidKind.KEY);
     return new CapturedTable(table, TableDefinition.parse(sql), rowidKind);
+  }
+
+  static String readSql(Database database, String type, String name) {
+    return database
+        .queryFirst(
+            "SELECT sql FROM sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE",
+            row -> row.getString(0),
+            type,
+            name)
+        .orElseThrow(
+            () ->
+                new SynclineException(
+                    "%s %s was dropped or renamed outside a migration; run `syncline status` for the remedy"
+                        .formatted(type, name)));
   }
 
   /** Returns a query for a row's cells, with one parameter per key column. */

@@ -15,6 +15,9 @@ final class ExpectedRow {
   /** Values that unfinished updates tried to write. Each differed from the value at that time. */
   private final Map<Integer, Set<Value>> attemptedValues = new HashMap<>();
 
+  /** Columns in which a later write found the value of an unfinished update. */
+  private final Set<Integer> missedColumnIds = new HashSet<>();
+
   private boolean isStarted;
   private boolean exists;
   private boolean hasMissedDelete;
@@ -41,7 +44,9 @@ final class ExpectedRow {
   private void applyStart(CapturedWrite start) {
     if (start.priorValues() != null) {
       for (ColumnValue prior : start.priorValues()) {
-        if (!isAttempted(prior)) {
+        if (isAttempted(prior) && !knownValues.containsKey(prior.columnId())) {
+          missedColumnIds.add(prior.columnId());
+        } else if (!missedColumnIds.contains(prior.columnId())) {
           knownValues.putIfAbsent(prior.columnId(), prior.value());
         }
       }
@@ -67,7 +72,7 @@ final class ExpectedRow {
             stored ->
                 knownValues.containsKey(stored.columnId())
                     ? !stored.value().equals(knownValues.get(stored.columnId()))
-                    : isAttempted(stored))
+                    : isAttempted(stored) || missedColumnIds.contains(stored.columnId()))
         .toList();
   }
 

@@ -3,7 +3,6 @@ package io.syncline.storage.capture;
 import static io.syncline.storage.capture.CapturedTable.joinTerms;
 import static io.syncline.storage.capture.CapturedTable.qualifyColumn;
 import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
-import static io.syncline.storage.sqlite.Sql.quoteText;
 
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
@@ -114,17 +113,6 @@ final class RowTriggers {
 
   private List<String> appendInsertStart(List<String> keyValues, String canKeyExist) {
     List<String> body = new ArrayList<>();
-    for (Column column : keyColumns) {
-      if (table.rowidKind() == RowidKind.HIDDEN
-          && !hasConstraint(column, Constraint.Kind.NOT_NULL)) {
-        String message =
-            "NOT NULL constraint failed: %s.%s (a replicated primary key cannot be NULL)"
-                .formatted(table.table().getName(), column.name());
-        body.add(
-            "SELECT RAISE(ABORT,%s) WHERE %s IS NULL"
-                .formatted(quoteText(message), qualifyColumn("NEW", column)));
-      }
-    }
     List<String> sizes =
         table.table().getColumns().stream()
             .filter(column -> !column.isDropped())

@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
 
+import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlStatement;
@@ -20,28 +21,22 @@ record UniqueIndex(
     CapturedTable table,
     IndexDefinition definition,
     List<String> collations) {
-  /** Returns those of {@code constraints} that belong to {@code table}. */
-  static List<UniqueIndex> loadAll(
-      Database database, CapturedTable table, List<UniqueConstraint> constraints) {
-    List<UniqueIndex> indexes = new ArrayList<>();
-    database.forEachRow(
-        "SELECT name, sql FROM sqlite_schema WHERE type = 'index' AND tbl_name = ? COLLATE NOCASE",
-        row -> {
-          for (UniqueConstraint constraint : constraints) {
-            if (SqlText.isSameName(constraint.indexName(), row.getString(0))) {
-              IndexDefinition definition =
-                  IndexDefinition.parse(SqlStatement.parse(row.getString(1)));
-              List<String> collations =
-                  database.queryList(
-                      "SELECT coll FROM pragma_index_xinfo(?) WHERE key ORDER BY seqno",
-                      term -> term.getString(0),
-                      constraint.indexName());
-              indexes.add(new UniqueIndex(constraint, table, definition, collations));
-            }
-          }
-        },
-        table.table().getName());
-    return indexes;
+  static List<UniqueIndex> loadAll(Database database, CapturedTable table) {
+    return table.table().getUniqueConstraints().stream()
+        .map(constraint -> load(database, table, constraint))
+        .toList();
+  }
+
+  private static UniqueIndex load(
+      Database database, CapturedTable table, UniqueConstraint constraint) {
+    String sql = CapturedTable.readSql(database, "index", constraint.indexName());
+    List<String> collations =
+        database.queryList(
+            "SELECT coll FROM pragma_index_xinfo(?) WHERE key ORDER BY seqno",
+            term -> term.getString(0),
+            constraint.indexName());
+    return new UniqueIndex(
+        constraint, table, IndexDefinition.parse(SqlStatement.parse(sql)), collations);
   }
 
   /** Returns whether the index covers every row and has no expression. */

@@ -28,12 +28,10 @@ public final class Violations {
 
   private final Database database;
   private final Catalog catalog;
-  private final List<UniqueConstraint> uniqueConstraints;
 
-  public Violations(Database database, Catalog catalog, List<UniqueConstraint> uniqueConstraints) {
+  public Violations(Database database, Catalog catalog) {
     this.database = database;
     this.catalog = catalog;
-    this.uniqueConstraints = uniqueConstraints;
   }
 
   /** Returns up to {@code maxCount} violations by table. Rows of one clash are adjacent. */
@@ -82,7 +80,7 @@ public final class Violations {
     List<Query> queries = new ArrayList<>();
     for (Table table : catalog.getLiveTables()) {
       CapturedTable captured = CapturedTable.load(database, table);
-      UniqueIndex.loadAll(database, captured, uniqueConstraints)
+      UniqueIndex.loadAll(database, captured)
           .forEach(index -> queries.add(createUniqueQuery(index)));
       List<ForeignKeyColumn> columns = readForeignKeyColumns(table);
       for (int id : columns.stream().mapToInt(ForeignKeyColumn::id).distinct().toArray()) {

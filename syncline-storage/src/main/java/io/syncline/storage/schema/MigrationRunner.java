@@ -7,7 +7,6 @@ import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.capture.UniqueConstraint;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.List;
@@ -67,14 +66,7 @@ final class MigrationRunner {
   }
 
   void installCapture(Catalog catalog) {
-    Capture.install(database, catalog, siteId, listUniqueConstraints(catalog));
-  }
-
-  static List<UniqueConstraint> listUniqueConstraints(Catalog catalog) {
-    return catalog.getLiveTables().stream()
-        .flatMap(table -> table.getUniqueConstraints().stream())
-        .map(unique -> new UniqueConstraint(unique.indexName(), unique.conflictAction()))
-        .toList();
+    Capture.install(database, catalog, siteId);
   }
 
   void reconcileOutbox(Catalog catalog) {

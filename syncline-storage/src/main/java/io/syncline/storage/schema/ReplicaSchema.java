@@ -5,7 +5,6 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
-import io.syncline.storage.capture.UniqueConstraint;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.List;
@@ -60,11 +59,6 @@ public final class ReplicaSchema {
   /** Returns the catalog of the applied version. */
   public Catalog getCatalog() {
     return store.findMigration(getVersion()).map(Migration::getCatalog).orElse(Catalog.EMPTY);
-  }
-
-  /** Returns the UNIQUE constraints of the applied version. */
-  public List<UniqueConstraint> getUniqueConstraints() {
-    return MigrationRunner.listUniqueConstraints(getCatalog());
   }
 
   /** Returns the newest known version, applied or not. */

@@ -1,9 +1,0 @@
-package io.syncline.storage.capture;
-
-/**
- * A UNIQUE constraint other than the primary key. It is stored as a plain index, so that a merge
- * can keep duplicates, and triggers enforce it on local writes.
- *
- * @param conflictAction the keyword of its ON CONFLICT clause in lower case, "abort" by default
- */
-public record UniqueConstraint(String indexName, String conflictAction) {}

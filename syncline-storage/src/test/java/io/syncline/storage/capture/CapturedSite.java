@@ -1,0 +1,132 @@
+package io.syncline.storage.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Sql;
+import io.syncline.storage.sqlite.Statement;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A database with capture triggers and no merge, and a model that replays its edits. */
+final class CapturedSite implements AutoCloseable {
+  static final int SITE_ID = 7;
+
+  final SteppableClock clock = new SteppableClock();
+  final Database database;
+  final Outbox outbox;
+  private final ReplicaSchema schema;
+
+  CapturedSite(Path directory, String ddl) {
+    database = Database.create(directory.resolve("data.db"), clock);
+    database.executeScript("PRAGMA synchronous = OFF");
+    Outbox.createTables(database);
+    ReplicaSchema.createTables(database);
+    outbox = new Outbox(database, SITE_ID, clock);
+    schema = new ReplicaSchema(database, SITE_ID, clock);
+    migrate(ddl);
+  }
+
+  void migrate(String ddl) {
+    schema.addMigration(MigrationPlanner.planNext(schema.getMigrations(), ddl, clock).migration());
+    schema.applyPendingMigrations();
+    assertThat(schema.getMigrationFailure()).isEmpty();
+  }
+
+  Catalog getCatalog() {
+    return schema.getCatalog();
+  }
+
+  Violations createViolations() {
+    return new Violations(database, getCatalog());
+  }
+
+  void execute(String sql) {
+    database.executeScript(sql);
+  }
+
+  /** Writes as a merge does: without triggers and constraint checks. */
+  void executeAsMerge(String sql) {
+    Capture.uninstall(database);
+    execute(
+        "PRAGMA ignore_check_constraints = ON;" + sql + "; PRAGMA ignore_check_constraints = OFF");
+    Capture.install(database, getCatalog(), SITE_ID);
+  }
+
+  List<UnsealedEdit> readEdits() {
+    outbox.reconcile(getCatalog());
+    List<UnsealedEdit> edits = new ArrayList<>();
+    try (EditCursor cursor = outbox.readEdits(0, getCatalog())) {
+      cursor.forEachRemaining(edits::add);
+    }
+    return edits;
+  }
+
+  List<String> describeEdits() {
+    return readEdits().stream().map(this::describeEdit).toList();
+  }
+
+  List<String> dumpRows(String query) {
+    return dumpRows(database, query);
+  }
+
+  static List<String> dumpRows(Database source, String query) {
+    return source.queryList(query, row -> readValues(row).toString());
+  }
+
+  /** Joins all edits and compares the visible rows with the tables, by type and bytes. */
+  void assertEditsReproduceTables() {
+    List<UnsealedEdit> edits = readEdits();
+    for (Table table : getCatalog().getLiveTables()) {
+      List<RowState> rows = new ArrayList<>();
+      edits.stream()
+          .filter(edit -> edit.tableId() == table.getId())
+          .forEach(edit -> rows.add(edit.change()));
+      RowState.sortAndFold(rows);
+      rows.removeIf(row -> !row.isVisible());
+      assertThat(database.queryLong("SELECT count(*) FROM " + Sql.quoteIdentifier(table.getName())))
+          .isEqualTo(rows.size());
+      for (RowState row : rows) {
+        List<Value> stored =
+            database
+                .queryFirst(
+                    CapturedTable.createSelectRowSql(table),
+                    CapturedSite::readValues,
+                    row.key().getValues().toArray())
+                .orElseThrow();
+        assertThat(row.cells().stream().map(Cell::requireValue).toList())
+            .as("%s%s", table.getName(), row.key())
+            .isEqualTo(stored.subList(0, stored.size() - 1));
+      }
+    }
+  }
+
+  private static List<Value> readValues(Statement row) {
+    return IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toList();
+  }
+
+  private String describeEdit(UnsealedEdit edit) {
+    Table table = getCatalog().getTable(edit.tableId());
+    RowState change = edit.change();
+    String operation =
+        change.insertTime() != null ? "INSERT" : change.deleteTime() != null ? "DELETE" : "UPDATE";
+    return change.cells().stream()
+        .map(cell -> " " + table.findColumn(cell.columnId()).name() + "=" + cell.value())
+        .collect(Collectors.joining("", operation + " " + table.getName() + change.key(), ""));
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}

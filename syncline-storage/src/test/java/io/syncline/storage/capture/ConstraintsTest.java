@@ -1,0 +1,93 @@
+package io.syncline.storage.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
+
+class ConstraintsTest extends CapturedSiteTestBase {
+  private static final String METER =
+      "CREATE TABLE meter(id INTEGER PRIMARY KEY, serial TEXT COLLATE NOCASE UNIQUE, note TEXT);";
+
+  @Test
+  void reportsDuplicateWithSqlitesOwnErrorCode() {
+    createSite(METER);
+    site.execute("INSERT INTO meter VALUES(1, 's1', ''), (2, NULL, ''), (3, NULL, '')");
+    assertThatThrownBy(() -> site.execute("INSERT INTO meter(serial) VALUES('S1')"))
+        .hasMessageContainingAll("UNIQUE constraint failed", "meter.serial")
+        .cause()
+        .isInstanceOfSatisfying(
+            SQLiteException.class,
+            e -> assertThat(e.getResultCode()).isEqualTo(SQLiteErrorCode.SQLITE_CONSTRAINT_UNIQUE));
+  }
+
+  @Test
+  void appliesDeclaredConflictAction() {
+    createSite("CREATE TABLE meter(id INTEGER PRIMARY KEY, serial UNIQUE ON CONFLICT IGNORE)");
+    site.execute("INSERT INTO meter VALUES(1, 's1'), (2, 's1'), (3, 's3')");
+    assertThat(site.dumpRows("SELECT id FROM meter ORDER BY id")).containsExactly("[1]", "[3]");
+    assertRefused("INSERT OR ABORT INTO meter VALUES(2, 's1')", "meter.serial");
+  }
+
+  @Test
+  void keepsRowsOfMergedClashEditable() {
+    createSite(METER);
+    site.executeAsMerge("INSERT INTO meter VALUES(1, 's1', ''), (2, 'S1', ''), (3, 's3', '')");
+    assertThat(describeViolations())
+        .containsExactly("UNIQUE meter.serial [1] ['s1']", "UNIQUE meter.serial [2] ['S1']");
+
+    site.execute(
+        """
+        UPDATE meter SET serial = upper(serial), note = 'x';
+        INSERT INTO meter VALUES(1, 's1', 'y') ON CONFLICT(id) DO UPDATE SET serial = excluded.serial;
+        UPDATE meter SET id = 7 WHERE id = 1""");
+    assertRefused("UPDATE meter SET serial = 's1' WHERE id = 3", "meter.serial");
+    site.execute("UPDATE meter SET serial = 's2' WHERE id = 2");
+    assertThat(describeViolations()).isEmpty();
+  }
+
+  @Test
+  void listsClashesOfPartialExpressionIndex() {
+    createSite(
+        """
+        CREATE TABLE person(id INTEGER PRIMARY KEY, mail TEXT, active INT);
+        CREATE UNIQUE INDEX person_mail ON person(lower(mail)) WHERE active""");
+    site.executeAsMerge(
+        "INSERT INTO person VALUES(1, 'a', 1), (2, 'A', 1), (3, 'a', 0), (4, NULL, 1), (5, NULL, 1)");
+    assertThat(describeViolations())
+        .containsExactly(
+            "UNIQUE index 'person_mail' [1] ['a']", "UNIQUE index 'person_mail' [2] ['a']");
+    site.execute("UPDATE person SET mail = 'A' WHERE id = 1");
+    assertRefused("UPDATE person SET active = 1", "person_mail");
+  }
+
+  @Test
+  void listsOrphansAndFailedChecks() {
+    createSite(
+        """
+        CREATE TABLE job(site TEXT NOT NULL, n INT NOT NULL, PRIMARY KEY(n, site)) WITHOUT ROWID;
+        CREATE TABLE line(id INTEGER PRIMARY KEY, site, n, low, high, CHECK (low <= high),
+          FOREIGN KEY(n, site) REFERENCES job)""");
+    site.executeAsMerge(
+        """
+        INSERT INTO job VALUES('a', 1);
+        INSERT INTO line VALUES(1, 'a', '1', 1, 2), (2, 'a', 2, 1, NULL), (3, NULL, 5, 2, 1)""");
+    assertThat(describeViolations())
+        .containsExactly(
+            "FOREIGN_KEY (n, site) REFERENCES job [2] [2, 'a']", "CHECK low <= high [3] [2, 1]");
+    assertThat(site.createViolations().countViolations()).isEqualTo(2);
+    assertThat(site.createViolations().listViolations(1)).hasSize(1);
+  }
+
+  private List<String> describeViolations() {
+    return site.createViolations().listViolations(100).stream()
+        .map(
+            found ->
+                "%s %s %s %s"
+                    .formatted(found.kind(), found.constraint(), found.key(), found.values()))
+        .toList();
+  }
+}

@@ -1,0 +1,76 @@
+package io.syncline.storage.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OutboxTest extends CapturedSiteTestBase {
+  @BeforeEach
+  void createJobTable() {
+    createSite("CREATE TABLE job(id INTEGER PRIMARY KEY, a, b)");
+  }
+
+  @Test
+  void decodesEditsUnderTheirOwnSchemaVersions() {
+    site.execute("INSERT INTO job VALUES(1, 'a', 'b'), (2, 'a', 'b')");
+    site.migrate("ALTER TABLE job DROP COLUMN a; ALTER TABLE job ADD COLUMN c");
+    site.execute("INSERT INTO job VALUES(3, 'b', 'c')");
+    assertThat(site.describeEdits())
+        .contains("INSERT job[1] a='a' b='b'", "INSERT job[3] b='b' c='c'");
+    assertThat(site.readEdits()).extracting(UnsealedEdit::schemaVersion).containsExactly(1, 1, 2);
+    assertThat(site.readEdits())
+        .extracting(UnsealedEdit::isCommitPoint)
+        .containsExactly(false, true, true);
+  }
+
+  @Test
+  void keepsRemainingTimestampsAfterPartialSeal() {
+    site.execute("INSERT INTO job(id) VALUES(1), (2); UPDATE job SET a = a");
+    site.outbox.recordCommitPoint();
+    site.execute("INSERT INTO job(id) VALUES(3)");
+    List<UnsealedEdit> edits = site.readEdits();
+    UnsealedEdit sealed = edits.get(1);
+    assertThat(sealed.isCommitPoint()).isTrue();
+    try (EditCursor rest = site.outbox.readEdits(sealed.sequence(), site.getCatalog())) {
+      assertThat(rest).toIterable().containsExactly(edits.get(2));
+    }
+
+    site.outbox.removeThrough(sealed.sequence(), sealed.change().getMaxClock());
+    assertThat(site.readEdits()).containsExactly(edits.get(2));
+  }
+
+  @Test
+  void neverReusesSequenceOrClock() {
+    site.execute("INSERT INTO job(id) VALUES(1)");
+    UnsealedEdit first = site.readEdits().get(0);
+    site.outbox.removeThrough(first.sequence(), first.change().getMaxClock());
+    assertThat(site.outbox.getEditCount()).isZero();
+    assertThat(site.outbox.getLastSequence()).isEqualTo(first.sequence());
+
+    site.execute("DELETE FROM job");
+    UnsealedEdit second = site.readEdits().get(0);
+    assertThat(second.sequence()).isGreaterThan(first.sequence());
+    assertThat(second.change().getMaxClock()).isGreaterThan(first.change().getMaxClock());
+  }
+
+  @Test
+  void discardsRecordsOfWritesThatChangedNothing() {
+    site.execute("INSERT INTO job(id) VALUES(1)");
+    site.outbox.clear();
+    site.execute("UPDATE job SET a = a; INSERT OR IGNORE INTO job(id) VALUES(1)");
+    assertThat(site.readEdits()).isEmpty();
+    assertThat(site.database.queryLong("SELECT count(*) FROM _syncline_outbox")).isOne();
+  }
+
+  @Test
+  void repairsMoreRowsThanOnePassHolds() {
+    site.execute(
+        """
+        CREATE TEMP TRIGGER skip AFTER INSERT ON job BEGIN SELECT RAISE(IGNORE); END;
+        WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 60000)
+        INSERT INTO job(id) SELECT i FROM n""");
+    assertThat(site.readEdits()).hasSize(60_000);
+  }
+}

@@ -1,0 +1,44 @@
+package io.syncline.storage.capture;
+
+import io.syncline.core.Clock;
+
+/** A clock with a true time and an adjustable wall-clock error. */
+final class SteppableClock implements Clock {
+  static final long START_MILLIS = 1_800_000_000_000L;
+
+  private long trueMillis = START_MILLIS;
+  private long monotonicMillis;
+  private long errorMillis;
+
+  void advanceTime(long millis) {
+    trueMillis += millis;
+    monotonicMillis += millis;
+  }
+
+  /** Passes time while the monotonic clock stands still. */
+  void suspendMachine(long millis) {
+    trueMillis += millis;
+  }
+
+  void setError(long millis) {
+    errorMillis = millis;
+  }
+
+  long getError() {
+    return errorMillis;
+  }
+
+  long getTrueMillis() {
+    return trueMillis;
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return trueMillis + errorMillis;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return monotonicMillis * 1_000_000;
+  }
+}
