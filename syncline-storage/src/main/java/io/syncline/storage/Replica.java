@@ -172,7 +172,7 @@ public final class Replica implements AutoCloseable {
    * @param clockCheck runs after the outbox was read and before the commit; throws to cancel
    */
   public List<BatchHeader> seal(Runnable clockCheck) {
-    return outbox.getEditCount() == 0 ? List.of() : getMerger().sealEdits(clockCheck);
+    return outbox.isEmpty() ? List.of() : getMerger().sealEdits(clockCheck);
   }
 
   /** Returns how much to pass to {@link #merge}, and how long to pause after it or a replay. */

@@ -85,13 +85,18 @@ public final class ClockHistory {
   }
 
   private void addStep(ClockEvent step) {
-    if (step.amountMillis() > 0) {
-      forwardStepMillis.add(step.amountMillis());
-      addBoundary(step);
-    } else if (!isClockSlow(step.wallMillis())) {
-      addBoundary(step);
-      carriedErrorMillis = Math.max(0, carriedErrorMillis + step.amountMillis());
-      previousWallMillis = NO_TIME;
+    long amountMillis = step.amountMillis();
+    if (isClockSlow(step.wallMillis() - Math.max(0, amountMillis))) {
+      return; // The step starts or ends a slow period, whose readings are ignored too.
+    }
+    addBoundary(step);
+    if (amountMillis > 0) {
+      forwardStepMillis.add(amountMillis);
+    } else {
+      carriedErrorMillis = Math.max(0, carriedErrorMillis + amountMillis);
+    }
+    if (previousWallMillis != NO_TIME) {
+      previousWallMillis += amountMillis; // What the step leaves unexplained is still a regression.
     }
   }
 

@@ -43,10 +43,13 @@ final class ClockEvidence {
           wall_millis INTEGER NOT NULL, offset_millis INTEGER NOT NULL)""");
   }
 
-  /** Writes only if the wall clock stepped, or is behind the newest edit at the first sample. */
+  /**
+   * Writes only if the wall clock stepped, or is behind an edit that this instance has not seen.
+   */
   void recordSample() {
     long sequence = getLastSequence(); // Read first: these edits certainly precede the sample.
-    long lastEditMillis = lastSample == null ? getLastEditMillis() : 0;
+    long lastEditMillis =
+        lastSample == null || sequence != lastSampleSequence ? getLastEditMillis() : 0;
     ClockSample sample = ClockSample.read(clock);
     ClockSample previous = lastSample;
     if (previous != null && previous.measureStep(sample) != 0) {

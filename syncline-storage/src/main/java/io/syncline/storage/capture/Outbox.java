@@ -57,6 +57,11 @@ public final class Outbox {
     return clockEvidence.getLastSequence();
   }
 
+  /** Returns whether there is neither an edit nor a write for {@link #reconcile} to examine. */
+  public boolean isEmpty() {
+    return database.callInSnapshot(() -> getRemovedSequence() == getLastSequence());
+  }
+
   /** Returns the number of unsealed row-level edits. A key change counts as two. */
   public long getEditCount() {
     return database.queryLong(OutboxSql.COUNT_EDITS);
@@ -180,10 +185,7 @@ public final class Outbox {
         () -> {
           clockEvidence.clearRefusal();
           clockEvidence.recordCheck(ClockEvent.Kind.ACCEPTANCE, offsetMillis);
-          clockEvidence.removeThrough(
-              database.queryLong(
-                  "SELECT coalesce((SELECT sequence - 1 FROM %s WHERE operation <> 0 LIMIT 1), %s)"
-                      .formatted(OutboxSql.TABLE, OutboxSql.LAST_SEQUENCE)));
+          clockEvidence.removeThrough(getRemovedSequence());
         });
   }
 
@@ -203,6 +205,13 @@ public final class Outbox {
         commitPoints.openCursor(),
         new EditStamper(clockCorrections),
         siteId);
+  }
+
+  /** Returns the sequence that precedes the first record. */
+  private long getRemovedSequence() {
+    return database.queryLong(
+        "SELECT coalesce((SELECT sequence - 1 FROM %s WHERE operation <> 0 LIMIT 1), %s)"
+            .formatted(OutboxSql.TABLE, OutboxSql.LAST_SEQUENCE));
   }
 
   private void markReconciled() {

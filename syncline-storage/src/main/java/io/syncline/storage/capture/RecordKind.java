@@ -13,7 +13,7 @@ enum RecordKind {
   CONTINUATION(0),
   /** Follows an update's start: the new value, then the old one if both are zero. */
   CELL(1),
-  /** Follows an update's start: the old value of a column that SQLite may set to its default. */
+  /** Follows an update's start: the old value of a column whose change SQL cannot determine. */
   PRIOR_CELL(2),
   /** Follows an insert's start: the cells of the row that already has the key. */
   PRIOR_ROW(3),

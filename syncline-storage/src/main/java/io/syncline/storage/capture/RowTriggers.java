@@ -71,9 +71,13 @@ final class RowTriggers {
             "BEFORE UPDATE",
             "NOT " + isKeyChanged,
             appendStart(RecordKind.UPDATE_START, "NEW", "")));
-    table.table().getCellColumns().stream()
-        .filter(column -> !keyColumns.contains(column))
-        .forEach(column -> triggers.add(createCellTrigger(column)));
+    for (Column column : table.table().getCellColumns()) {
+      if (!keyColumns.contains(column)) {
+        triggers.add(createCellTrigger(column));
+      } else if (column.affinity() == Affinity.BLOB) {
+        triggers.add(createZeroKeyTrigger(column));
+      }
+    }
     return triggers;
   }
 
@@ -143,7 +147,7 @@ final class RowTriggers {
     String condition = createChangeTest(column);
     List<String> values = List.of(newValue);
     if (column.affinity() == Affinity.BLOB) {
-      condition += " OR %1$s=0 AND typeof(%1$s)='real'".formatted(newValue);
+      condition += " OR " + createRealZeroTest(newValue);
       values = List.of(newValue, "CASE %1$s WHEN 0 THEN %1$s END".formatted(oldValue));
     }
     List<String> body = new ArrayList<>();
@@ -170,6 +174,19 @@ final class RowTriggers {
         "BEFORE UPDATE OF " + quoteIdentifier(column.name()),
         condition,
         body);
+  }
+
+  /** SQL cannot see a key change from 0.0 to -0.0, so the reconciler compares the two. */
+  private String createZeroKeyTrigger(Column column) {
+    return table.createTrigger(
+        "cell_" + column.id(),
+        "BEFORE UPDATE OF " + quoteIdentifier(column.name()),
+        createRealZeroTest(qualifyColumn("NEW", column)),
+        appendCell(RecordKind.PRIOR_CELL, column, List.of(qualifyColumn("OLD", column)), ""));
+  }
+
+  private static String createRealZeroTest(String value) {
+    return "%1$s=0 AND typeof(%1$s)='real'".formatted(value);
   }
 
   /** Plain IS NOT misses changes that a collation ignores, and 1 against 1.0. */

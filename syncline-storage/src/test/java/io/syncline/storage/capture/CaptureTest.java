@@ -73,6 +73,15 @@ class CaptureTest extends CapturedSiteTestBase {
   }
 
   @Test
+  void capturesSignChangeOfZeroKey() {
+    createSite("CREATE TABLE v(id NOT NULL PRIMARY KEY)");
+    site.execute("INSERT INTO v VALUES(0.0); UPDATE v SET id = 0.0");
+    assertThat(site.describeEdits()).hasSize(1);
+    site.execute("UPDATE v SET id = -0.0");
+    assertThat(site.describeEdits()).endsWith("INSERT v[0] id=-0.0");
+  }
+
+  @Test
   void capturesEveryKeyKind() {
     createSite(
         """

@@ -32,7 +32,7 @@ class PlainSqliteComparisonTest extends CapturedSiteTestBase {
     try (Database plain = Database.createInMemory()) {
       plain.executeScript(ddl + "; PRAGMA foreign_keys = ON");
       // Without any trigger, SQLite lets a multi-row REPLACE on a self-reference leave an orphan.
-      plain.executeScript("CREATE TRIGGER no_effect BEFORE INSERT ON t BEGIN SELECT 1; END");
+      plain.executeScript("CREATE TRIGGER no_effect BEFORE UPDATE ON t BEGIN SELECT 1; END");
       site.execute("PRAGMA foreign_keys = ON");
       for (int index = 0; index < 1_500; index++) {
         String sql = generateStatement(random);

@@ -123,6 +123,19 @@ class RestampingTest {
   }
 
   @Test
+  void movesEditWhoseErrorBeganAndEndedBetweenSamples() {
+    outbox.recordClockSample();
+    clock.setError(2 * HOUR);
+    commitEdit();
+    for (long errorMillis : List.of(0L, 2 * HOUR, 0L)) {
+      clock.setError(errorMillis);
+      outbox.recordClockSample();
+    }
+
+    assertThat(sealEdits().get(0)).isLessThanOrEqualTo(trueMillis.get(0));
+  }
+
+  @Test
   void recordsStepOnceWhenTwoProcessesSample() {
     Outbox otherProcess = new Outbox(site.database, CapturedSite.SITE_ID, clock);
     clock.setError(2 * HOUR);
