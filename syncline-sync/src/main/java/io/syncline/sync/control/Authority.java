@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** Signs and stores the records that only headquarters may issue. Every method blocks. */
@@ -93,6 +94,11 @@ public final class Authority {
    * any newer record of the authority makes peers enforce the expiries before it.
    */
   long beginOperation() {
+    if (store.refreshView().getChainLength() == 0) {
+      throw new SynclineException(
+          "headquarters has lost control.db; restore a backup, or run 'syncline serve' until"
+              + " another site has connected and returned the records");
+    }
     renewCertificates();
     return Incarnation.confirmIncarnation(store, random);
   }
@@ -151,11 +157,7 @@ public final class Authority {
     return store.callInTransaction(
         view -> {
           checkNames(requests, view);
-          BitSet freeIds = findFreeIds(draftNextEntry(view, incarnation));
-          if (freeIds.cardinality() < requests.size()) {
-            throw new SynclineException(
-                "a concurrent enrolment used the reserved site ids; run the command again");
-          }
+          BitSet freeIds = selectSiteIds(view, incarnation, requests.size());
           List<CredentialsFile> files = new ArrayList<>();
           int siteId = 0;
           for (EnrolmentRequest request : requests) {
@@ -194,6 +196,25 @@ public final class Authority {
           }
           return skipped;
         });
+  }
+
+  /**
+   * Without voters a reservation would protect nothing, and could contradict chain entries that
+   * only devices still hold. The blocks are then derived from the incarnation instead.
+   */
+  private BitSet selectSiteIds(FleetView view, long incarnation, int idCount) {
+    ChainEntry.Builder entry = draftNextEntry(view, incarnation);
+    RandomGenerator blockSequence = new SplittableRandom(incarnation);
+    BitSet freeIds = findFreeIds(entry);
+    while (freeIds.cardinality() < idCount) {
+      if (!view.getVoterIds().isEmpty()) {
+        throw new SynclineException(
+            "a concurrent enrolment used the reserved site ids; run the command again");
+      }
+      SiteIdBlocks.reserveBlocks(entry, idCount - freeIds.cardinality(), blockSequence);
+      freeIds = findFreeIds(entry);
+    }
+    return freeIds;
   }
 
   private SiteIdentity findRequiredSite(String name) {

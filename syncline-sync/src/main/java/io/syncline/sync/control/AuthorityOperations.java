@@ -86,6 +86,10 @@ public final class AuthorityOperations {
     ChainPublisher.Change reservation =
         (entry, view) -> {
           authority.checkNames(requests, view);
+          if (entry.getVoterIdsCount() == 0
+              && view.getChainHead().getIncarnation() != incarnation) {
+            return false; // A restored headquarters without voters enrols without a reservation.
+          }
           int missingCount = requests.size() - authority.findFreeIds(entry).cardinality();
           SiteIdBlocks.reserveBlocks(entry, missingCount, environment.getRandom());
           return missingCount > 0;

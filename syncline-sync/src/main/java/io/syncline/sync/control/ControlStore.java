@@ -45,29 +45,15 @@ public final class ControlStore implements AutoCloseable {
     this.view = new FleetView(identityFile.credentials());
   }
 
-  /** Creates a store that holds the site's own enrolment. */
-  public static ControlStore create(Path file, CredentialsFile identityFile, Clock clock) {
-    try (Database database = Database.create(file, clock)) {
-      database.runInTransaction(
-          () -> {
-            RecordTable.createTable(database);
-            database.executeScript(
-                "CREATE TABLE local_state(name TEXT PRIMARY KEY, value BLOB NOT NULL);"
-                    + "PRAGMA user_version = "
-                    + FORMAT_VERSION);
-            byte[] enrolment = identityFile.enrolmentRecord().toByteArray();
-            new RecordTable(database).appendRecord(ControlRecord.decodeRecord(enrolment));
-          });
-    }
-    return open(file, identityFile, clock);
-  }
-
+  /** Opens a store. A missing one starts with the site's own enrolment; peers supply the rest. */
   public static ControlStore open(Path file, CredentialsFile identityFile, Clock clock) {
-    Database database = Database.open(file, clock);
+    Database database = Database.create(file, clock);
     try {
-      int version = (int) database.queryLong("PRAGMA user_version");
-      FileFailures.checkFormatVersion(file, version, FORMAT_VERSION);
       ControlStore store = new ControlStore(database, identityFile);
+      if (store.readFormatVersion() == 0) {
+        database.runInTransaction(store::createTables);
+      }
+      FileFailures.checkFormatVersion(file, store.readFormatVersion(), FORMAT_VERSION);
       store.refreshView();
       return store;
     } catch (RuntimeException e) {
@@ -210,6 +196,19 @@ public final class ControlStore implements AutoCloseable {
               .formatted(getDirectory(), getIdentity()));
     }
     return authority;
+  }
+
+  private int readFormatVersion() {
+    return (int) database.queryLong("PRAGMA user_version");
+  }
+
+  private void createTables() {
+    if (readFormatVersion() == 0) { // Another process may have created them meanwhile.
+      RecordTable.createTable(database);
+      database.execute("CREATE TABLE local_state(name TEXT PRIMARY KEY, value BLOB NOT NULL)");
+      database.execute("PRAGMA user_version = " + FORMAT_VERSION);
+      table.appendRecord(ControlRecord.decodeRecord(identityFile.enrolmentRecord().toByteArray()));
+    }
   }
 
   private static boolean isFromUnknownDepot(ControlRecord record, FleetView view) {

@@ -37,8 +37,8 @@ final class SiteIdBlocks {
   }
 
   /**
-   * Adds blocks for {@code idCount} more ids to {@code entry}. They are chosen at random because a
-   * fleet without depots has no voter that remembers a lost reservation.
+   * Adds blocks for {@code idCount} more ids to {@code entry}. They are chosen at random, which
+   * makes a clash unlikely even where no voter remembers a lost reservation.
    */
   static void reserveBlocks(ChainEntry.Builder entry, int idCount, RandomGenerator random) {
     BitSet reserved = decodeBlocks(entry.getReservedIdBlocks());

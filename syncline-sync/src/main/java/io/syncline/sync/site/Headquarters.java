@@ -62,7 +62,7 @@ public final class Headquarters {
         applyMigrations(replica.getSchema(), migrations);
       }
       try (ControlStore store =
-          ControlStore.create(setup.getLayout().getControlFile(), identity, clock)) {
+          ControlStore.open(setup.getLayout().getControlFile(), identity, clock)) {
         Authority.startChain(store, migrations, clock, random);
       }
       return setup.commitSite(identity, clock);

@@ -36,9 +36,7 @@ public final class Site implements AutoCloseable {
       throw new SynclineException(directory + " is not a Syncline site: " + findRemedy(layout));
     }
     CredentialsFile identity = CredentialsFile.read(layout.getIdentityFile());
-    if (!Files.exists(layout.getControlFile())) { // The records come back from any peer.
-      return new Site(layout, clock, ControlStore.create(layout.getControlFile(), identity, clock));
-    }
+
     return new Site(layout, clock, ControlStore.open(layout.getControlFile(), identity, clock));
   }
 

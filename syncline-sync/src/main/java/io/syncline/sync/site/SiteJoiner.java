@@ -35,7 +35,7 @@ public final class SiteJoiner {
     this.setup = SiteSetup.beginSetup(directory);
     this.layout = setup.getLayout();
     try {
-      this.store = ControlStore.create(layout.getControlFile(), identity, environment.getClock());
+      this.store = ControlStore.open(layout.getControlFile(), identity, environment.getClock());
     } catch (RuntimeException e) {
       setup.close();
       throw e;

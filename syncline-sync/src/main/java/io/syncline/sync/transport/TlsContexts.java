@@ -36,7 +36,7 @@ final class TlsContexts {
   synchronized SslContext getContext(Credentials credentials) {
     if (cachedContext == null || !credentials.equals(cachedCredentials)) {
       try {
-        cachedContext = buildContext(credentials);
+        cachedContext = buildContext(credentials, isServer, loadProvider());
       } catch (GeneralSecurityException | SSLException e) {
         throw new SynclineException("cannot use the " + credentials + " for TLS: " + e, e);
       }
@@ -45,7 +45,7 @@ final class TlsContexts {
     return cachedContext;
   }
 
-  private SslContext buildContext(Credentials credentials)
+  static SslContext buildContext(Credentials credentials, boolean isServer, SslProvider provider)
       throws GeneralSecurityException, SSLException {
     PrivateKey key =
         KeyFactory.getInstance("EC")
@@ -62,7 +62,7 @@ final class TlsContexts {
                 .keyManager(key, certificate)
                 .endpointIdentificationAlgorithm(null);
     return builder
-        .sslProvider(loadProvider())
+        .sslProvider(provider)
         .protocols("TLSv1.3")
         .trustManager(new FleetTrustManager(credentials.authorityKey()))
         .build();

@@ -1,0 +1,98 @@
+package io.syncline.sync.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.storage.Replica;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BackupTest extends ControlFleetFixture {
+  private Path backupFile;
+
+  @BeforeEach
+  void createBackup() {
+    headquarters.publishMigration(ControlFleet.CREATE_JOB);
+    headquarters.executeSql("INSERT INTO job VALUES (1, randomblob(100000))");
+    backupFile = fleet.createBackup(headquarters.startServing(), "hq.backup");
+  }
+
+  @Test
+  void restoresRowsUnsentEditsAndAuthority() {
+    ControlNode restored = fleet.restoreNode(backupFile, "restored");
+    assertThat(restored.queryLong("SELECT length(body) FROM job")).isEqualTo(100_000);
+    try (Replica replica = restored.site.openReplica()) {
+      assertThat(replica.getStatus().pendingEditCount()).isEqualTo(1);
+    }
+    restored.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
+    assertThat(restored.getView().getSchemaVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void excludesOpenTransaction() {
+    try (Replica replica = headquarters.site.openReplica()) {
+      replica.getDatabase().executeScript("BEGIN IMMEDIATE; INSERT INTO job VALUES (2, NULL)");
+      fleet.createBackup(headquarters, "hq.backup");
+      replica.getDatabase().executeScript("COMMIT");
+    }
+    assertThat(fleet.restoreNode(backupFile, "restored").queryLong("SELECT count(*) FROM job"))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void restoresOverStoppedSiteAndKeepsReplacedFiles() {
+    headquarters.executeSql("INSERT INTO job VALUES (2, NULL)");
+    assertThatThrownBy(() -> fleet.restoreNode(backupFile, "hq")).hasMessageContaining("in use");
+    fleet.closeNode(headquarters);
+    assertThat(fleet.restoreNode(backupFile, "hq").queryLong("SELECT count(*) FROM job")).isOne();
+    ControlNode replaced = fleet.openNode(root.resolve("hq/replaced-1"), fleet.clock);
+    assertThat(replaced.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
+  }
+
+  @Test
+  void refusesToRestoreOverAnotherSite() {
+    fleet.closeNode(fleet.addDevice("laptop", headquarters));
+    assertThatThrownBy(() -> fleet.restoreNode(backupFile, "laptop"))
+        .hasMessageContaining("another site");
+    assertThat(fleet.openNode(root.resolve("laptop"), fleet.clock).site.hasDatabase()).isTrue();
+  }
+
+  @Test
+  void refusesToOverwriteOwnDatabase() {
+    assertThatThrownBy(() -> fleet.createBackup(headquarters, "hq/data.db"))
+        .hasMessageContaining("is a file of the site");
+  }
+
+  @Test
+  void refusesDamagedBackupAndCreatesNothing() throws IOException {
+    byte[] content = Files.readAllBytes(backupFile);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int attempt = 0; attempt < 20; attempt++) {
+      int index = attempt < 4 ? content.length - 1 - attempt : random.nextInt(30, content.length);
+      byte[] flipped = content.clone();
+      flipped[index] ^= 0x10;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(content, index))) {
+        Files.write(backupFile, damaged);
+        assertThatThrownBy(() -> fleet.restoreNode(backupFile, "restored"))
+            .hasMessageContaining("truncated or corrupt");
+        assertThat(root.resolve("restored")).doesNotExist();
+      }
+    }
+  }
+
+  @Test
+  void refusesOtherFilesAndNewerFormat() throws IOException {
+    Files.writeString(backupFile, "syncline-snapshot 1\n");
+    assertThatThrownBy(() -> fleet.restoreNode(backupFile, "restored"))
+        .hasMessageContaining("not a Syncline backup");
+    Files.writeString(backupFile, "syncline-backup 2\n");
+    assertThatThrownBy(() -> fleet.restoreNode(backupFile, "restored"))
+        .hasMessageContaining("upgrade Syncline");
+  }
+}

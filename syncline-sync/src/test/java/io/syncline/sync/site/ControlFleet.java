@@ -1,0 +1,108 @@
+package io.syncline.sync.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.Clock;
+import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.transport.NettyRuntime;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** A fleet of {@link ControlNode}s on loopback sockets. */
+public final class ControlFleet implements AutoCloseable {
+  public static final String CREATE_JOB = "CREATE TABLE job(id INTEGER PRIMARY KEY, body BLOB)";
+  private static final long TIMEOUT_SECONDS = 90;
+
+  public final AdjustableClock clock = new AdjustableClock();
+  public final ControlNode headquarters;
+  private final Path root;
+  private final NettyRuntime runtime = new NettyRuntime(2);
+  private final List<ControlNode> nodes = new ArrayList<>();
+
+  public ControlFleet(Path root) {
+    this.root = root;
+    Environment environment = createEnvironment(clock);
+    Headquarters.init(root.resolve("hq"), "hq", null, clock, environment.getRandom()).close();
+    headquarters = openNode(root.resolve("hq"), clock);
+  }
+
+  public static <T> T awaitResult(CompletableFuture<T> future) {
+    return Futures.awaitResult(future.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS));
+  }
+
+  public static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("timeout").isNegative();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+    }
+  }
+
+  public Environment createEnvironment(Clock nodeClock) {
+    return runtime.createEnvironment(nodeClock);
+  }
+
+  public ControlNode openNode(Path directory, Clock nodeClock) {
+    ControlNode node =
+        new ControlNode(Site.open(directory, nodeClock), createEnvironment(nodeClock));
+    nodes.add(node);
+    return node;
+  }
+
+  public void closeNode(ControlNode node) {
+    node.runOnLoop(node.getService()::close);
+    node.site.close();
+    nodes.remove(node);
+  }
+
+  public CredentialsFile enrollSite(String name, Role role, Address... addresses) {
+    List<EnrolmentRequest> requests = List.of(new EnrolmentRequest(name, role));
+    return awaitResult(headquarters.getHeadquarters().enroll(requests, List.of(addresses))).get(0);
+  }
+
+  public ControlNode joinSite(CredentialsFile credentials, JoinOptions options) {
+    Path directory = root.resolve(credentials.getIdentity().name());
+    awaitResult(SiteJoiner.join(createEnvironment(clock), directory, credentials, options)).close();
+    return openNode(directory, clock);
+  }
+
+  public ControlNode addDevice(String name, ControlNode depot) {
+    return joinSite(enrollSite(name, Role.DEVICE, depot.getAddress()), JoinOptions.DEFAULT);
+  }
+
+  /** Adds a depot through the serving headquarters, and waits until it is a voter. */
+  public ControlNode addVoter(String name) {
+    CredentialsFile credentials = enrollSite(name, Role.DEPOT, headquarters.getAddress());
+    ControlNode depot = joinSite(credentials, JoinOptions.DEFAULT).startServing();
+    depot.exchangeWith(headquarters);
+    waitUntil(() -> depot.getView().getVoterIds().contains(depot.getSiteId()));
+    return depot;
+  }
+
+  public Path createBackup(ControlNode node, String fileName) {
+    Backup.create(node.site, root.resolve(fileName));
+    return root.resolve(fileName);
+  }
+
+  public ControlNode restoreNode(Path backupFile, String directoryName) {
+    Backup.restore(root.resolve(directoryName), backupFile, clock);
+    return openNode(root.resolve(directoryName), clock);
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(node -> node.runOnLoop(node.getService()::close));
+    runtime.close();
+    nodes.forEach(node -> node.site.close());
+  }
+}

@@ -1,0 +1,149 @@
+package io.syncline.sync.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.SynclineException;
+import io.syncline.storage.Replica;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.runtime.TransportException.Reason;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class JoinTest extends ControlFleetFixture {
+  @BeforeEach
+  void createRows() {
+    headquarters.publishMigration(ControlFleet.CREATE_JOB);
+    headquarters.executeSql("INSERT INTO job VALUES (1, randomblob(3000000)), (2, x'00')");
+    headquarters.startServing();
+  }
+
+  @Test
+  void joinsWithRowsAndRecordsOfDepot() {
+    ControlNode laptop = fleet.addDevice("laptop", headquarters);
+    assertThat(laptop.queryLong("SELECT sum(length(body)) FROM job")).isEqualTo(3_000_001);
+    assertThat(laptop.getView().getSchemaVersion()).isEqualTo(1);
+    assertThat(root.resolve("laptop/setup.incomplete")).doesNotExist();
+    try (Replica replica = laptop.site.openReplica()) {
+      assertThat(replica.getSiteId()).isEqualTo(laptop.getSiteId());
+      assertThat(replica.getStatus().pendingEditCount()).isZero();
+    }
+  }
+
+  @Test
+  void joinsWithRowsWrittenAfterPreviousJoin() {
+    fleet.addDevice("first", headquarters);
+    headquarters.executeSql("INSERT INTO job VALUES (3, NULL)");
+    assertThat(fleet.addDevice("second", headquarters).queryLong("SELECT count(*) FROM job"))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void joinsAtDepotThatHasNotHeardOfEnrolment() {
+    ControlNode depot = fleet.addVoter("depot");
+    headquarters.stopServing();
+    CredentialsFile credentials =
+        fleet.enrollSite("laptop", Role.DEVICE, headquarters.getAddress(), depot.getAddress());
+    assertThat(depot.site.getControlStore().findSite("laptop")).isEmpty();
+    ControlNode laptop = fleet.joinSite(credentials, JoinOptions.DEFAULT);
+    assertThat(laptop.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
+    assertThat(depot.site.getControlStore().findSite("laptop")).isPresent();
+  }
+
+  @Test
+  void pinsBeforeMigrating() {
+    headquarters.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
+    CredentialsFile credentials = enrollLaptop();
+    ControlNode laptop =
+        fleet.joinSite(credentials, new JoinOptions(1, null, TransferProgress.NONE));
+    try (Replica replica = laptop.site.openReplica()) {
+      assertThat(replica.getSchema().getVersion()).isEqualTo(1);
+      assertThat(replica.getSchema().getLatestVersion()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void refusesPinBelowSnapshot() {
+    headquarters.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
+    headquarters.executeSql("SELECT 1");
+    CredentialsFile credentials = enrollLaptop();
+    assertThatThrownBy(
+            () -> fleet.joinSite(credentials, new JoinOptions(1, null, TransferProgress.NONE)))
+        .isInstanceOf(SynclineException.class)
+        .hasMessageContaining("version");
+    assertThat(root.resolve("laptop")).doesNotExist();
+  }
+
+  @Test
+  void reportsUnreachableDepotAndCreatesNothing() {
+    CredentialsFile credentials = enrollLaptop();
+    headquarters.stopServing();
+    assertThatThrownBy(() -> fleet.joinSite(credentials, JoinOptions.DEFAULT))
+        .isInstanceOfSatisfying(
+            TransportException.class,
+            failure -> assertThat(failure.getReason()).isEqualTo(Reason.UNREACHABLE))
+        .hasMessageContaining(headquarters.getAddress().toString());
+    assertThat(root.resolve("laptop")).doesNotExist();
+  }
+
+  @Test
+  void refusesCredentialsOfAnotherFleetAndCreatesNothing() {
+    try (ControlFleet other = new ControlFleet(root.resolve("other"))) {
+      CredentialsFile foreign = other.enrollSite("laptop", Role.DEVICE, headquarters.getAddress());
+      assertThatThrownBy(() -> fleet.joinSite(foreign, JoinOptions.DEFAULT))
+          .hasMessageContaining("not issued by this fleet's authority");
+    }
+    assertThat(root.resolve("laptop")).doesNotExist();
+    assertThat(headquarters.site.getControlStore().listSites()).hasSize(1);
+  }
+
+  @Test
+  void joinsFromSnapshotFileWithoutDepot() {
+    JoinOptions options = exportSnapshot();
+    CredentialsFile credentials = enrollLaptop();
+    headquarters.stopServing();
+    ControlNode laptop = fleet.joinSite(credentials, options);
+    assertThat(laptop.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
+    assertThat(laptop.getView().getSchemaVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesSnapshotFileOfAnotherFleet() {
+    JoinOptions options = exportSnapshot();
+    try (ControlFleet other = new ControlFleet(root.resolve("other"))) {
+      CredentialsFile foreign = other.enrollSite("laptop", Role.DEVICE);
+      assertThatThrownBy(() -> fleet.joinSite(foreign, options))
+          .hasMessageContaining("another fleet");
+    }
+    assertThat(root.resolve("laptop")).doesNotExist();
+  }
+
+  @Test
+  void replacesLostDatabaseOfDepotFromSnapshot() throws IOException {
+    ControlNode depot = fleet.addVoter("depot");
+    Files.delete(depot.site.getDatabaseFile());
+    assertThatThrownBy(depot.site::openReplica).hasMessageContaining("is missing");
+    Connection connection = depot.connectTo(headquarters);
+    Path file = depot.site.getSnapshotDownloadFile();
+    depot.site.installSnapshot(
+        depot.runOperation(
+            () -> depot.getService().downloadSnapshot(connection, file, TransferProgress.NONE)));
+    assertThat(depot.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
+  }
+
+  private CredentialsFile enrollLaptop() {
+    return fleet.enrollSite("laptop", Role.DEVICE, headquarters.getAddress());
+  }
+
+  private JoinOptions exportSnapshot() {
+    SnapshotFile.export(headquarters.site, root.resolve("image.snapshot"));
+    return new JoinOptions(null, root.resolve("image.snapshot"), TransferProgress.NONE);
+  }
+}

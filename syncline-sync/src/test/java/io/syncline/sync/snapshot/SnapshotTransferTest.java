@@ -1,0 +1,156 @@
+package io.syncline.sync.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import io.syncline.core.SynclineException;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.site.ControlFleet;
+import io.syncline.sync.site.ControlFleetFixture;
+import io.syncline.sync.site.ControlNode;
+import io.syncline.sync.snapshot.SnapshotProto.Chunk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTransferTest extends ControlFleetFixture {
+  private static final int CONTENT_BYTES = 60 * ChunkedFile.CHUNK_BYTES + 123;
+
+  private final byte[] content = new byte[CONTENT_BYTES];
+  private final AtomicInteger buildCount = new AtomicInteger();
+  private ControlNode laptop;
+  private SnapshotServer server;
+  private Path target;
+
+  @BeforeEach
+  void serveContent() {
+    new SplittableRandom(1).nextBytes(content);
+    laptop = fleet.addDevice("laptop", headquarters.startServing());
+    target = laptop.site.getSnapshotDownloadFile();
+    serveSnapshots(this::writeContent);
+  }
+
+  @Test
+  void resumesInterruptedTransferWithoutRebuilding() {
+    Connection interrupted = laptop.connectTo(headquarters);
+    TransferProgress interruption =
+        (doneByteCount, totalByteCount) -> {
+          if (doneByteCount > totalByteCount / 2) {
+            interrupted.close();
+          }
+        };
+    assertThatThrownBy(() -> download(interrupted, interruption))
+        .isInstanceOf(TransportException.class);
+    assertThat(downloadAndCountBytes()).isLessThan(CONTENT_BYTES * 6L / 10);
+    assertThat(buildCount).hasValue(1);
+  }
+
+  @Test
+  void fetchesOnlyChunksThatDifferFromExistingFile() throws IOException {
+    byte[] damaged = Arrays.copyOf(content, CONTENT_BYTES + 5000);
+    damaged[7 * ChunkedFile.CHUNK_BYTES] ^= 1;
+    Files.createDirectories(target.getParent());
+    Files.write(target, damaged);
+    assertThat(downloadAndCountBytes()).isLessThan(2L * ChunkedFile.CHUNK_BYTES);
+  }
+
+  @Test
+  void compressesChunks() {
+    Arrays.fill(content, (byte) 7);
+    assertThat(downloadAndCountBytes()).isLessThan(CONTENT_BYTES / 100);
+  }
+
+  @Test
+  void buildsAgainAfterInvalidationAndDeletesUnusedFiles() {
+    downloadAndCountBytes();
+    content[0] ^= 1;
+    headquarters.runOnLoop(server::invalidateSnapshot);
+    downloadAndCountBytes();
+    assertThat(buildCount).hasValue(2);
+    headquarters.runOnLoop(server::invalidateSnapshot);
+    ControlFleet.waitUntil(() -> root.resolve("served").toFile().list().length == 0);
+  }
+
+  @Test
+  void servesOthersWhilePeerStalls() {
+    Connection stalled = laptop.connectTo(headquarters);
+    CompletableFuture<Void> isStalled = new CompletableFuture<>();
+    TransferProgress stall =
+        (doneByteCount, totalByteCount) -> {
+          stalled.setReadPaused(true);
+          isStalled.complete(null);
+        };
+    CompletableFuture<Path> stalledDownload =
+        laptop.callOnLoop(
+            () -> laptop.getService().downloadSnapshot(stalled, root.resolve("stalled"), stall));
+    ControlFleet.awaitResult(isStalled);
+    downloadAndCountBytes();
+    assertThat(stalledDownload).isNotDone();
+  }
+
+  @Test
+  void reportsFailureOfSnapshotWriter() {
+    serveSnapshots(
+        file -> {
+          throw new SynclineException("the disk is full");
+        });
+    assertThatThrownBy(this::downloadAndCountBytes).hasMessageContaining("the disk is full");
+    assertThat(target).doesNotExist();
+  }
+
+  @Test
+  void refusesChunkThatIsOversizedOrHasAnotherHash() {
+    ChunkedFile file = ChunkedFile.openForWriting(target, 10);
+    for (int length : List.of(10, 1 << 24)) {
+      ByteString compressed = ByteString.copyFrom(Zstd.compress(new byte[length]));
+      Chunk chunk = Chunk.newBuilder().setCompressedBytes(compressed).build();
+      assertThatThrownBy(() -> file.writeChunk(chunk, ByteString.copyFrom(new byte[16])))
+          .isInstanceOf(MalformedDataException.class);
+    }
+    file.closeFile();
+    assertThat(target).isEmptyFile();
+  }
+
+  private void serveSnapshots(Consumer<Path> writer) {
+    server = new SnapshotServer(headquarters.environment, root.resolve("served"), writer);
+    headquarters.runOnLoop(() -> headquarters.getService().serveSnapshots(server));
+  }
+
+  private void writeContent(Path file) {
+    buildCount.incrementAndGet();
+    try {
+      Files.write(file, content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void download(Connection connection, TransferProgress progress) {
+    laptop.runOperation(() -> laptop.getService().downloadSnapshot(connection, target, progress));
+  }
+
+  private long downloadAndCountBytes() {
+    Connection connection = laptop.connectTo(headquarters);
+    download(connection, TransferProgress.NONE);
+    try {
+      assertThat(Arrays.mismatch(Files.readAllBytes(target), content)).isEqualTo(-1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    laptop.runOnLoop(connection::close);
+    return laptop.callOnLoop(connection::getReceivedByteCount);
+  }
+}
