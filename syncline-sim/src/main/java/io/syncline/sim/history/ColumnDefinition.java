@@ -1,0 +1,18 @@
+package io.syncline.sim.history;
+
+import io.syncline.sim.model.SqlValue;
+
+/**
+ * A stored column of a generated table.
+ *
+ * @param id the generator's permanent id, which is unrelated to the id that a replica assigns
+ */
+record ColumnDefinition(int id, String name, ColumnType type, SqlValue defaultValue) {
+  ColumnDefinition withName(String newName) {
+    return new ColumnDefinition(id, newName, type, defaultValue);
+  }
+
+  String quoteName() {
+    return SqlText.quoteIdentifier(name);
+  }
+}

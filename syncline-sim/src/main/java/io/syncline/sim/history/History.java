@@ -1,0 +1,44 @@
+package io.syncline.sim.history;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The input of one property test run.
+ *
+ * @param siteCount the number of sites at the start; clones and joins add more
+ */
+record History(long seed, int siteCount, List<Step> steps) {
+  /** Consecutive seeds share a schema, because planning its migrations is the costliest part. */
+  static final int SEEDS_PER_SCHEMA = 4;
+
+  private static final List<Step.Kind> WEIGHTED_KINDS =
+      Arrays.stream(Step.Kind.values())
+          .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())
+          .toList();
+
+  static History generateHistory(long seed) {
+    RandomSource random = new RandomSource(seed);
+    int siteCount = random.nextBoolean(70) ? 2 : 3;
+    List<Step> steps = new ArrayList<>();
+    for (int remaining = random.nextInt(15, 50); remaining > 0; remaining--) {
+      steps.add(
+          new Step(
+              random.chooseElement(WEIGHTED_KINDS),
+              random.nextInt(0, 59),
+              random.nextBoolean(55) ? 1 : random.nextInt(2, 6),
+              random.nextSeed()));
+    }
+    return new History(seed, siteCount, List.copyOf(steps));
+  }
+
+  long getSchemaSeed() {
+    return Math.floorDiv(seed, SEEDS_PER_SCHEMA);
+  }
+
+  History withSteps(List<Step> newSteps) {
+    return new History(seed, siteCount, List.copyOf(newSteps));
+  }
+}

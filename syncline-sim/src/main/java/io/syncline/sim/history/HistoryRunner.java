@@ -1,0 +1,256 @@
+package io.syncline.sim.history;
+
+import io.syncline.sim.history.HistoryLog.Counter;
+import io.syncline.sim.model.Edit;
+import io.syncline.sim.model.EditTime;
+import io.syncline.storage.capture.Outbox;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Executes the steps of one history, then delivers everything and checks convergence. */
+final class HistoryRunner {
+  private static final int MAX_SITE_COUNT = 5;
+  private static final long CLOCK_ERROR_MILLIS = Duration.ofHours(2).toMillis();
+
+  /** Accepted clock errors: any two differ by less than the limit on skew. */
+  private static final List<Long> SKEWS_MILLIS = List.of(0L, 0L, 0L, 2L, -500L, 90_000L, -90_000L);
+
+  private final PublishedSchema schema;
+  private final Path directory;
+  private final HistoryLog log;
+  private final List<ModeledSite> sites = new ArrayList<>();
+  private final ReceivedBatches allBatches = new ReceivedBatches();
+  private final Map<EditTime, Edit> sealedEditsByTime = new HashMap<>();
+  private final AtomicLong elapsedMillis = new AtomicLong();
+  private int fileCount;
+
+  private HistoryRunner(PublishedSchema schema, Path directory, HistoryLog log) {
+    this.schema = schema;
+    this.directory = directory;
+    this.log = log;
+  }
+
+  /** Throws if a replica fails or differs from the model. Replaces all files in the directory. */
+  static void runHistory(History history, PublishedSchema schema, Path directory, HistoryLog log) {
+    Directories.createEmptyDirectory(directory);
+    log.addCount(Counter.HISTORIES, 1);
+    schema.getAdoptedEdits().forEach(edit -> log.addTraceLine("-- adopted " + edit.values()));
+    HistoryRunner runner = new HistoryRunner(schema, directory, log);
+    try {
+      RandomSource random = new RandomSource(~history.seed());
+      for (int index = 0; index < history.siteCount(); index++) {
+        runner.joinSite(schema.getInitialSnapshot(), random);
+      }
+      history.steps().forEach(runner::runStep);
+      runner.convergeSites(random);
+    } finally {
+      runner.sites.forEach(ModeledSite::close);
+    }
+  }
+
+  private void runStep(Step step) {
+    RandomSource random = new RandomSource(step.seed());
+    elapsedMillis.addAndGet(random.chooseElement(List.of(0, 0, 1, 3, 700, 60_000)));
+    ModeledSite site = sites.get(step.siteIndex() % sites.size());
+    switch (step.kind()) {
+      case TRANSACTION -> runTransaction(site, random, step.size());
+      case SEAL -> sealEdits(site);
+      case DELIVER ->
+          deliverBatches(site, random.chooseSubset(allBatches.getBatches(), 60), random);
+      case SYNC -> {
+        sealEdits(site);
+        deliverBatches(site, allBatches.getBatches(), random);
+      }
+      case MIGRATE ->
+          migrateSite(
+              site,
+              random.nextBoolean(40)
+                  ? schema.getLatestVersion()
+                  : Math.min(schema.getLatestVersion(), site.getVersion() + 1));
+      case REPLAY -> compareSite(site);
+      case PIN -> pinSite(site, random);
+      case CLONE -> cloneSite(site, random);
+      case MERGE_SNAPSHOT -> mergeSnapshot(site, sites.get(random.nextInt(0, 59) % sites.size()));
+      case JOIN -> joinFromSite(site, random);
+      case REOPEN -> {
+        traceAction(site, "reopen");
+        site.reopenAfter(() -> {});
+      }
+      case STEP_CLOCK -> stepClock(site, random);
+    }
+  }
+
+  private void runTransaction(ModeledSite site, RandomSource random, int statementCount) {
+    traceAction(site, "write at version " + site.getVersion());
+    site.runTransaction(random, statementCount);
+  }
+
+  /** A site with a fast clock is refused instead, and keeps its edits unsealed. */
+  private void sealEdits(ModeledSite site) {
+    if (hasFastClock(site)) {
+      traceAction(site, "clock refusal");
+      site.getReplica().getOutbox().recordClockRefusal(site.getClock().getErrorMillis(), true);
+      return;
+    }
+    traceAction(site, "seal");
+    List<SealedBatch> batches = site.sealEdits();
+    allBatches.addBatches(batches);
+    for (SealedBatch batch : batches) {
+      for (Edit edit : batch.edits()) {
+        Edit other = sealedEditsByTime.put(edit.time(), edit);
+        log.addCountIf(
+            Counter.CONFLICTS_WITH_EQUAL_TIMESTAMPS,
+            other != null && other.rowId().equals(edit.rowId()) && !other.equals(edit));
+      }
+    }
+  }
+
+  /** Delivers the batches shuffled and partly duplicated, in one or two merges. */
+  private void deliverBatches(ModeledSite site, List<SealedBatch> batches, RandomSource random) {
+    boolean compares = random.nextBoolean(80);
+    List<SealedBatch> delivery = new ArrayList<>(batches);
+    delivery.addAll(random.chooseSubset(batches, 15));
+    delivery = random.nextBoolean(70) ? random.shuffleElements(delivery) : delivery;
+    int splitIndex = random.nextBoolean(70) ? 0 : random.nextInt(0, delivery.size());
+    for (List<SealedBatch> part :
+        List.of(delivery.subList(0, splitIndex), delivery.subList(splitIndex, delivery.size()))) {
+      if (!part.isEmpty()) {
+        traceAction(site, "merge " + part);
+        site.mergeBatches(part);
+      }
+    }
+    if (compares && !batches.isEmpty()) {
+      compareSite(site);
+    }
+  }
+
+  private void migrateSite(ModeledSite site, int version) {
+    traceAction(site, "receive migrations through version " + version);
+    site.migrateSchema(version);
+  }
+
+  private void compareSite(ModeledSite site) {
+    traceAction(site, "replay and compare");
+    site.replayAndCompare();
+  }
+
+  private void pinSite(ModeledSite site, RandomSource random) {
+    boolean pins = random.nextBoolean(70);
+    int version = site.getVersion() + random.nextInt(0, 1);
+    traceAction(site, pins ? "pin to version " + version : "unpin");
+    site.setPin(pins ? version : ModeledSite.NOT_PINNED);
+  }
+
+  /** Both copies then write in the same millisecond, which gives equal timestamps. */
+  private void cloneSite(ModeledSite site, RandomSource random) {
+    if (sites.size() < MAX_SITE_COUNT) {
+      traceAction(site, "clone as replica" + sites.size());
+      log.addCount(Counter.CLONES, 1);
+      ModeledSite clone = site.cloneSite(allocateFile());
+      sites.add(clone);
+      if (random.nextBoolean(70)) {
+        runTransaction(site, new RandomSource(random.nextSeed()), 2);
+        runTransaction(clone, new RandomSource(random.nextSeed()), 2);
+      }
+    }
+  }
+
+  private void mergeSnapshot(ModeledSite site, ModeledSite source) {
+    if (!source.equals(site) && !hasFastClock(source)) {
+      migrateSite(site, source.getVersion());
+      if (site.getVersion() >= source.getVersion()) {
+        Path snapshotFile = writeSnapshot(source);
+        traceAction(site, "merge the snapshot");
+        site.mergeSnapshot(snapshotFile, source);
+        compareSite(site);
+      }
+    }
+  }
+
+  private void joinFromSite(ModeledSite source, RandomSource random) {
+    if (sites.size() < MAX_SITE_COUNT && !hasFastClock(source)) {
+      ModeledSite site = joinSite(writeSnapshot(source), random);
+      site.inheritState(source);
+      compareSite(site);
+    }
+  }
+
+  private ModeledSite joinSite(Path snapshotFile, RandomSource random) {
+    SiteClock clock = new SiteClock(elapsedMillis::get, random.chooseElement(SKEWS_MILLIS));
+    int siteId = FleetOrigin.HEADQUARTERS_SITE_ID + 1 + sites.size();
+    String pragmas =
+        "PRAGMA foreign_keys = %b; PRAGMA recursive_triggers = %b"
+            .formatted(random.nextBoolean(70), random.nextBoolean(25));
+    ReplicaDriver driver =
+        ReplicaDriver.joinFromSnapshot(snapshotFile, allocateFile(), siteId, clock);
+    ModeledSite site = new ModeledSite(driver, pragmas, schema, log);
+    sites.add(site);
+    traceAction(
+        site,
+        "join with siteId=%d, skewMillis=%d; %s"
+            .formatted(siteId, clock.getErrorMillis(), pragmas));
+    return site;
+  }
+
+  private Path writeSnapshot(ModeledSite source) {
+    sealEdits(source);
+    traceAction(source, "write a snapshot");
+    log.addCount(Counter.SNAPSHOTS, 1);
+    Path snapshotFile = allocateFile();
+    source.getReplica().writeSnapshot(snapshotFile);
+    return snapshotFile;
+  }
+
+  /** Makes the clock fast or corrects it, with or without a process that observes the step. */
+  private void stepClock(ModeledSite site, RandomSource random) {
+    long stepMillis = hasFastClock(site) ? -CLOCK_ERROR_MILLIS : CLOCK_ERROR_MILLIS;
+    boolean isObserved = random.nextBoolean(50);
+    traceAction(site, "step the clock by %d ms, isObserved=%b".formatted(stepMillis, isObserved));
+    Outbox outbox = site.getReplica().getOutbox();
+    if (isObserved) {
+      outbox.recordClockSample();
+    }
+    site.stepClock(site.getClock().getErrorMillis() + stepMillis);
+    if (isObserved) {
+      outbox.recordClockSample();
+    }
+  }
+
+  private void convergeSites(RandomSource random) {
+    log.addTraceLine("-- converge");
+    for (ModeledSite site : sites) {
+      if (hasFastClock(site)) {
+        stepClock(site, random);
+      }
+      sealEdits(site);
+    }
+    for (ModeledSite site : sites) {
+      deliverBatches(site, allBatches.getBatches(), random);
+      site.setPin(ModeledSite.NOT_PINNED);
+      migrateSite(site, schema.getLatestVersion());
+      compareSite(site);
+    }
+    List<?> digests = sites.stream().map(site -> site.getReplica().computeDigest()).toList();
+    if (digests.stream().distinct().count() > 1) {
+      throw new PropertyViolationException("the digests of equal replicas differ: " + digests);
+    }
+  }
+
+  private static boolean hasFastClock(ModeledSite site) {
+    return site.getClock().getErrorMillis() > CLOCK_ERROR_MILLIS / 2;
+  }
+
+  private Path allocateFile() {
+    return directory.resolve(++fileCount + ".db");
+  }
+
+  private void traceAction(ModeledSite site, String action) {
+    log.addTraceLine(
+        "%d ms, replica%d: %s".formatted(elapsedMillis.get(), sites.indexOf(site), action));
+  }
+}

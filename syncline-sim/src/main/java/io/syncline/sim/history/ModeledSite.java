@@ -1,0 +1,217 @@
+package io.syncline.sim.history;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.syncline.core.Clock;
+import io.syncline.core.row.Timestamp;
+import io.syncline.sim.history.HistoryLog.Counter;
+import io.syncline.sim.history.UnsealedEdits.SeenClocks;
+import io.syncline.sim.model.Edit;
+import io.syncline.sim.model.ReferenceModel;
+import io.syncline.sim.model.RowId;
+import io.syncline.storage.Replica;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** A replica together with the state that the model expects of it. Each operation updates both. */
+final class ModeledSite implements AutoCloseable {
+  static final int NOT_PINNED = Integer.MAX_VALUE;
+
+  private final PublishedSchema schema;
+  private final HistoryLog log;
+  private final String connectionPragmas;
+  private final ReceivedBatches received = new ReceivedBatches();
+  private ReplicaDriver driver;
+  private UnsealedEdits unsealed;
+  private int version = 1;
+  private int latestVersion = 1;
+  private int pinnedVersion = NOT_PINNED;
+  private long appliedClock;
+  private boolean hadClockError;
+
+  ModeledSite(
+      ReplicaDriver driver, String connectionPragmas, PublishedSchema schema, HistoryLog log) {
+    this.driver = driver;
+    this.connectionPragmas = connectionPragmas;
+    this.schema = schema;
+    this.log = log;
+    unsealed = new UnsealedEdits(schema);
+    driver.getApplicationConnection().executeScript(connectionPragmas);
+  }
+
+  Replica getReplica() {
+    return driver.getReplica();
+  }
+
+  SiteClock getClock() {
+    return driver.getClock();
+  }
+
+  int getVersion() {
+    return version;
+  }
+
+  List<SealedBatch> getReceivedBatches() {
+    return received.getBatches();
+  }
+
+  void runTransaction(RandomSource random, int statementCount) {
+    unsealed.addEffects(
+        new TransactionRunner(driver, schema.getVersion(version), log)
+            .runTransaction(random, statementCount));
+  }
+
+  void stepClock(long errorMillis) {
+    getClock().setErrorMillis(errorMillis);
+    hadClockError = true;
+  }
+
+  /** Seals the outbox and returns the new batches. The site's clock must be right. */
+  List<SealedBatch> sealEdits() {
+    getReplica().getOutbox().recordClockAccepted(getClock().getErrorMillis());
+    List<SealedBatch> batches = new ArrayList<>();
+    runAfterAudit(
+        () -> {
+          List<Edit> edits = unsealed.readEdits(getReplica(), hadClockError);
+          log.addCount(Counter.SEALED_EDITS, edits.size());
+          log.addCount(Counter.RESTAMPED_EDITS, unsealed.countRestampedEdits(edits));
+          batches.addAll(SealedBatch.assignEdits(driver.sealEdits(), edits, schema));
+        });
+    long leadMillis =
+        Timestamp.toEpochMillis(SealedBatch.findMaxClock(batches)) - getClock().getEpochMillis();
+    if (leadMillis > Clock.MAX_SKEW_MILLIS) {
+      throw new PropertyViolationException("sealed a future timestamp: leadMillis=" + leadMillis);
+    }
+    unsealed.clear();
+    hadClockError = false;
+    received.addBatches(batches);
+    appliedClock = Math.max(appliedClock, SealedBatch.findMaxClock(batches));
+    return batches;
+  }
+
+  void mergeBatches(List<SealedBatch> batches) {
+    runAfterAudit(() -> driver.mergeBatches(batches.stream().map(SealedBatch::batch).toList()));
+    log.addCount(Counter.DELIVERED_BATCHES, batches.size());
+    log.addCountIf(Counter.MERGES_ONTO_UNSEALED_EDITS, !unsealed.isEmpty() && !batches.isEmpty());
+    for (SealedBatch sealed : batches) {
+      int distance = Math.abs(sealed.batch().header().schemaVersion() - version);
+      log.addCountIf(Counter.BATCHES_TEN_VERSIONS_APART, distance >= 10);
+    }
+    received.addBatches(batches);
+  }
+
+  /** Merges a snapshot of {@code source}, whose version must not exceed this site's. */
+  void mergeSnapshot(Path snapshotFile, ModeledSite source) {
+    runAfterAudit(() -> getReplica().mergeSnapshot(snapshotFile));
+    received.addBatches(source.getReceivedBatches());
+  }
+
+  /** Expects the state of {@code source}, from whose snapshot or file this site was created. */
+  void inheritState(ModeledSite source) {
+    version = source.version;
+    latestVersion = source.latestVersion;
+    appliedClock = source.appliedClock;
+    received.addBatches(source.getReceivedBatches());
+  }
+
+  /** Delivers the migrations through {@code newVersion} and applies those that the pin allows. */
+  void migrateSchema(int newVersion) {
+    latestVersion = Math.max(latestVersion, newVersion);
+    int expectedVersion = Math.min(latestVersion, pinnedVersion);
+    log.addCount(Counter.APPLIED_MIGRATIONS, expectedVersion - version);
+    runAfterAudit(() -> driver.applyMigrations(schema.getMigrations().subList(0, latestVersion)));
+    version = getReplica().getSchema().getVersion();
+    if (version != expectedVersion) {
+      throw new PropertyViolationException(
+          "migration stopped at version=%d, expected %d: %s"
+              .formatted(version, expectedVersion, getReplica().getSchema().getMigrationFailure()));
+    }
+  }
+
+  void setPin(int newPinnedVersion) {
+    pinnedVersion = newPinnedVersion;
+    if (newPinnedVersion == NOT_PINNED) {
+      getReplica().getSchema().clearPin();
+    } else {
+      getReplica().getSchema().setPin(newPinnedVersion);
+    }
+  }
+
+  /** Returns a second site with the same id and a copy of the file, as a cloned disk would give. */
+  ModeledSite cloneSite(Path cloneFile) {
+    reopenAfter(() -> Directories.copyFile(driver.getFile(), cloneFile));
+    ReplicaDriver cloneDriver = ReplicaDriver.openReplica(cloneFile, getClock().copyClock());
+    ModeledSite clone = new ModeledSite(cloneDriver, connectionPragmas, schema, log);
+    clone.inheritState(this);
+    clone.unsealed = unsealed.copyEdits();
+    clone.pinnedVersion = pinnedVersion;
+    clone.hadClockError = hadClockError;
+    return clone;
+  }
+
+  /** Closes all connections, runs {@code action} and opens the file again. */
+  void reopenAfter(Runnable action) {
+    driver.close();
+    action.run();
+    driver = ReplicaDriver.openReplica(driver.getFile(), getClock());
+    driver.getApplicationConnection().executeScript(connectionPragmas);
+  }
+
+  /** Replays the quarantine, then compares the tables and the held edit count with the model. */
+  void replayAndCompare() {
+    runAfterAudit(driver::replayQuarantine);
+    List<SealedBatch> appliedBatches = received.findApplicableBatches(version);
+    appliedClock = SealedBatch.findMaxClock(appliedBatches);
+    compareTables(appliedBatches);
+    long heldEditCount = getReplica().getStatus().quarantinedEditCount();
+    if (heldEditCount != received.countHeldEdits(version)) {
+      throw new PropertyViolationException(
+          "wrong held edit count: %d, expected %d"
+              .formatted(heldEditCount, received.countHeldEdits(version)));
+    }
+    log.addCount(Counter.COMPARISONS, 1);
+    log.addCountIf(Counter.COMPARISONS_WITH_HELD_EDITS, heldEditCount > 0);
+  }
+
+  private void compareTables(List<SealedBatch> appliedBatches) {
+    List<Edit> unsealedEdits =
+        unsealed.isEmpty() ? List.of() : unsealed.readEdits(getReplica(), hadClockError);
+    ReferenceModel model = new ReferenceModel();
+    schema.getAdoptedEdits().forEach(model::addEdit);
+    appliedBatches.forEach(batch -> batch.edits().forEach(model::addEdit));
+    unsealedEdits.forEach(model::addEdit);
+    // A row shows the effect of restamping only after the next merge or seal.
+    Set<RowId> provisionalRowIds =
+        hadClockError ? unsealedEdits.stream().map(Edit::rowId).collect(toSet()) : Set.of();
+    SchemaVersion tables = schema.getVersion(version);
+    TableContents.readTables(driver.getApplicationConnection(), tables)
+        .checkEquals(
+            TableContents.evaluateTables(model, tables),
+            provisionalRowIds,
+            "the replica differs from the model");
+  }
+
+  /**
+   * Audits the latest statements and runs {@code operation}. An operation with nothing to do does
+   * not reconcile the outbox, so this does it afterwards, which makes the audited edits final.
+   */
+  private void runAfterAudit(Runnable operation) {
+    Replica replica = getReplica();
+    SeenClocks seenClocks =
+        new SeenClocks(appliedClock, SealedBatch.findMaxClock(received.getBatches()));
+    boolean hadStatements = unsealed.auditStatements(replica, seenClocks);
+    operation.run();
+    if (hadStatements) {
+      replica
+          .getDatabase()
+          .runInTransaction(() -> replica.getOutbox().reconcile(replica.getSchema().getCatalog()));
+    }
+  }
+
+  @Override
+  public void close() {
+    driver.close();
+  }
+}

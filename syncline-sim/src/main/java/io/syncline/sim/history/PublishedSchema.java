@@ -1,0 +1,77 @@
+package io.syncline.sim.history;
+
+import io.syncline.core.schema.Migration;
+import io.syncline.sim.model.Edit;
+import io.syncline.sim.model.EditTime;
+import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Generated schema versions, planned as headquarters would plan them, and the adopted rows. */
+final class PublishedSchema {
+  private final List<SchemaVersion> versions;
+  private final List<Migration> migrations = new ArrayList<>();
+  private final List<Edit> adoptedEdits = new ArrayList<>();
+  private final FleetOrigin origin;
+
+  /** Replaces all files in {@code directory}. Throws if a generated migration is refused. */
+  PublishedSchema(List<SchemaVersion> versions, RandomSource random, Path directory) {
+    this.versions = versions;
+    Directories.createEmptyDirectory(directory);
+    origin =
+        random.nextBoolean(65)
+            ? FleetOrigin.adoptDatabase(directory, plain -> populateDatabase(plain, random))
+            : FleetOrigin.createDatabase(directory, getVersion(1).migrationSql());
+    migrations.add(origin.migration());
+    try (MigrationPlanner planner =
+        new MigrationPlanner(List.copyOf(migrations), FleetOrigin.CLOCK)) {
+      for (SchemaVersion version : versions.subList(1, versions.size())) {
+        migrations.add(planner.planMigration("generated", version.migrationSql()).migration());
+      }
+    }
+  }
+
+  int getLatestVersion() {
+    return versions.size();
+  }
+
+  SchemaVersion getVersion(int version) {
+    return versions.get(version - 1);
+  }
+
+  Migration getMigration(int version) {
+    return migrations.get(version - 1);
+  }
+
+  List<Migration> getMigrations() {
+    return migrations;
+  }
+
+  List<Edit> getAdoptedEdits() {
+    return adoptedEdits;
+  }
+
+  Path getInitialSnapshot() {
+    return origin.snapshotFile();
+  }
+
+  private void populateDatabase(Database plain, RandomSource random) {
+    SchemaVersion schema = getVersion(1);
+    plain.executeScript(schema.migrationSql());
+    for (TableDefinition table : schema.tables()) {
+      try {
+        plain.executeScript(StatementGenerator.generateInitialInsert(random, table));
+      } catch (StorageException e) {
+        if (!TransactionRunner.isRejection(e)) {
+          throw e;
+        }
+      }
+    }
+    TableContents.readTables(plain, schema)
+        .rows()
+        .forEach((rowId, row) -> adoptedEdits.add(Edit.createInsert(rowId, EditTime.ZERO, row)));
+  }
+}

@@ -1,0 +1,49 @@
+package io.syncline.sim.history;
+
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.Hash;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The batches that one replica has sealed or received, and the model of its quarantine. */
+final class ReceivedBatches {
+  private final Map<Hash, SealedBatch> batchesByHash = new LinkedHashMap<>();
+
+  void addBatches(Collection<SealedBatch> batches) {
+    batches.forEach(sealed -> batchesByHash.putIfAbsent(sealed.batch().hash(), sealed));
+  }
+
+  List<SealedBatch> getBatches() {
+    return List.copyOf(batchesByHash.values());
+  }
+
+  /** Returns the batches that fit {@code schemaVersion} and whose predecessors all apply. */
+  List<SealedBatch> findApplicableBatches(int schemaVersion) {
+    List<SealedBatch> batches = new ArrayList<>(batchesByHash.values());
+    batches.sort(Comparator.comparingLong(sealed -> sealed.batch().header().sequence()));
+    Set<Hash> appliedHashes = new HashSet<>(Set.of(Hash.ZERO));
+    List<SealedBatch> applicableBatches = new ArrayList<>();
+    for (SealedBatch sealed : batches) {
+      BatchHeader header = sealed.batch().header();
+      if (header.requiredVersion() <= schemaVersion && appliedHashes.contains(header.predecessor())) {
+        appliedHashes.add(sealed.batch().hash());
+        applicableBatches.add(sealed);
+      }
+    }
+    return applicableBatches;
+  }
+
+  long countHeldEdits(int schemaVersion) {
+    return countEdits(batchesByHash.values()) - countEdits(findApplicableBatches(schemaVersion));
+  }
+
+  private static long countEdits(Collection<SealedBatch> batches) {
+    return batches.stream().mapToLong(sealed -> sealed.batch().header().editCount()).sum();
+  }
+}

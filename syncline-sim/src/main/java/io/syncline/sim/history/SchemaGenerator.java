@@ -1,0 +1,156 @@
+package io.syncline.sim.history;
+
+import io.syncline.sim.history.TableGenerator.DeclaredColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Generates an initial schema and a sequence of valid migrations. */
+final class SchemaGenerator {
+  private static final int MAX_TABLE_COUNT = 3;
+
+  private final RandomSource random;
+  private final SchemaDraft draft;
+  private final TriggerGenerator triggerGenerator;
+
+  private SchemaGenerator(RandomSource random) {
+    this.random = random;
+    draft = new SchemaDraft(random);
+    triggerGenerator = new TriggerGenerator(random, draft);
+  }
+
+  /** Returns versions 1 to n in order. One schema in 16 has more than ten migrations. */
+  static List<SchemaVersion> generateVersions(RandomSource random) {
+    SchemaGenerator generator = new SchemaGenerator(random);
+    List<SchemaVersion> versions = new ArrayList<>(List.of(generator.generateInitialVersion()));
+    int migrationCount = random.nextInt(1, 16) == 1 ? random.nextInt(11, 12) : random.nextInt(0, 3);
+    for (int index = 0; index < migrationCount; index++) {
+      versions.add(generator.generateMigration());
+    }
+    return List.copyOf(versions);
+  }
+
+  private SchemaVersion generateInitialVersion() {
+    for (int remaining = random.nextInt(1, MAX_TABLE_COUNT); remaining > 0; remaining--) {
+      createTable(draft.allocateName("t"));
+    }
+    random.chooseSubset(draft.getTables(), 30).forEach(triggerGenerator::generateTrigger);
+    random.chooseSubset(draft.getTables(), 10).forEach(this::createIndex);
+    return draft.completeVersion();
+  }
+
+  private SchemaVersion generateMigration() {
+    do {
+      generateChange(random.chooseElement(draft.getTables()));
+    } while (!draft.hasStatements() || random.nextBoolean(35));
+    return draft.completeVersion();
+  }
+
+  /** Adds the statements of one change, or none if the chosen change does not fit the table. */
+  private void generateChange(TableDefinition table) {
+    switch (random.nextInt(0, 13)) {
+      case 0, 1, 2 -> addColumn(table, draft.allocateName("c"));
+      case 3 -> chooseDroppableColumn(table).ifPresent(column -> dropColumn(table, column));
+      case 4, 5 ->
+          chooseDroppableColumn(table)
+              .ifPresent(column -> addColumn(dropColumn(table, column), column.name()));
+      case 6 ->
+          renameColumn(table, random.chooseElement(table.getColumns()), draft.allocateName("c"));
+      case 7, 8 -> swapColumnNames(table);
+      case 9 -> renameTable(table, draft.allocateName("t"));
+      case 10 -> swapTableNames(table, random.chooseElement(draft.getTables()));
+      case 11 -> createOrDropTable(table);
+      case 12 -> createIndex(table);
+      default -> triggerGenerator.generateTrigger(table);
+    }
+  }
+
+  private void createTable(String name) {
+    new TableGenerator(random, draft).generateTable(name);
+  }
+
+  private void createOrDropTable(TableDefinition table) {
+    int tableCount = draft.getTables().size();
+    if (tableCount < MAX_TABLE_COUNT && random.nextBoolean(40)) {
+      createTable(draft.allocateName("t"));
+    } else if (!draft.isReferenced(table.id())) {
+      draft.addStatement("DROP TABLE " + table.quoteName());
+      draft.removeTable(table);
+      if (tableCount == 1 || random.nextBoolean(60)) {
+        createTable(table.name());
+      }
+    }
+  }
+
+  private void addColumn(TableDefinition table, String name) {
+    DeclaredColumn declared =
+        TableGenerator.generateValueColumn(random, draft.allocateId(), name, table.isStrict());
+    List<ColumnDefinition> columns = new ArrayList<>(table.valueColumns());
+    columns.add(declared.column());
+    alterTable(table, "ADD COLUMN " + declared.clause(), table.withValueColumns(columns));
+  }
+
+  private Optional<ColumnDefinition> chooseDroppableColumn(TableDefinition table) {
+    return random.chooseIfPresent(
+        table.valueColumns().stream().filter(column -> !draft.isReferenced(column.id())).toList());
+  }
+
+  private TableDefinition dropColumn(TableDefinition table, ColumnDefinition column) {
+    List<ColumnDefinition> columns = new ArrayList<>(table.valueColumns());
+    columns.remove(column);
+    return alterTable(table, "DROP COLUMN " + column.quoteName(), table.withValueColumns(columns));
+  }
+
+  private TableDefinition renameColumn(
+      TableDefinition table, ColumnDefinition column, String newName) {
+    return alterTable(
+        table,
+        "RENAME COLUMN " + column.quoteName() + " TO " + SqlText.quoteIdentifier(newName),
+        table.withColumnName(column.id(), newName));
+  }
+
+  private void swapColumnNames(TableDefinition table) {
+    ColumnDefinition first = random.chooseElement(table.getColumns());
+    ColumnDefinition second = random.chooseElement(table.getColumns());
+    if (first.id() != second.id()) {
+      String temporaryName = draft.allocateName("c");
+      TableDefinition renamed = renameColumn(table, first, temporaryName);
+      renamed = renameColumn(renamed, second, first.name());
+      renameColumn(renamed, first.withName(temporaryName), second.name());
+    }
+  }
+
+  private TableDefinition renameTable(TableDefinition table, String newName) {
+    return alterTable(
+        table, "RENAME TO " + SqlText.quoteIdentifier(newName), table.withName(newName));
+  }
+
+  private void swapTableNames(TableDefinition first, TableDefinition second) {
+    if (first.id() != second.id()) {
+      TableDefinition renamed = renameTable(first, draft.allocateName("t"));
+      renameTable(second, first.name());
+      renameTable(renamed, second.name());
+    }
+  }
+
+  private void createIndex(TableDefinition table) {
+    if (table.valueColumns().isEmpty()) {
+      return;
+    }
+    String column = draft.referenceColumn(random.chooseElement(table.valueColumns()));
+    draft.addStatement(
+        "CREATE %sINDEX %s ON %s(%s)%s"
+            .formatted(
+                random.chooseOrOmit(60, "UNIQUE "),
+                SqlText.quoteIdentifier(draft.allocateName("i")),
+                table.quoteName(),
+                random.chooseString(column, column, column + " COLLATE NOCASE", column + " > 1"),
+                random.chooseOrOmit(25, " WHERE " + column + " IS NOT 1")));
+  }
+
+  private TableDefinition alterTable(TableDefinition table, String action, TableDefinition result) {
+    draft.addStatement("ALTER TABLE " + table.quoteName() + " " + action);
+    draft.putTable(result);
+    return result;
+  }
+}

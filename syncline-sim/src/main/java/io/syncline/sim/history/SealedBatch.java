@@ -1,0 +1,72 @@
+package io.syncline.sim.history;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.BatchValidator;
+import io.syncline.sim.model.Edit;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A batch and the audited edits from which its author sealed it. */
+record SealedBatch(Batch batch, List<Edit> edits) {
+  /** Divides {@code edits} among the batches of one seal, which a depot must accept. */
+  static List<SealedBatch> assignEdits(
+      List<Batch> batches, List<Edit> edits, PublishedSchema schema) {
+    long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
+    if (editCount != edits.size()) {
+      throw new PropertyViolationException(
+          "wrong sealed edit count: %d, expected %s".formatted(editCount, edits));
+    }
+    List<SealedBatch> sealedBatches = new ArrayList<>();
+    int start = 0;
+    for (Batch batch : batches) {
+      BatchHeader header = batch.header();
+      BatchValidator.validateBatch(batch, schema.getMigration(header.schemaVersion()).getCatalog());
+      int end = start + Math.toIntExact(header.editCount());
+      SealedBatch sealed = new SealedBatch(batch, edits.subList(start, end));
+      sealed.checkRequiredVersion(schema);
+      sealedBatches.add(sealed);
+      start = end;
+    }
+    return sealedBatches;
+  }
+
+  static long findMaxClock(List<SealedBatch> batches) {
+    return batches.stream()
+        .flatMap(sealed -> sealed.edits.stream())
+        .mapToLong(edit -> edit.time().clock())
+        .max()
+        .orElse(0);
+  }
+
+  @Override
+  public String toString() {
+    return "batch(siteId=%d, sequence=%d)"
+        .formatted(batch.header().siteId(), batch.header().sequence());
+  }
+
+  /**
+   * Checks that the batch is not held longer than its edits need. Folding can lower the version by
+   * removing edits; a version that is too low shows as wrong rows.
+   */
+  private void checkRequiredVersion(PublishedSchema schema) {
+    int neededVersion = batch.header().schemaVersion();
+    boolean hasInsert = edits.stream().anyMatch(edit -> edit.kind() == Edit.Kind.INSERT);
+    // One migration can add and drop a column, which counts as a change of the column set.
+    while (neededVersion > 1
+        && !(hasInsert && schema.getVersion(neededVersion).migrationSql().contains("DROP COLUMN"))
+        && fitsVersion(schema.getVersion(neededVersion - 1))) {
+      neededVersion--;
+    }
+    if (batch.header().requiredVersion() > neededVersion) {
+      throw new PropertyViolationException(
+          "the required version is too high: %d, but version %d fits %s"
+              .formatted(batch.header().requiredVersion(), neededVersion, edits));
+    }
+  }
+
+  private boolean fitsVersion(SchemaVersion schemaVersion) {
+    return edits.stream()
+        .allMatch(edit -> schemaVersion.tables().stream().anyMatch(table -> table.fitsEdit(edit)));
+  }
+}

@@ -1,0 +1,207 @@
+package io.syncline.sim.history;
+
+import io.syncline.sim.model.KeyCollation;
+import io.syncline.sim.model.SqlValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Generates one {@code CREATE TABLE} statement. An instance is used once. */
+final class TableGenerator {
+  private final RandomSource random;
+  private final SchemaDraft draft;
+  private final boolean isStrict;
+  private final List<ColumnDefinition> keyColumns = new ArrayList<>();
+  private final List<KeyCollation> keyCollations = new ArrayList<>();
+  private final List<ColumnDefinition> valueColumns = new ArrayList<>();
+  private final List<String> columnClauses = new ArrayList<>();
+  private final List<String> constraintClauses = new ArrayList<>();
+
+  /** A value column and its clause in {@code CREATE TABLE} or {@code ADD COLUMN}. */
+  record DeclaredColumn(ColumnDefinition column, String clause) {}
+
+  TableGenerator(RandomSource random, SchemaDraft draft) {
+    this.random = random;
+    this.draft = draft;
+    isStrict = random.nextBoolean(20);
+  }
+
+  /** Generates a column that {@code ADD COLUMN} accepts whatever rows the table has. */
+  static DeclaredColumn generateValueColumn(
+      RandomSource random, int columnId, String name, boolean isStrict) {
+    ColumnType type = ColumnType.chooseType(random, isStrict);
+    boolean hasDefault = random.nextBoolean(40);
+    ColumnDefinition column =
+        new ColumnDefinition(
+            columnId, name, type, hasDefault ? type.getDefaultValue() : SqlValue.NULL);
+    String clause = formatNameAndType(column, isStrict);
+    if (hasDefault) {
+      clause += random.chooseOrOmit(30, " NOT NULL") + " DEFAULT " + column.defaultValue();
+    }
+    clause += random.chooseOrOmit(15, random.chooseString(" COLLATE NOCASE", " COLLATE RTRIM"));
+    return new DeclaredColumn(column, clause);
+  }
+
+  void generateTable(String name) {
+    int tableId = draft.allocateId();
+    boolean assignsKeys = random.nextBoolean(30);
+    boolean hasRowid = assignsKeys || random.nextBoolean(60);
+    if (assignsKeys) {
+      addRowidKey();
+    } else {
+      addDeclaredKey(hasRowid);
+    }
+    for (int remaining = random.nextInt(0, 4); remaining > 0; remaining--) {
+      addValueColumn();
+    }
+    addConstraints(assignsKeys);
+    if (random.nextBoolean(35)) {
+      addForeignKey(createDefinition(tableId, name, assignsKeys));
+    }
+    TableDefinition table = createDefinition(tableId, name, assignsKeys);
+    draft.putTable(table);
+    draft.addStatement(formatStatement(table, hasRowid));
+  }
+
+  private TableDefinition createDefinition(int tableId, String name, boolean assignsKeys) {
+    return new TableDefinition(
+        tableId, name, keyColumns, keyCollations, List.copyOf(valueColumns), isStrict, assignsKeys);
+  }
+
+  private String formatStatement(TableDefinition table, boolean hasRowid) {
+    List<String> clauses = random.shuffleElements(columnClauses);
+    clauses.addAll(constraintClauses);
+    List<String> options = new ArrayList<>();
+    if (isStrict) {
+      options.add(" STRICT");
+    }
+    if (!hasRowid) {
+      options.add(" WITHOUT ROWID");
+    }
+    return "CREATE TABLE %s(%s)%s"
+        .formatted(table.quoteName(), String.join(", ", clauses), String.join(",", options));
+  }
+
+  private void addRowidKey() {
+    ColumnDefinition column = createColumn("k", ColumnType.INTEGER);
+    keyColumns.add(column);
+    keyCollations.add(KeyCollation.BINARY);
+    columnClauses.add(
+        column.quoteName() + " INTEGER PRIMARY KEY" + random.chooseOrOmit(30, " AUTOINCREMENT"));
+  }
+
+  private void addDeclaredKey(boolean hasRowid) {
+    int columnCount = random.nextBoolean(70) ? 1 : random.nextInt(2, 3);
+    List<String> keyTerms = new ArrayList<>();
+    for (int index = 0; index < columnCount; index++) {
+      ColumnType type =
+          random.nextBoolean(35) ? ColumnType.TEXT : ColumnType.chooseType(random, isStrict);
+      ColumnDefinition column = createColumn("k", type);
+      KeyCollation collation = random.chooseElement(List.of(KeyCollation.values()));
+      String collateClause = collation == KeyCollation.BINARY ? "" : " COLLATE " + collation;
+      boolean collatesColumn = random.nextBoolean(75);
+      keyColumns.add(column);
+      keyCollations.add(collation);
+      // INT instead of INTEGER keeps the column from becoming an alias of the rowid.
+      String declaration =
+          type == ColumnType.INTEGER && hasRowid
+              ? column.quoteName() + " INT"
+              : formatNameAndType(column, isStrict);
+      columnClauses.add(
+          declaration
+              + random.chooseOrOmit(80, " NOT NULL")
+              + (collatesColumn ? collateClause : ""));
+      keyTerms.add(
+          column.quoteName()
+              + (collatesColumn ? "" : collateClause)
+              + random.chooseOrOmit(10, " DESC"));
+    }
+    constraintClauses.add(
+        "PRIMARY KEY(" + String.join(", ", keyTerms) + ")" + chooseConflictClause(5));
+  }
+
+  private void addValueColumn() {
+    DeclaredColumn declared =
+        generateValueColumn(random, draft.allocateId(), draft.allocateName("c"), isStrict);
+    valueColumns.add(declared.column());
+    String clause = declared.clause();
+    if (random.nextBoolean(10)) {
+      draft.markReferenced(declared.column().id());
+      clause += " UNIQUE" + chooseConflictClause(25);
+    }
+    columnClauses.add(clause);
+  }
+
+  private void addConstraints(boolean assignsKeys) {
+    if (valueColumns.isEmpty()) {
+      return;
+    }
+    if (valueColumns.size() >= 2 && random.nextBoolean(10)) {
+      constraintClauses.add(
+          "UNIQUE(%s, %s)".formatted(referenceValueColumn(0), referenceValueColumn(1)));
+    }
+    if (random.nextBoolean(15)) {
+      // Two valid edits to different columns can violate this constraint once they are merged.
+      String otherColumn =
+          valueColumns.size() >= 2 || assignsKeys
+              ? referenceValueColumn(valueColumns.size() - 1)
+              : keyColumns.get(0).quoteName();
+      constraintClauses.add(
+          "CHECK(%s IS NOT 2 OR %s IS NOT NULL)".formatted(referenceValueColumn(0), otherColumn));
+    }
+    if (random.nextBoolean(15)) {
+      columnClauses.add(
+          "%s INT AS (%s > 1) %s"
+              .formatted(
+                  SqlText.quoteIdentifier(draft.allocateName("g")),
+                  referenceValueColumn(0),
+                  random.chooseString("VIRTUAL", "STORED")));
+    }
+  }
+
+  /** Adds a column that references an earlier table, or {@code table} itself. */
+  private void addForeignKey(TableDefinition table) {
+    List<TableDefinition> candidates = new ArrayList<>(draft.getTables());
+    candidates.add(table);
+    candidates.removeIf(candidate -> candidate.keyColumns().size() > 1);
+    Optional<TableDefinition> parent = random.chooseIfPresent(candidates);
+    if (parent.isEmpty()) {
+      return;
+    }
+    ColumnType parentType = parent.get().keyColumns().get(0).type();
+    ColumnDefinition column =
+        createColumn(
+            "f", isStrict && parentType == ColumnType.NUMERIC ? ColumnType.ANY : parentType);
+    draft.markReferenced(column.id());
+    draft.markReferenced(parent.get().id());
+    valueColumns.add(column);
+    columnClauses.add(
+        "%s REFERENCES %s ON DELETE %s ON UPDATE %s"
+            .formatted(
+                formatNameAndType(column, isStrict),
+                parent.get().quoteName(),
+                chooseForeignKeyAction(),
+                chooseForeignKeyAction()));
+  }
+
+  private String chooseForeignKeyAction() {
+    return random.chooseString("CASCADE", "CASCADE", "SET NULL", "NO ACTION");
+  }
+
+  private String chooseConflictClause(int percent) {
+    return random.chooseOrOmit(percent, " ON CONFLICT " + random.chooseString("REPLACE", "IGNORE"));
+  }
+
+  private String referenceValueColumn(int index) {
+    return draft.referenceColumn(valueColumns.get(index));
+  }
+
+  private ColumnDefinition createColumn(String namePrefix, ColumnType type) {
+    return new ColumnDefinition(
+        draft.allocateId(), draft.allocateName(namePrefix), type, SqlValue.NULL);
+  }
+
+  private static String formatNameAndType(ColumnDefinition column, boolean isStrict) {
+    return (column.quoteName() + " " + column.type().formatDeclaration(isStrict)).strip();
+  }
+}

@@ -1,0 +1,159 @@
+package io.syncline.sim.history;
+
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.sim.model.Edit;
+import io.syncline.storage.Replica;
+import io.syncline.storage.capture.EditCursor;
+import io.syncline.storage.capture.UnsealedEdit;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The audited edits in one replica's outbox, and the bounds that their timestamps must keep. */
+final class UnsealedEdits {
+  private final PublishedSchema schema;
+  private final List<StatementEffect> unauditedEffects = new ArrayList<>();
+  private final NavigableMap<Long, AuditedEdit> editsBySequence = new TreeMap<>();
+
+  /**
+   * The greatest clock that a site has certainly merged or sealed, and the greatest it has seen.
+   */
+  record SeenClocks(long appliedClock, long receivedClock) {}
+
+  /** An edit with its timestamp at the audit, and its site's state when it was made. */
+  private record AuditedEdit(Edit edit, SeenClocks seenClocks, long wallMillis) {}
+
+  UnsealedEdits(PublishedSchema schema) {
+    this.schema = schema;
+  }
+
+  UnsealedEdits copyEdits() {
+    UnsealedEdits copy = new UnsealedEdits(schema);
+    copy.unauditedEffects.addAll(unauditedEffects);
+    copy.editsBySequence.putAll(editsBySequence);
+    return copy;
+  }
+
+  void addEffects(List<StatementEffect> effects) {
+    unauditedEffects.addAll(effects);
+  }
+
+  boolean isEmpty() {
+    return editsBySequence.isEmpty();
+  }
+
+  void clear() {
+    editsBySequence.clear();
+  }
+
+  /** Audits the statements since the previous audit, and returns whether there were any. */
+  boolean auditStatements(Replica replica, SeenClocks seenClocks) {
+    if (unauditedEffects.isEmpty()) {
+      return false;
+    }
+    NavigableMap<Long, Edit> edits = readReconciledOutbox(replica);
+    edits.keySet().removeAll(editsBySequence.keySet());
+    CaptureAuditor.checkCapturedEdits(unauditedEffects, edits);
+    edits.forEach(
+        (sequence, edit) ->
+            editsBySequence.put(
+                sequence, new AuditedEdit(edit, seenClocks, findWallMillis(sequence))));
+    unauditedEffects.clear();
+    return true;
+  }
+
+  /**
+   * Returns the audited edits with their present timestamps, which restamping can change.
+   *
+   * @param hadClockError whether the site's clock has stepped since the oldest of the edits
+   */
+  List<Edit> readEdits(Replica replica, boolean hadClockError) {
+    NavigableMap<Long, Edit> edits = readReconciledOutbox(replica);
+    if (!edits.keySet().equals(editsBySequence.keySet())) {
+      throw new PropertyViolationException(
+          "the outbox changed after the audit: %s, expected %s".formatted(edits, editsBySequence));
+    }
+    long previousClock = 0;
+    for (Map.Entry<Long, Edit> entry : edits.entrySet()) {
+      AuditedEdit audited = Objects.requireNonNull(editsBySequence.get(entry.getKey()));
+      checkEdit(entry.getValue(), audited, previousClock, hadClockError);
+      previousClock = entry.getValue().time().clock();
+    }
+    return List.copyOf(edits.values());
+  }
+
+  /** Returns how many of {@code edits}, from {@link #readEdits}, precede their wall time. */
+  long countRestampedEdits(List<Edit> edits) {
+    List<AuditedEdit> audited = List.copyOf(editsBySequence.values());
+    long restampedCount = 0;
+    for (int index = 0; index < edits.size(); index++) {
+      long wallClock = Timestamp.toClock(audited.get(index).wallMillis());
+      restampedCount += edits.get(index).time().clock() < wallClock ? 1 : 0;
+    }
+    return restampedCount;
+  }
+
+  private static void checkEdit(
+      Edit edit, AuditedEdit audited, long previousClock, boolean hadClockError) {
+    Edit original = audited.edit();
+    if (!original.equals(new Edit(edit.kind(), edit.rowId(), original.time(), edit.values()))) {
+      throw new PropertyViolationException(
+          "an edit changed after the audit: %s, expected %s".formatted(edit, original));
+    }
+    SeenClocks seen = audited.seenClocks();
+    long wallClock = Timestamp.toClock(audited.wallMillis());
+    long minimumClock =
+        Math.max(Math.max(previousClock, seen.appliedClock()) + 1, hadClockError ? 0 : wallClock);
+    long maximumClock = Math.max(Math.max(previousClock, seen.receivedClock()) + 1, wallClock);
+    if (edit.time().clock() < minimumClock || edit.time().clock() > maximumClock) {
+      throw new PropertyViolationException(
+          "timestamp out of bounds: %s, minimumClock=%d, maximumClock=%d"
+              .formatted(edit, minimumClock, maximumClock));
+    }
+  }
+
+  /** A repair follows all statements and takes the time of the last one that reached the outbox. */
+  private long findWallMillis(long sequence) {
+    long lastSequence = unauditedEffects.get(unauditedEffects.size() - 1).lastSequence();
+    return unauditedEffects.stream()
+        .filter(effect -> effect.lastSequence() >= Math.min(sequence, lastSequence))
+        .findFirst()
+        .orElseThrow()
+        .wallMillis();
+  }
+
+  /** Rolls the reconciliation back, so that a merge or seal that omits it is still detected. */
+  private NavigableMap<Long, Edit> readReconciledOutbox(Replica replica) {
+    Database database = replica.getDatabase();
+    return database.callInTransaction(
+        () -> {
+          database.execute("SAVEPOINT audit");
+          replica.getOutbox().reconcile(replica.getSchema().getCatalog());
+          NavigableMap<Long, Edit> edits = readOutbox(replica);
+          database.execute("ROLLBACK TO audit");
+          return edits;
+        });
+  }
+
+  private NavigableMap<Long, Edit> readOutbox(Replica replica) {
+    NavigableMap<Long, Edit> edits = new TreeMap<>();
+    try (EditCursor cursor = replica.getOutbox().readEdits(0, replica.getSchema().getCatalog())) {
+      while (cursor.hasNext()) {
+        UnsealedEdit edit = cursor.next();
+        Catalog catalog = schema.getMigration(edit.schemaVersion()).getCatalog();
+        edits.put(
+            edit.sequence(),
+            EditConverter.convertEdit(
+                edit.change(),
+                catalog.getTable(edit.tableId()),
+                schema.getVersion(edit.schemaVersion())));
+      }
+    }
+    return edits;
+  }
+}

@@ -1,0 +1,132 @@
+package io.syncline.sim.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.SynclineException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Edits that satisfy a constraint at their authors and violate it once they are merged. */
+class ConstraintScenarioTest extends ScenarioFixture {
+  private static final String GAUGES =
+      "CREATE TABLE gauge(code TEXT PRIMARY KEY NOT NULL, barcode TEXT";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void convergesWhenUniqueViolationIsTransient(boolean deliversLaterEditsFirst) {
+    startFleet(GAUGES + " UNIQUE); INSERT INTO gauge VALUES ('g1', 'a')");
+    execute(first, "INSERT INTO gauge VALUES ('g2', 'z')");
+    execute(
+        third, "UPDATE gauge SET barcode = 'z'; INSERT INTO gauge VALUES ('g2', 'y'), ('g3', 'c')");
+
+    sync(deliversLaterEditsFirst ? third : first, second);
+    sync(deliversLaterEditsFirst ? first : third, second);
+
+    assertConvergedRows("SELECT * FROM gauge", "'g1', 'z'", "'g2', 'y'", "'g3', 'c'");
+    assertThat(listViolatedTables(second)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        " UNIQUE)",
+        ", UNIQUE(barcode COLLATE NOCASE))",
+        "); CREATE UNIQUE INDEX by_barcode ON gauge(lower(barcode)) WHERE barcode <> ''"
+      })
+  void keepsAndListsBothRowsOfUniqueViolationUntilAnEditResolvesIt(String constraint) {
+    startFleet(GAUGES + constraint + "; INSERT INTO gauge VALUES ('g1', 'a')");
+    execute(first, "INSERT INTO gauge VALUES ('g2', 'z')");
+    execute(third, "UPDATE gauge SET barcode = 'z'; INSERT INTO gauge VALUES ('g3', 'c')");
+
+    assertConvergedRows("SELECT * FROM gauge", "'g1', 'z'", "'g2', 'z'", "'g3', 'c'");
+    assertThat(listViolatedTables(second)).containsOnly("gauge");
+    assertThatThrownBy(() -> execute(second, "INSERT INTO gauge VALUES ('g4', 'c')"))
+        .isInstanceOf(SynclineException.class)
+        .hasMessageContaining("UNIQUE");
+
+    execute(first, "UPDATE gauge SET barcode = 'b' WHERE code = 'g2'");
+    assertConvergedRows("SELECT barcode FROM gauge", "'b'", "'c'", "'z'");
+    assertThat(listViolatedTables(second)).isEmpty();
+  }
+
+  @Test
+  void mergesSwapOfUniqueValues() {
+    startFleet(GAUGES + " UNIQUE); INSERT INTO gauge VALUES ('g1', 'a'), ('g2', 'b')");
+    execute(
+        first,
+        """
+        UPDATE gauge SET barcode = NULL WHERE code = 'g1';
+        UPDATE gauge SET barcode = 'a' WHERE code = 'g2';
+        UPDATE gauge SET barcode = 'b' WHERE code = 'g1';
+        """);
+
+    assertConvergedRows("SELECT * FROM gauge", "'g1', 'b'", "'g2', 'a'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "SET NULL"})
+  void deliversLargeParentAndChildTablesAndListsOrphan(String deleteAction) {
+    startFleet(
+        """
+        CREATE TABLE item(id INTEGER PRIMARY KEY, ticket_id INTEGER REFERENCES ticket ON DELETE %s);
+        CREATE TABLE ticket(id INTEGER PRIMARY KEY, status TEXT);
+        """
+            .formatted(deleteAction));
+    execute(first, "PRAGMA foreign_keys = ON");
+    execute(third, "PRAGMA foreign_keys = ON");
+    execute(first, formatSeries(50_000) + "INSERT INTO ticket SELECT value, 'queued' FROM series");
+    execute(first, "INSERT INTO item SELECT id, id FROM ticket");
+    execute(first, "UPDATE ticket SET status = 'active'");
+    assertConvergedRows(
+        "SELECT count(*) FROM item JOIN ticket ON ticket.id = ticket_id WHERE status = 'active'",
+        "50000");
+
+    execute(first, "DELETE FROM ticket WHERE id = 7");
+    execute(third, "INSERT INTO item VALUES (60000, 7)");
+
+    assertConvergedRows("SELECT id FROM item WHERE ticket_id = 7", "60000");
+    assertThat(listViolatedTables(second)).containsExactly("item");
+    assertThatThrownBy(() -> execute(third, "INSERT INTO item VALUES (60001, 7)"))
+        .hasMessageContaining("FOREIGN KEY");
+  }
+
+  @Test
+  void keepsAndListsRowThatViolatesCheckAfterMerge() {
+    startFleet(
+        """
+        CREATE TABLE shift(id INTEGER PRIMARY KEY, begins INT, ends INT, CHECK(begins < ends));
+        INSERT INTO shift VALUES (1, 8, 16);
+        """);
+    execute(first, "UPDATE shift SET begins = 14");
+    execute(third, "UPDATE shift SET ends = 10");
+
+    assertConvergedRows("SELECT begins, ends FROM shift", "14, 10");
+    assertThat(listViolatedTables(second)).containsExactly("shift");
+  }
+
+  @Test
+  void runsMigrationTriggerAtAuthorAndLocalTriggerOnMerge() {
+    startFleet(
+        GAUGES
+            + """
+            );
+            CREATE TABLE audit(id INTEGER PRIMARY KEY, code TEXT);
+            CREATE TRIGGER audit_gauge AFTER INSERT ON gauge
+              BEGIN INSERT INTO audit(code) VALUES (NEW.code); END;
+            """);
+    execute(
+        second,
+        """
+        CREATE TABLE local_inbox(code TEXT);
+        CREATE TRIGGER local_notify AFTER INSERT ON gauge
+          BEGIN INSERT INTO local_inbox VALUES (NEW.code); END;
+        """);
+
+    execute(first, "INSERT INTO gauge VALUES ('g1', 'a')");
+
+    assertConvergedRows("SELECT code FROM audit", "'g1'");
+    assertThat(query(second, "SELECT code FROM local_inbox")).containsExactly("'g1'");
+  }
+}

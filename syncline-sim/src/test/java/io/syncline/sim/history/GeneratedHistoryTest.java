@@ -1,0 +1,54 @@
+package io.syncline.sim.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.sim.history.HistoryLog.Counter;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GeneratedHistoryTest {
+  private static final int HISTORY_COUNT = 100;
+
+  @Test
+  void matchesReferenceModelAndReachesEveryCountedCase(@TempDir Path directory) {
+    HistoryTester tester = new HistoryTester(directory);
+    Set<Counter> unreachedCounters = EnumSet.allOf(Counter.class);
+    for (long seed = 0; seed < HISTORY_COUNT; seed++) {
+      History history = History.generateHistory(seed);
+      HistoryLog log = new HistoryLog();
+      assertThat(
+              tester
+                  .runHistory(history, log)
+                  .map(failure -> tester.shrinkFailure(history, failure)))
+          .isEmpty();
+      unreachedCounters.removeIf(counter -> log.getCounts().getOrDefault(counter, 0L) > 0);
+    }
+    assertThat(unreachedCounters).isEmpty();
+  }
+
+  @Test
+  void generatesIdenticalInputForSameSeed() {
+    assertThat(History.generateHistory(7)).isEqualTo(History.generateHistory(7));
+    assertThat(SchemaGenerator.generateVersions(new RandomSource(7)))
+        .isEqualTo(SchemaGenerator.generateVersions(new RandomSource(7)));
+  }
+
+  @Test
+  void shrinksHistoryToTheStepsThatCauseTheFailure() {
+    History history = History.generateHistory(7);
+    List<Long> requiredSeeds =
+        List.of(history.steps().get(2).seed(), history.steps().get(11).seed());
+
+    History smallest =
+        HistoryShrinker.shrinkHistory(
+            history,
+            candidate ->
+                candidate.steps().stream().map(Step::seed).toList().containsAll(requiredSeeds));
+
+    assertThat(smallest.steps()).map(Step::seed).isEqualTo(requiredSeeds);
+  }
+}
