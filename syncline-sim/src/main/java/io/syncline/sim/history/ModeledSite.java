@@ -95,8 +95,8 @@ final class ModeledSite implements AutoCloseable {
     runAfterAudit(() -> driver.mergeBatches(batches.stream().map(SealedBatch::batch).toList()));
     log.addCount(Counter.DELIVERED_BATCHES, batches.size());
     log.addCountIf(Counter.MERGES_ONTO_UNSEALED_EDITS, !unsealed.isEmpty() && !batches.isEmpty());
-    for (SealedBatch sealed : batches) {
-      int distance = Math.abs(sealed.batch().header().schemaVersion() - version);
+    for (SealedBatch sealedBatch : batches) {
+      int distance = Math.abs(sealedBatch.batch().header().schemaVersion() - version);
       log.addCountIf(Counter.BATCHES_TEN_VERSIONS_APART, distance >= 10);
     }
     received.addBatches(batches);

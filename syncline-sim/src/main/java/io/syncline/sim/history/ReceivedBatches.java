@@ -16,7 +16,8 @@ final class ReceivedBatches {
   private final Map<Hash, SealedBatch> batchesByHash = new LinkedHashMap<>();
 
   void addBatches(Collection<SealedBatch> batches) {
-    batches.forEach(sealed -> batchesByHash.putIfAbsent(sealed.batch().hash(), sealed));
+    batches.forEach(
+        sealedBatch -> batchesByHash.putIfAbsent(sealedBatch.batch().hash(), sealedBatch));
   }
 
   List<SealedBatch> getBatches() {
@@ -26,14 +27,15 @@ final class ReceivedBatches {
   /** Returns the batches that fit {@code schemaVersion} and whose predecessors all apply. */
   List<SealedBatch> findApplicableBatches(int schemaVersion) {
     List<SealedBatch> batches = new ArrayList<>(batchesByHash.values());
-    batches.sort(Comparator.comparingLong(sealed -> sealed.batch().header().sequence()));
+    batches.sort(Comparator.comparingLong(sealedBatch -> sealedBatch.batch().header().sequence()));
     Set<Hash> appliedHashes = new HashSet<>(Set.of(Hash.ZERO));
     List<SealedBatch> applicableBatches = new ArrayList<>();
-    for (SealedBatch sealed : batches) {
-      BatchHeader header = sealed.batch().header();
-      if (header.requiredVersion() <= schemaVersion && appliedHashes.contains(header.predecessor())) {
-        appliedHashes.add(sealed.batch().hash());
-        applicableBatches.add(sealed);
+    for (SealedBatch sealedBatch : batches) {
+      BatchHeader header = sealedBatch.batch().header();
+      if (header.requiredVersion() <= schemaVersion
+          && appliedHashes.contains(header.predecessor())) {
+        appliedHashes.add(sealedBatch.batch().hash());
+        applicableBatches.add(sealedBatch);
       }
     }
     return applicableBatches;
@@ -44,6 +46,8 @@ final class ReceivedBatches {
   }
 
   private static long countEdits(Collection<SealedBatch> batches) {
-    return batches.stream().mapToLong(sealed -> sealed.batch().header().editCount()).sum();
+    return batches.stream()
+        .mapToLong(sealedBatch -> sealedBatch.batch().header().editCount())
+        .sum();
   }
 }

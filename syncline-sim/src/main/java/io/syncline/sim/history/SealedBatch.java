@@ -23,9 +23,9 @@ record SealedBatch(Batch batch, List<Edit> edits) {
       BatchHeader header = batch.header();
       BatchValidator.validateBatch(batch, schema.getMigration(header.schemaVersion()).getCatalog());
       int end = start + Math.toIntExact(header.editCount());
-      SealedBatch sealed = new SealedBatch(batch, edits.subList(start, end));
-      sealed.checkRequiredVersion(schema);
-      sealedBatches.add(sealed);
+      SealedBatch sealedBatch = new SealedBatch(batch, edits.subList(start, end));
+      sealedBatch.checkRequiredVersion(schema);
+      sealedBatches.add(sealedBatch);
       start = end;
     }
     return sealedBatches;
@@ -33,7 +33,7 @@ record SealedBatch(Batch batch, List<Edit> edits) {
 
   static long findMaxClock(List<SealedBatch> batches) {
     return batches.stream()
-        .flatMap(sealed -> sealed.edits.stream())
+        .flatMap(sealedBatch -> sealedBatch.edits.stream())
         .mapToLong(edit -> edit.time().clock())
         .max()
         .orElse(0);
