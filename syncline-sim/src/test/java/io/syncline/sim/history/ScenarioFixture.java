@@ -137,10 +137,7 @@ abstract class ScenarioFixture {
 
   static List<String> listViolatedTables(ReplicaDriver site) {
     Replica replica = site.getReplica();
-    return new Violations(
-            replica.getDatabase(),
-            replica.getSchema().getCatalog(),
-            replica.getSchema().getUniqueConstraints())
+    return new Violations(replica.getDatabase(), replica.getSchema().getCatalog())
         .listViolations(100).stream().map(Violation::tableName).toList();
   }
 
