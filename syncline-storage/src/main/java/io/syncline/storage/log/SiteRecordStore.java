@@ -53,6 +53,10 @@ public final class SiteRecordStore {
             > 0;
   }
 
+  public boolean hasRecord(int kind) {
+    return database.queryLong("SELECT 1 FROM site_record WHERE kind = ? LIMIT 1", kind) != 0;
+  }
+
   public long getLastChangeId() {
     return database.queryLong("SELECT max(change_id) FROM site_record");
   }

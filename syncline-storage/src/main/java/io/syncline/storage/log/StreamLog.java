@@ -4,6 +4,10 @@ import io.syncline.core.Clock;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class StreamLog implements AutoCloseable {
   private final Database database;
   private final Clock clock;
+  private final Set<Long> changedStreamIds = new TreeSet<>();
+  private long lastDataVersion = -1;
 
   private StreamLog(Database database, Clock clock) {
     this.database = database;
@@ -58,6 +64,24 @@ public final class StreamLog implements AutoCloseable {
     return readVector("SELECT stream_id, head_offset FROM stream");
   }
 
+  /**
+   * Returns the head of every stream that any connection may have changed since the last call. The
+   * cost follows the changes unless another connection has written.
+   */
+  public Map<Long, Long> readChangedHeads() {
+    Map<Long, Long> heads = new TreeMap<>();
+    long dataVersion = database.queryLong("PRAGMA data_version");
+    if (dataVersion != lastDataVersion) {
+      database.forEachRow(
+          "SELECT stream_id, head_offset FROM stream",
+          row -> heads.put(row.getLong(0), row.getLong(1)));
+    }
+    changedStreamIds.forEach(streamId -> heads.put(streamId, getHeadOffset(streamId)));
+    changedStreamIds.clear();
+    lastDataVersion = dataVersion;
+    return heads;
+  }
+
   /** Returns the heads without the trailing fragments of incomplete batches. */
   public VersionVector getBatchHeads() {
     return readVector("SELECT stream_id, batch_end_offset FROM stream");
@@ -70,6 +94,10 @@ public final class StreamLog implements AutoCloseable {
 
   public long getHeadOffset(long streamId) {
     return database.queryLong("SELECT head_offset FROM stream WHERE stream_id = ?", streamId);
+  }
+
+  public long getFloorOffset(long streamId) {
+    return database.queryLong("SELECT floor_offset FROM stream WHERE stream_id = ?", streamId);
   }
 
   /** Returns the approximate size of the ranges that can be read. */
@@ -123,6 +151,7 @@ public final class StreamLog implements AutoCloseable {
   public void isolateDamage(CorruptRangeException damage) {
     long streamId = damage.getStreamId();
     long offset = damage.getOffset();
+    changedStreamIds.add(streamId);
     database.runInTransaction(
         () -> {
           if (getReader().isReadable(streamId, offset)) {
@@ -207,6 +236,7 @@ public final class StreamLog implements AutoCloseable {
 
   /** Moves the head over the adjoining records that a repair has left beyond it. */
   private void linkLaterRecords(long streamId) {
+    changedStreamIds.add(streamId);
     long changedCount;
     do {
       changedCount =

@@ -82,6 +82,11 @@ public final class VersionVector {
     return missing;
   }
 
+  /** Returns the number of entries that {@code other} has and this vector lacks. */
+  public long countMissing(VersionVector other) {
+    return listMissing(other).stream().mapToLong(gap -> gap.endOffset() - gap.startOffset()).sum();
+  }
+
   /** Returns the streams with an offset above 0, in ascending order. */
   public Set<Long> getStreamIds() {
     return getOffsets().keySet();

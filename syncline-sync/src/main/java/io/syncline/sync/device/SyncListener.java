@@ -1,10 +1,16 @@
 package io.syncline.sync.device;
 
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.merge.MergeResult;
+
 /** Observes a device. Called on its event loop, so a method must not block. */
 public interface SyncListener {
   SyncListener NONE = new SyncListener() {};
 
   default void onProgress(SyncProgress progress) {}
+
+  /** Called after each transaction that applied or held received edits. */
+  default void onMerge(MergeResult result, VersionVector appliedVector) {}
 
   /** Called while watching, for the first round of each connection. */
   default void onRoundComplete(SyncResult result) {}

@@ -8,7 +8,7 @@ package io.syncline.sync.device;
 public record SyncProgress(Phase phase, long doneCount, long totalCount) {
   /** A phase and its unit. */
   public enum Phase {
-    /** Bytes of the site's own batches that were sent. */
+    /** Bytes of the site's own batches that the depot has confirmed. */
     PUSH,
     /** Bytes of a snapshot that were downloaded. */
     SNAPSHOT,

@@ -8,13 +8,21 @@ public final class ClockSkewException extends SynclineException {
 
   private final long offsetMillis;
 
-  public ClockSkewException(String message, long offsetMillis) {
+  private final boolean isPeerVerified;
+
+  public ClockSkewException(String message, long offsetMillis, boolean isPeerVerified) {
     super(message);
+    this.isPeerVerified = isPeerVerified;
     this.offsetMillis = offsetMillis;
   }
 
   /** Returns this site's time minus the peer's: positive if this site is ahead. */
   public long getOffsetMillis() {
     return offsetMillis;
+  }
+
+  /** Returns whether the peer is a depot whose clock has agreed with the other depots. */
+  public boolean isPeerVerified() {
+    return isPeerVerified;
   }
 }

@@ -1,0 +1,77 @@
+package io.syncline.sync.depot;
+
+import io.syncline.core.Clock;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Migration;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.protocol.ClockComparison;
+import io.syncline.sync.protocol.ClockSkewException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decides whether a pushed batch may enter a stream. Confined to the log's writer. */
+final class BatchChecker {
+  private final ControlStore controlStore;
+  private final Clock clock;
+  private final List<Migration> migrations = new ArrayList<>();
+  private final List<Long> schemaHashes = new ArrayList<>();
+
+  BatchChecker(ControlStore controlStore, Clock clock) {
+    this.controlStore = controlStore;
+    this.clock = clock;
+  }
+
+  /**
+   * Checks author, timestamps, schema and structure, and returns the header.
+   *
+   * @throws ClockSkewException if the batch is acceptable only later
+   * @throws MalformedDataException if it is never acceptable
+   */
+  BatchHeader checkBatch(ByteSource encoded, int authorId) {
+    Batch batch = Batch.decode(encoded);
+    BatchHeader header = batch.header();
+    if (header.siteId() != authorId) {
+      throw new MalformedDataException(
+          "siteId=%d pushed a batch of siteId=%d; a site writes only as itself"
+              .formatted(authorId, header.siteId()));
+    }
+    checkTimestamps(header);
+    BatchValidator.validateBatch(batch, findCatalog(header));
+    return header;
+  }
+
+  private void checkTimestamps(BatchHeader header) {
+    long leadMillis = header.getMaxEpochMillis() - clock.getEpochMillis();
+    if (leadMillis > Clock.MAX_SKEW_MILLIS) {
+      throw new ClockSkewException(
+          "batch sequence=%d is stamped %s ahead; it is deferred until that is at most 5 minutes"
+              .formatted(header.sequence(), ClockComparison.formatOffset(leadMillis)),
+          leadMillis,
+          false);
+    }
+  }
+
+  private Catalog findCatalog(BatchHeader header) {
+    int version = header.schemaVersion();
+    if (version > migrations.size()) {
+      controlStore.refreshView();
+      for (Migration migration : controlStore.listMigrations(migrations.size())) {
+        migrations.add(migration);
+        schemaHashes.add(migration.getHash().high());
+      }
+    }
+    if (version < 1
+        || version > migrations.size()
+        || schemaHashes.get(version - 1) != header.schemaHash()) {
+      throw new MalformedDataException(
+          "batch sequence=%d has a schemaVersion=%d that headquarters has not published"
+              .formatted(header.sequence(), version));
+    }
+    return migrations.get(version - 1).getCatalog();
+  }
+}

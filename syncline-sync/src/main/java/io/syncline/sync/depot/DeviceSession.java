@@ -1,0 +1,208 @@
+package io.syncline.sync.depot;
+
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.protocol.Applier;
+import io.syncline.sync.protocol.Handshakes;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.ProtocolException;
+import io.syncline.sync.protocol.RangeCodec;
+import io.syncline.sync.protocol.RangeSender;
+import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Report;
+import io.syncline.sync.protocol.wire.ReportReply;
+import io.syncline.sync.protocol.wire.SiteRecord;
+import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.protocol.wire.Upload;
+import io.syncline.sync.protocol.wire.Welcome;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A depot's side of a device's connection: it sends the backlog, and takes pushes and reports. */
+final class DeviceSession implements Link.Listener {
+  private final Depot depot;
+  private final NodeServices services;
+  private final Link link;
+  private final RangeSender rangeSender;
+  private final PushReceiver pushReceiver;
+  private final Set<Long> relayedStreamIds = new HashSet<>();
+  private boolean acceptsPushes;
+  private boolean isWatching;
+
+  DeviceSession(Depot depot, NodeServices services, Link link) {
+    this.depot = depot;
+    this.services = services;
+    this.link = link;
+    rangeSender = new RangeSender(link, services, () -> {});
+    pushReceiver = depot.getIntake().createReceiver(link.getPeer().siteId());
+  }
+
+  /** Completes and sends {@code welcome}, which describes the present heads. */
+  void start(Hello hello, Welcome.Builder welcome, VersionVector deviceVector) {
+    link.setListener(this);
+    depot.addDevice(this);
+    if (hello.getMode() == Hello.Mode.DIGEST) {
+      link.send(Message.newBuilder().setWelcome(welcome));
+      link.continueWith(
+          depot.computeDigest(), digest -> link.send(Message.newBuilder().setDigest(digest)));
+      return;
+    }
+    VersionVector heads = services.getLog().getHeads().createCopy();
+    List<Interval> backlog = deviceVector.listMissing(heads);
+    int siteId = link.getPeer().siteId();
+    boolean prefersSnapshot = isSnapshotUseful(hello, deviceVector);
+    link.suspendUntil(
+        services
+            .getLog()
+            .read(log -> PullPlan.readPlan(log, services, siteId, backlog, prefersSnapshot)),
+        plan -> {
+          sendWelcome(welcome, plan, deviceVector);
+          if (!plan.isSnapshotNeeded()) {
+            isWatching = hello.getMode() == Hello.Mode.WATCH;
+            rangeSender.setRangeByteCount(
+                RangeCodec.choosePieceBytes(plan.backlogByteCount(), services.getSettings()));
+            rangeSender.sendIntervals(backlog);
+            forwardAdvances(heads.listMissing(services.getLog().getHeads()));
+          }
+        });
+  }
+
+  Link getLink() {
+    return link;
+  }
+
+  void forwardAdvances(List<Interval> advances) {
+    if (isWatching) {
+      rangeSender.appendIntervals(advances);
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    switch (message.getBodyCase()) {
+      case PUSH -> receivePush(message);
+      case RANGE -> receiveRange(message);
+      case UNAVAILABLE -> relayedStreamIds.removeAll(message.getUnavailable().getStreamIdsList());
+      case REPORT -> receiveReport(message);
+      case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
+      default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    rangeSender.resumeSending();
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    depot.removeDevice(this);
+    depot.logSessionEnd(link, failure);
+  }
+
+  /** A snapshot shortens the backlog only if {@code data.db} has most of it. */
+  private boolean isSnapshotUseful(Hello hello, VersionVector deviceVector) {
+    Applier applier = services.getApplier();
+    return applier.getSchemaVersion() <= hello.getMaxSnapshotVersion()
+        && applier.getProblem() == null
+        && 2 * deviceVector.countMissing(applier.getApplied())
+            > deviceVector.countMissing(services.getLog().getHeads());
+  }
+
+  private void sendWelcome(Welcome.Builder welcome, PullPlan plan, VersionVector deviceVector) {
+    acceptsPushes = depot.getClockMonitor().isPlausible();
+    if (!acceptsPushes) {
+      welcome.setPushRefusal(
+          "the depot's clock is far from the time that it last agreed on with its peers");
+    }
+    if (plan.isSnapshotNeeded()) {
+      welcome.setSnapshotVersion(services.getApplier().getSchemaVersion());
+    }
+    plan.uploads()
+        .forEach(
+            (hash, byteCount) ->
+                welcome.addUploads(
+                    Upload.newBuilder()
+                        .setBatchHash(RangeCodec.encodeHash(hash))
+                        .setByteCount(byteCount)));
+    List<Interval> lost =
+        services.getLog().getHeads().listMissing(deviceVector).stream()
+            .filter(this::isRelayNeeded)
+            .toList();
+    lost.forEach(interval -> relayedStreamIds.add(interval.streamId()));
+    welcome.setBacklogByteCount(plan.backlogByteCount()).setRelay(VectorCodec.encodeFetch(lost));
+    link.send(Message.newBuilder().setWelcome(welcome));
+  }
+
+  /** Whoever stole a revoked depot's key could sign ranges, so only depots pass those on. */
+  private boolean isRelayNeeded(Interval interval) {
+    FleetView view = services.getControl().getView();
+    int depotId = StreamIds.getDepotId(interval.streamId());
+    return interval.endOffset() > depot.getGossip().getReachableOffset(interval.streamId())
+        && view.findDepotKey(depotId).isPresent()
+        && !view.isRevoked(depotId);
+  }
+
+  private void receivePush(Message message) {
+    if (!acceptsPushes) {
+      throw ProtocolException.forUnexpectedMessage(message);
+    }
+    link.processMessage(
+        message,
+        depot.getIntake().receivePush(pushReceiver, message.getPush()),
+        outcome -> {
+          if (outcome.receipt() != null) {
+            link.send(Message.newBuilder().setReceipt(outcome.receipt()));
+          }
+          if (outcome.rejection() != null) {
+            link.send(Message.newBuilder().setRejection(outcome.rejection()));
+          }
+        });
+  }
+
+  private void receiveRange(Message message) {
+    if (!relayedStreamIds.contains(message.getRange().getStreamId())) {
+      throw ProtocolException.forUnexpectedMessage(message);
+    }
+    link.processMessage(message, services.storeRange(message.getRange()), unused -> {});
+  }
+
+  private void receiveReport(Message message) {
+    Report report = message.getReport();
+    int siteId = link.getPeer().siteId();
+    if (report.getIsRoundEnd()) {
+      depot.getStatistics().recordRound(siteId, report.getStatus().getDurationMillis());
+    }
+    link.processMessage(
+        message,
+        depot
+            .getGossip()
+            .publishSiteRecord(
+                siteId, SiteRecord.newBuilder().setStatus(copyStatus(report.getStatus()))),
+        unused ->
+            link.send(
+                Message.newBuilder()
+                    .setReportReply(
+                        ReportReply.newBuilder().setReplicated(depot.getReplicatedVector()))));
+  }
+
+  /** Leaves out unknown fields and long text, which would be stored on every depot. */
+  private static Status.Builder copyStatus(Status status) {
+    Status.Builder copy =
+        Status.newBuilder()
+            .setSchemaVersion(status.getSchemaVersion())
+            .setPendingEditCount(status.getPendingEditCount())
+            .setQuarantinedEditCount(status.getQuarantinedEditCount())
+            .setDroppedValueCount(status.getDroppedValueCount())
+            .setDurationMillis(status.getDurationMillis())
+            .setProblem(Handshakes.sanitizeText(status.getProblem()));
+    return status.hasPinnedVersion() ? copy.setPinnedVersion(status.getPinnedVersion()) : copy;
+  }
+}

@@ -1,0 +1,117 @@
+package io.syncline.sync.depot;
+
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a depot past entries that no neighbour can send: it skips those that its {@code data.db}
+ * already has, and loads a neighbour's snapshot for the others.
+ */
+final class GapFiller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GapFiller.class);
+  private static final int RETRY_TICK_COUNT = 5;
+
+  private final NodeServices services;
+  private final Gossip gossip;
+  private final Runnable floorListener;
+  private boolean isWorking;
+  private int delayTickCount;
+  private int attemptCount;
+  private @Nullable String problem;
+
+  /** Calls {@code floorListener} after it has raised a floor. */
+  GapFiller(NodeServices services, Gossip gossip, Runnable floorListener) {
+    this.services = services;
+    this.gossip = gossip;
+    this.floorListener = floorListener;
+  }
+
+  void tick() {
+    delayTickCount = Math.max(0, delayTickCount - 1);
+    fillGaps();
+  }
+
+  /** Returns why the last snapshot could not be loaded, while a gap remains. */
+  @Nullable String getProblem() {
+    return problem;
+  }
+
+  void fillGaps() {
+    if (isWorking || delayTickCount > 0 || gossip.isConnecting()) {
+      return;
+    }
+    List<FetchScheduler.Gap> gaps = gossip.getScheduler().listGaps();
+    VersionVector skipped = findSkippedOffsets(gaps);
+    if (!skipped.isEmpty()) {
+      runTask(services.getLog().update(log -> skipEntries(log, skipped)).thenRun(floorListener));
+    } else if (!gaps.isEmpty()) {
+      runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
+    } else {
+      problem = null;
+    }
+  }
+
+  /**
+   * Skips up to the neighbours' floor where {@code data.db} reaches it. Skips to the applied offset
+   * where no neighbour has anything more, so that what only {@code data.db} has reaches the others
+   * as a snapshot; an isolated depot waits, since its peers may have those ranges.
+   */
+  private VersionVector findSkippedOffsets(List<FetchScheduler.Gap> gaps) {
+    VersionVector applied = services.getApplier().getApplied();
+    VersionVector skipped = new VersionVector();
+    gaps.stream()
+        .filter(gap -> gap.floorOffset() <= applied.getOffset(gap.streamId()))
+        .forEach(gap -> skipped.setOffset(gap.streamId(), gap.floorOffset()));
+    if (gossip.isCaughtUp() && !gossip.isIsolated()) {
+      for (Interval unlogged : services.getLog().getHeads().listMissing(applied)) {
+        if (gossip.getReachableOffset(unlogged.streamId()) == unlogged.startOffset()) {
+          skipped.setOffset(unlogged.streamId(), unlogged.endOffset());
+        }
+      }
+    }
+    return skipped;
+  }
+
+  /** Compares with the file's heads, which the applied vector can reach before this node's do. */
+  private static void skipEntries(StreamLog log, VersionVector skipped) {
+    log.getHeads()
+        .listMissing(skipped)
+        .forEach(gap -> log.restartStream(gap.streamId(), gap.endOffset()));
+  }
+
+  private CompletableFuture<Boolean> loadSnapshot(FetchScheduler.Gap gap) {
+    Link link =
+        gossip.getSessions().stream()
+            .filter(session -> session.getDepotId() == gap.depotId())
+            .findFirst()
+            .orElseThrow()
+            .getLink();
+    LOGGER.info("loading a snapshot from {}: this depot is behind its retention", link.getPeer());
+    return services
+        .loadSnapshot(link, TransferProgress.NONE)
+        .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()));
+  }
+
+  private void runTask(CompletableFuture<?> task) {
+    isWorking = true;
+    Futures.handleOutcome(
+        task,
+        unused -> isWorking = false,
+        failure -> {
+          problem = "cannot catch up from a snapshot: " + failure.getMessage();
+          LOGGER.warn("{}", problem);
+          isWorking = false;
+          delayTickCount = RETRY_TICK_COUNT;
+        });
+  }
+}

@@ -1,0 +1,286 @@
+package io.syncline.sync.depot;
+
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.DepotInfo;
+import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.Throttle;
+import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.SiteRecord;
+import io.syncline.sync.protocol.wire.Vector;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A depot's links to its neighbours: who they are, what they hold, and what is announced to them.
+ */
+final class Gossip implements NeighbourDialer.Network {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Gossip.class);
+  private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 10;
+  private static final long SITE_RECORD_INTERVAL_MILLIS = 100;
+  private static final int REQUIRED_COPY_COUNT = 3;
+
+  /** How long a starting depot waits for a silent neighbour: with none connected, and with one. */
+  private static final int LONE_WAIT_TICKS = 5;
+
+  private static final int CONNECTED_WAIT_TICKS = 2;
+
+  private final NodeServices services;
+  private final ClockMonitor clockMonitor;
+  private final Host host;
+  private final List<GossipSession> sessions = new ArrayList<>();
+  private final FetchScheduler scheduler;
+  private final NeighbourDialer dialer;
+  private final VersionVector unannouncedHeads = new VersionVector();
+  private final Throttle announcer;
+  private final Throttle recordSender;
+  private Map<Integer, Address> peerAddresses = Map.of();
+
+  /** The depot around the gossip. */
+  interface Host {
+    /** Takes a link, to tick it and to close it with the depot. */
+    void addLink(Link link);
+
+    /** Called when a neighbour has connected, failed or left. */
+    void updateState();
+  }
+
+  Gossip(NodeServices services, ClockMonitor clockMonitor, Host host) {
+    this.services = services;
+    this.clockMonitor = clockMonitor;
+    this.host = host;
+    EventLoop eventLoop = services.getEnvironment().getEventLoop();
+    scheduler = new FetchScheduler(services.getLog().getHeads(), sessions);
+    dialer = new NeighbourDialer(this, services.getEnvironment().getRandom());
+    announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announceHeads);
+    recordSender =
+        new Throttle(
+            eventLoop,
+            SITE_RECORD_INTERVAL_MILLIS,
+            () -> sessions.forEach(GossipSession::sendSiteRecords));
+  }
+
+  FetchScheduler getScheduler() {
+    return scheduler;
+  }
+
+  NeighbourDialer getDialer() {
+    return dialer;
+  }
+
+  /** Returns a live view. */
+  List<GossipSession> getSessions() {
+    return sessions;
+  }
+
+  /** Returns the other unrevoked depots that have ever served. */
+  Set<Integer> getPeerIds() {
+    return peerAddresses.keySet();
+  }
+
+  /** Adopts the depots of the current control records. */
+  void updatePeers() {
+    Map<Integer, Address> addresses = new TreeMap<>();
+    for (DepotInfo depot : services.getControl().getView().getDepots()) {
+      if (depot.address() != null && depot.identity().siteId() != services.getSiteId()) {
+        addresses.put(depot.identity().siteId(), depot.address());
+      }
+    }
+    if (!addresses.equals(peerAddresses)) {
+      peerAddresses = addresses;
+      dialer.setRings(
+          GossipRings.listSuccessors(
+              services.getSiteId(),
+              List.copyOf(addresses.keySet()),
+              services.getSettings().ringCount()));
+      dialer.resetBackoff();
+    }
+  }
+
+  /** Returns whether first attempts to reach neighbours are still worth waiting for. */
+  boolean isConnecting() {
+    return dialer.hasYoungAttempt(sessions.isEmpty() ? LONE_WAIT_TICKS : CONNECTED_WAIT_TICKS);
+  }
+
+  /**
+   * Returns whether the depot has what each neighbour had on connecting, and none is connecting.
+   */
+  boolean isCaughtUp() {
+    return !isConnecting() && sessions.stream().allMatch(GossipSession::isCaughtUp);
+  }
+
+  boolean isIsolated() {
+    return !peerAddresses.isEmpty() && sessions.stream().noneMatch(GossipSession::isCaughtUp);
+  }
+
+  int countConnectedDepots() {
+    return listDistinctSessions().size();
+  }
+
+  /** Returns the highest offset of a stream that this depot or a neighbour has. */
+  long getReachableOffset(long streamId) {
+    long offset = services.getLog().getHeads().getOffset(streamId);
+    for (GossipSession session : sessions) {
+      offset = Math.max(offset, session.getHeadOffset(streamId));
+    }
+    return offset;
+  }
+
+  /**
+   * Returns what at least three depots hold, or all if there are fewer, judging by the neighbours.
+   */
+  VersionVector computeReplicatedVector() {
+    List<VersionVector> holdings = new ArrayList<>(List.of(services.getLog().getHeads()));
+    listDistinctSessions().forEach(session -> holdings.add(session.getPeerHeads()));
+    int copyCount = Math.min(REQUIRED_COPY_COUNT, peerAddresses.size() + 1);
+    VersionVector replicated = new VersionVector();
+    for (long streamId : services.getLog().getHeads().getStreamIds()) {
+      long[] offsets =
+          holdings.stream().mapToLong(vector -> vector.getOffset(streamId)).sorted().toArray();
+      replicated.setOffset(
+          streamId, offsets.length < copyCount ? 0 : offsets[offsets.length - copyCount]);
+    }
+    return replicated;
+  }
+
+  /** Takes over a link whose handshake has succeeded. The peer knows {@code sentVector}. */
+  void addSession(
+      Link link, VersionVector sentVector, VersionVector peerVector, boolean isOutbound) {
+    GossipSession session = new GossipSession(link, services, this, peerVector, isOutbound);
+    link.setListener(session);
+    sessions.add(session);
+    clockMonitor.recordAgreement(session.getDepotId());
+    session.announceHeads(VectorCodec.encodeDifference(sentVector, services.getLog().getHeads()));
+    scheduler.scheduleStreams(peerVector.getStreamIds());
+    session.sendSiteRecords();
+    closeDuplicateLink(session.getDepotId());
+    host.updateState();
+  }
+
+  void removeSession(GossipSession session) {
+    sessions.remove(session);
+    scheduler.releaseStreams(session, streamId -> true);
+    host.updateState();
+  }
+
+  /** Passes newly durable entries on to the neighbours, and fetches what follows them. */
+  void spreadAdvances(List<Interval> advances) {
+    advances.forEach(
+        advance -> unannouncedHeads.setOffset(advance.streamId(), advance.endOffset()));
+    sessions.forEach(session -> session.forwardAdvances(advances));
+    announcer.requestRun();
+    scheduler.scheduleStreams(advances.stream().map(Interval::streamId).toList());
+  }
+
+  /** Stores site records and passes on the ones that are new. */
+  CompletableFuture<Void> mergeSiteRecords(List<SiteRecord> records, int sourceId) {
+    return services
+        .getLog()
+        .write(log -> FleetStatus.mergeRecords(log, records, sourceId))
+        .thenAccept(
+            hasChanged -> {
+              if (hasChanged) {
+                recordSender.requestRun();
+              }
+            });
+  }
+
+  /** Dates a record about {@code siteId} and spreads it. */
+  CompletableFuture<Void> publishSiteRecord(int siteId, SiteRecord.Builder item) {
+    item.setSiteId(siteId)
+        .setDepotId(services.getSiteId())
+        .setEpochMillis(services.getClock().getEpochMillis());
+    return mergeSiteRecords(List.of(item.build()), services.getSiteId());
+  }
+
+  @Override
+  public boolean isConnected(int depotId) {
+    return sessions.stream().anyMatch(session -> session.getDepotId() == depotId);
+  }
+
+  @Override
+  public void dialDepot(int depotId) {
+    Hello.Builder hello = Hello.newBuilder().setMode(Hello.Mode.GOSSIP);
+    OutboundHandshake handshake =
+        new OutboundHandshake(
+            services,
+            Objects.requireNonNull(peerAddresses.get(depotId)),
+            CompletableFuture.completedFuture(hello));
+    host.addLink(handshake.getLink());
+    Futures.handleOutcome(
+        handshake.getResult(),
+        agreement -> finishDial(depotId, agreement),
+        failure -> {
+          handshake.getLink().close();
+          failDial(depotId, failure);
+        });
+  }
+
+  @Override
+  public void retainOutboundLinks(Set<Integer> depotIds) {
+    closeSessions(session -> session.isOutbound() && !depotIds.contains(session.getDepotId()));
+  }
+
+  private void finishDial(int depotId, OutboundHandshake.Agreement agreement) {
+    if (agreement.link().getPeer().siteId() != depotId) {
+      throw Link.createUnreachableError("its address now belongs to " + agreement.link().getPeer());
+    }
+    dialer.recordSuccess(depotId);
+    addSession(agreement.link(), agreement.sentVector(), agreement.peerVector(), true);
+  }
+
+  private void failDial(int depotId, RuntimeException failure) {
+    LOGGER.debug("cannot reach depot siteId={}: {}", depotId, failure.getMessage());
+    if (failure instanceof ClockSkewException skew) {
+      clockMonitor.recordDisagreement(depotId, skew.getOffsetMillis(), skew.isPeerVerified());
+    }
+    dialer.recordFailure(depotId);
+    host.updateState();
+  }
+
+  /** When two depots have dialed each other, the one with the higher id closes its link. */
+  private void closeDuplicateLink(int depotId) {
+    boolean hasInboundLink =
+        sessions.stream()
+            .anyMatch(session -> session.getDepotId() == depotId && !session.isOutbound());
+    if (hasInboundLink && services.getSiteId() > depotId) {
+      closeSessions(session -> session.getDepotId() == depotId && session.isOutbound());
+    }
+  }
+
+  private void closeSessions(Predicate<GossipSession> isClosed) {
+    sessions.stream().filter(isClosed).toList().forEach(session -> session.getLink().close());
+  }
+
+  private Collection<GossipSession> listDistinctSessions() {
+    Map<Integer, GossipSession> newestByDepot = new TreeMap<>();
+    sessions.forEach(session -> newestByDepot.put(session.getDepotId(), session));
+    return newestByDepot.values();
+  }
+
+  /** Reads the heads again, because one may have moved back since it was noted. */
+  private void announceHeads() {
+    Vector changedHeads =
+        VectorCodec.encodeOffsets(
+            unannouncedHeads.intersectWith(services.getLog().getHeads()).getOffsets());
+    List.copyOf(unannouncedHeads.getStreamIds())
+        .forEach(streamId -> unannouncedHeads.setOffset(streamId, 0));
+    sessions.forEach(session -> session.announceHeads(changedHeads));
+  }
+}

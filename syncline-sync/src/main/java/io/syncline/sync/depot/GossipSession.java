@@ -1,0 +1,219 @@
+package io.syncline.sync.depot;
+
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.RangeConflictException;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.Handshakes;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.ProtocolException;
+import io.syncline.sync.protocol.RangeSender;
+import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Vector;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An established link to another depot. Both ends behave the same, whichever dialed. */
+final class GossipSession implements Link.Listener, FetchScheduler.Source {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GossipSession.class);
+
+  private final Link link;
+  private final NodeServices services;
+  private final Gossip gossip;
+  private final boolean isOutbound;
+  private final VersionVector peerHeads;
+  private final VersionVector peerFloors = new VersionVector();
+  private final Set<Long> followedStreamIds = new HashSet<>();
+  private final RangeSender rangeSender;
+  private final SiteRecordSender recordSender;
+
+  /** What the peer had when the link opened; null once this depot has it too. */
+  private @Nullable VersionVector catchUpTarget;
+
+  private int idleTickCount;
+
+  GossipSession(
+      Link link,
+      NodeServices services,
+      Gossip gossip,
+      VersionVector peerHeads,
+      boolean isOutbound) {
+    this.link = link;
+    this.services = services;
+    this.gossip = gossip;
+    this.peerHeads = peerHeads;
+    this.isOutbound = isOutbound;
+    catchUpTarget = peerHeads.createCopy();
+    rangeSender = new RangeSender(link, services, () -> {});
+    recordSender = new SiteRecordSender(link, services.getLog());
+  }
+
+  Link getLink() {
+    return link;
+  }
+
+  boolean isOutbound() {
+    return isOutbound;
+  }
+
+  VersionVector getPeerHeads() {
+    return peerHeads;
+  }
+
+  /** Returns whether this depot has everything that the peer had when the link opened. */
+  boolean isCaughtUp() {
+    if (catchUpTarget != null && services.getLog().getHeads().covers(catchUpTarget)) {
+      catchUpTarget = null;
+    }
+    return catchUpTarget == null;
+  }
+
+  /** Sends the new entries of the streams that the peer follows. */
+  void forwardAdvances(List<Interval> advances) {
+    rangeSender.appendIntervals(
+        advances.stream().filter(item -> followedStreamIds.contains(item.streamId())).toList());
+  }
+
+  void announceHeads(Vector changedHeads) {
+    if (changedHeads.getOffsetsCount() > 0) {
+      link.send(Message.newBuilder().setAdvance(changedHeads));
+    }
+  }
+
+  void sendSiteRecords() {
+    recordSender.sendChanges();
+  }
+
+  @Override
+  public int getDepotId() {
+    return link.getPeer().siteId();
+  }
+
+  @Override
+  public long getHeadOffset(long streamId) {
+    return peerHeads.getOffset(streamId);
+  }
+
+  @Override
+  public long getFloorOffset(long streamId) {
+    return peerFloors.getOffset(streamId);
+  }
+
+  @Override
+  public boolean isDelivering() {
+    return idleTickCount <= 1 || link.hasPendingInput();
+  }
+
+  @Override
+  public void fetchIntervals(List<Interval> intervals) {
+    link.send(Message.newBuilder().setFetch(VectorCodec.encodeFetch(intervals)));
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    switch (message.getBodyCase()) {
+      case ADVANCE -> receiveAdvance(VectorCodec.decodeVector(message.getAdvance()));
+      case FETCH -> serveFetch(VectorCodec.decodeFetch(message.getFetch()));
+      case RANGE -> receiveRange(message);
+      case UNAVAILABLE -> giveUpStreams(VectorCodec.decodeOffsets(message.getUnavailable()));
+      case SITE_RECORDS ->
+          link.processMessage(
+              message,
+              gossip.mergeSiteRecords(message.getSiteRecords().getRecordsList(), getDepotId()),
+              unused -> {});
+      case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
+      default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    rangeSender.resumeSending();
+    recordSender.resumeSending();
+  }
+
+  @Override
+  public void onTick() {
+    idleTickCount++;
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    if (failure != null) {
+      LOGGER.info("lost {}: {}", link.getPeer(), failure.getMessage());
+    }
+    gossip.removeSession(this);
+  }
+
+  private void receiveAdvance(VersionVector changedHeads) {
+    peerHeads.advanceTo(changedHeads);
+    gossip.getScheduler().scheduleStreams(changedHeads.getStreamIds());
+  }
+
+  private void serveFetch(List<Interval> requests) {
+    List<Interval> intervals = new ArrayList<>();
+    for (Interval request : requests) {
+      long headOffset = services.getLog().getHeads().getOffset(request.streamId());
+      if (headOffset == 0) {
+        throw new ProtocolException("a fetch names a stream that was not announced");
+      }
+      if (request.endOffset() == Long.MAX_VALUE) {
+        followedStreamIds.add(request.streamId());
+      }
+      intervals.add(
+          new Interval(
+              request.streamId(),
+              request.startOffset(),
+              Math.min(headOffset, request.endOffset())));
+    }
+    rangeSender.sendIntervals(intervals);
+  }
+
+  /** A conflict ends the fetch of that stream only, so that one depot cannot stop the others. */
+  private void receiveRange(Message message) {
+    idleTickCount = 0;
+    CompletableFuture<Boolean> isStored =
+        services
+            .storeRange(message.getRange())
+            .handle((byteCount, failure) -> failure == null || reportConflict(failure));
+    link.processMessage(
+        message,
+        isStored,
+        hasStored -> {
+          if (!hasStored) {
+            giveUpStreams(Map.of(message.getRange().getStreamId(), 0L));
+          }
+        });
+  }
+
+  private boolean reportConflict(Throwable failure) {
+    RuntimeException cause = Futures.unwrapFailure(failure);
+    if (!(cause instanceof RangeConflictException)) {
+      throw cause;
+    }
+    LOGGER.warn("{} sent a range that does not fit: {}", link.getPeer(), cause.getMessage());
+    return false;
+  }
+
+  /** Takes the peer's floors; 0 if the peer cannot serve the stream from any offset. */
+  private void giveUpStreams(Map<Long, Long> floors) {
+    floors.forEach(
+        (streamId, floorOffset) -> {
+          peerFloors.advanceTo(streamId, floorOffset);
+          if (floorOffset == 0) {
+            peerHeads.setOffset(streamId, 0);
+          }
+        });
+    catchUpTarget = catchUpTarget == null ? null : catchUpTarget.intersectWith(peerHeads);
+    gossip.getScheduler().releaseStreams(this, floors::containsKey);
+  }
+}

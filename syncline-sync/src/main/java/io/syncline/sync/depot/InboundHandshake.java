@@ -1,0 +1,186 @@
+package io.syncline.sync.depot;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.ClockComparison;
+import io.syncline.sync.protocol.Handshakes;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.ProtocolException;
+import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Refusal;
+import io.syncline.sync.protocol.wire.Welcome;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The depot's side of a handshake. It checks version, clock and capacity, waits for the peer's
+ * control records, and hands the link to the session that the Hello asks for.
+ */
+final class InboundHandshake implements Link.Listener {
+  private static final int MAX_HELLO_TICKS = 30;
+
+  /** A device waits this long for a depot that is catching up, and then tries another one. */
+  private static final int MAX_READY_TICKS = 8;
+
+  /** It waits this long for the depot's own edits, and then goes on without them. */
+  private static final int MAX_FLUSH_TICKS = 30;
+
+  private final Depot depot;
+  private final NodeServices services;
+  private final Link link;
+  private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> flushed = new CompletableFuture<>();
+  private boolean isWaiting;
+  private int tickCount;
+
+  InboundHandshake(Depot depot, NodeServices services) {
+    this.depot = depot;
+    this.services = services;
+    link =
+        new Link(
+            services.getClock(),
+            services.getCounters(),
+            services.getSettings().maxRangeBytes(),
+            this);
+  }
+
+  Link getLink() {
+    return link;
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (!message.hasHello()) {
+      throw message.hasRefusal()
+          ? Handshakes.toFailure(message.getRefusal())
+          : ProtocolException.forUnexpectedMessage(message);
+    }
+    Hello hello = message.getHello();
+    Handshakes.checkProtocolVersion(hello);
+    if (hello.getMode() == Hello.Mode.UNRECOGNIZED
+        || (isGossip(hello) && !link.getPeer().role().isDepot())) {
+      throw new ProtocolException(
+          "%s may not connect in mode %d".formatted(link.getPeer(), hello.getModeValue()));
+    }
+    depot.updateState();
+    if (link.isOpen() && checkClock(hello)) {
+      isWaiting = true;
+      tickCount = 0;
+      CompletableFuture<Void> exchange = services.getControl().awaitExchange(link.getConnection());
+      link.suspendUntil(
+          isGossip(hello) ? exchange : exchange.thenCompose(unused -> prepareForDevice()),
+          unused -> startSession(hello));
+    }
+  }
+
+  @Override
+  public void onTick() {
+    tickCount++;
+    if (!isWaiting && tickCount > MAX_HELLO_TICKS) {
+      throw Link.createUnreachableError("no Hello for %d heartbeats".formatted(MAX_HELLO_TICKS));
+    }
+    if (isWaiting && tickCount > MAX_READY_TICKS) {
+      ready.complete(false);
+    }
+    if (isWaiting && tickCount > MAX_FLUSH_TICKS) {
+      flushed.complete(false);
+    }
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    ready.complete(false);
+    depot.logSessionEnd(link, failure);
+  }
+
+  private static boolean isGossip(Hello hello) {
+    return hello.getMode() == Hello.Mode.GOSSIP;
+  }
+
+  /** The peer judges the result itself, since it knows how long the exchange took. */
+  private boolean checkClock(Hello hello) {
+    long nowMillis = services.getClock().getEpochMillis();
+    long offsetMillis = ClockComparison.checkEpochMillis(hello.getEpochMillis()) - nowMillis;
+    if (Math.abs(offsetMillis) <= Clock.MAX_SKEW_MILLIS) {
+      return true;
+    }
+    if (!isGossip(hello) && depot.getClockMonitor().getMajority() != null) {
+      refuseDevice();
+      return false;
+    }
+    depot.recordClockRefusal(link.getPeer(), offsetMillis);
+    link.refuse(
+        Refusal.newBuilder()
+            .setReason(Refusal.Reason.CLOCK_SKEW)
+            .setDescription(
+                "the Hello is dated %s the depot's clock"
+                    .formatted(ClockComparison.describeOffset(offsetMillis)))
+            .setEpochMillis(nowMillis)
+            .setIsClockVerified(depot.getClockMonitor().isVerified()));
+    return false;
+  }
+
+  private CompletableFuture<Void> prepareForDevice() {
+    depot.getClockMonitor().recordWitness();
+    depot.notifyWhenReady(ready);
+    return ready.thenCompose(
+        isReady ->
+            isReady
+                ? depot.getLocalWriter().flush().acceptEither(flushed, unused -> {})
+                : CompletableFuture.completedFuture(null));
+  }
+
+  private void startSession(Hello hello) {
+    isWaiting = false;
+    tickCount = 0;
+    if (!isGossip(hello) && (depot.getUnavailableReason() != null || depot.isFull())) {
+      refuseDevice();
+      return;
+    }
+    VersionVector heads = services.getLog().getHeads().createCopy();
+    Optional<VersionVector> peerVector = VectorCodec.expandCompact(hello.getVector(), heads);
+    if (peerVector.isEmpty()) {
+      link.send(
+          Message.newBuilder()
+              .setRefusal(Refusal.newBuilder().setReason(Refusal.Reason.FULL_VECTOR_NEEDED)));
+      return;
+    }
+    Welcome.Builder welcome =
+        Welcome.newBuilder()
+            .setEpochMillis(services.getClock().getEpochMillis())
+            .setIsClockVerified(depot.getClockMonitor().isVerified())
+            .setIsIsolated(depot.getGossip().isIsolated())
+            .setVectorDifference(VectorCodec.encodeDifference(peerVector.get(), heads));
+    if (isGossip(hello)) {
+      link.send(Message.newBuilder().setWelcome(welcome));
+      depot.getGossip().addSession(link, heads, peerVector.get(), false);
+    } else {
+      new DeviceSession(depot, services, link).start(hello, welcome, peerVector.get());
+    }
+  }
+
+  /** Waiting helps unless the depot's clock is wrong. */
+  private void refuseDevice() {
+    String reason = depot.getUnavailableReason();
+    if (reason == null) {
+      depot.getStatistics().recordOverload();
+    }
+    boolean isTemporary = depot.getClockMonitor().getMajority() == null;
+    link.refuse(
+        Refusal.newBuilder()
+            .setDescription(
+                reason != null
+                    ? reason
+                    : "the depot already serves %d devices"
+                        .formatted(services.getSettings().maxDeviceCount()))
+            .setRetryMillis(
+                isTemporary
+                    ? (int)
+                        Math.min(Integer.MAX_VALUE, 2 * services.getSettings().heartbeatMillis())
+                    : 0));
+  }
+}

@@ -1,0 +1,155 @@
+package io.syncline.sync.depot;
+
+import io.syncline.core.SynclineException;
+import io.syncline.storage.Replica;
+import io.syncline.sync.protocol.ClockStepDetector;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.PushSender;
+import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.protocol.wire.Push;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Pushes the edits made in the depot's own {@code data.db} to its stream, as a device would. */
+final class LocalWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocalWriter.class);
+
+  private final NodeServices services;
+  private final Intake intake;
+
+  /** Tells whether anything is unsent without waiting for a running merge. */
+  private final StorageWorker<Replica> outboxReader;
+
+  private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
+  private @Nullable Session session;
+  private @Nullable String problem;
+
+  LocalWriter(NodeServices services, Intake intake) {
+    this.services = services;
+    this.intake = intake;
+    outboxReader = services.createReplicaWorker("outbox");
+  }
+
+  /** Starts sealing, if it has not started. The depot's clock is checked and it has caught up. */
+  void start(ClockStepDetector clockSteps) {
+    if (session == null) {
+      Session started = new Session(clockSteps);
+      session = started;
+      Futures.handleOutcome(
+          services.getClockRecorder().recordAcceptance(0, clockSteps),
+          unused -> {},
+          started::onPushFailure);
+      started.sender.pushAllBatches();
+    }
+  }
+
+  void stop() {
+    if (session != null) {
+      session.sender.stop();
+      session = null;
+    }
+    releaseWaiters();
+  }
+
+  void pushNewEdits() {
+    if (session != null && waiters.isEmpty()) {
+      session.sender.pushNewEdits();
+    }
+  }
+
+  /** Also finds batches that a snapshot or another process has sealed. */
+  void pushAllBatches() {
+    if (session != null) {
+      session.sender.pushAllBatches();
+    }
+  }
+
+  /** Completes when the edits committed so far are in the log, or cannot be put there now. */
+  CompletableFuture<Boolean> flush() {
+    return outboxReader
+        .submit(
+            replica ->
+                replica.getOutbox().getEditCount()
+                        + replica.getSealedBatches().getUnacknowledgedEditCount()
+                    > 0)
+        .exceptionally(failure -> false)
+        .thenCompose(
+            hasUnsentEdits ->
+                hasUnsentEdits && session != null
+                    ? awaitPush()
+                    : CompletableFuture.completedFuture(true));
+  }
+
+  /** Returns why the last push failed, or null if it did not. */
+  @Nullable String getProblem() {
+    return problem;
+  }
+
+  CompletableFuture<Boolean> close() {
+    stop();
+    return outboxReader.close();
+  }
+
+  private CompletableFuture<Boolean> awaitPush() {
+    CompletableFuture<Boolean> waiter = new CompletableFuture<>();
+    waiters.add(waiter);
+    pushAllBatches();
+    return waiter;
+  }
+
+  private void releaseWaiters() {
+    List<CompletableFuture<Boolean>> released = List.copyOf(waiters);
+    waiters.clear();
+    released.forEach(waiter -> waiter.complete(true));
+  }
+
+  private final class Session implements PushSender.Target {
+    final PushSender sender;
+    final PushReceiver receiver = intake.createReceiver(services.getSiteId());
+
+    Session(ClockStepDetector clockSteps) {
+      sender = new PushSender(services, services.getLog().getHeads(), List.of(), clockSteps, this);
+    }
+
+    @Override
+    public void sendPush(Push push) {
+      Futures.handleOutcome(
+          intake.receivePush(receiver, push), this::receiveOutcome, this::onPushFailure);
+    }
+
+    @Override
+    public void onPushProgress() {
+      if (equals(session) && sender.isIdle()) {
+        problem = null;
+        releaseWaiters();
+      }
+    }
+
+    /** The next heartbeat starts a new session. */
+    @Override
+    public void onPushFailure(RuntimeException failure) {
+      if (equals(session)) {
+        String description = "cannot send this depot's own edits: " + failure.getMessage();
+        if (!description.equals(problem)) {
+          LOGGER.warn("{}", description);
+        }
+        problem = description;
+        stop();
+      }
+    }
+
+    private void receiveOutcome(PushReceiver.Outcome outcome) {
+      if (equals(session) && outcome.receipt() != null) {
+        sender.receiveReceipt(outcome.receipt());
+      }
+      if (outcome.rejection() != null) {
+        onPushFailure(new SynclineException(outcome.rejection().getDescription()));
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.syncline.sync.depot;
+
+import io.syncline.sync.protocol.Backoff;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Keeps one link on each gossip ring. It passes over successors that fail or are slow, keeps trying
+ * them with backoff, and drops the substitute link when a nearer one is back.
+ */
+final class NeighbourDialer {
+  private static final int MAX_BACKOFF_TICKS = 5;
+
+  /** Each further group of this many unreachable successors is retried less often. */
+  private static final int SUCCESSORS_PER_BACKOFF_STEP = 8;
+
+  private final Network network;
+  private final RandomGenerator random;
+  private final Map<Integer, Attempts> attemptsByDepot = new HashMap<>();
+  private List<List<Integer>> rings = List.of();
+  private long tickCount;
+
+  /** The links that the dialer manages. */
+  interface Network {
+    boolean isConnected(int depotId);
+
+    /** Starts a connection, which ends in {@link #recordSuccess} or {@link #recordFailure}. */
+    void dialDepot(int depotId);
+
+    /** Closes the established outbound links to all other depots. */
+    void retainOutboundLinks(Set<Integer> depotIds);
+  }
+
+  NeighbourDialer(Network network, RandomGenerator random) {
+    this.network = network;
+    this.random = random;
+  }
+
+  void setRings(List<List<Integer>> newRings) {
+    rings = newRings;
+  }
+
+  void tick() {
+    tickCount++;
+    dialNeighbours();
+  }
+
+  /** Lets the next {@link #dialNeighbours} try every depot without delay. */
+  void resetBackoff() {
+    attemptsByDepot.values().removeIf(attempts -> !attempts.isDialing);
+  }
+
+  void recordSuccess(int depotId) {
+    attemptsByDepot.remove(depotId);
+  }
+
+  /** Records a failed attempt or a lost link. */
+  void recordFailure(int depotId) {
+    Attempts attempts = attemptsByDepot.computeIfAbsent(depotId, unused -> new Attempts());
+    attempts.isDialing = false;
+    attempts.failureCount++;
+    attempts.lastChangeTick = tickCount;
+    attempts.delayTicks =
+        Backoff.computeDelayMillis(attempts.failureCount, 2, MAX_BACKOFF_TICKS, random);
+  }
+
+  /** Returns whether a depot's first attempt has run for fewer than {@code maxTickCount} ticks. */
+  boolean hasYoungAttempt(int maxTickCount) {
+    return attemptsByDepot.values().stream().anyMatch(attempts -> isYoung(attempts, maxTickCount));
+  }
+
+  void dialNeighbours() {
+    Set<Integer> neighbourIds = new HashSet<>();
+    for (List<Integer> successors : rings) {
+      for (int index = 0; index < successors.size(); index++) {
+        int depotId = successors.get(index);
+        if (network.isConnected(depotId)) {
+          neighbourIds.add(depotId);
+          break;
+        }
+        if (isYoung(dialIfDue(depotId, 1 + index / SUCCESSORS_PER_BACKOFF_STEP), 1)) {
+          break;
+        }
+      }
+    }
+    if (!hasYoungAttempt(1)) {
+      network.retainOutboundLinks(neighbourIds);
+    }
+  }
+
+  private Attempts dialIfDue(int depotId, int delayFactor) {
+    Attempts attempts = attemptsByDepot.computeIfAbsent(depotId, unused -> new Attempts());
+    if (!attempts.isDialing
+        && tickCount - attempts.lastChangeTick >= attempts.delayTicks * delayFactor) {
+      attempts.isDialing = true;
+      attempts.lastChangeTick = tickCount;
+      network.dialDepot(depotId);
+    }
+    return attempts;
+  }
+
+  private boolean isYoung(Attempts attempts, int maxTickCount) {
+    return attempts.isDialing
+        && attempts.failureCount == 0
+        && tickCount - attempts.lastChangeTick < maxTickCount;
+  }
+
+  private static final class Attempts {
+    boolean isDialing;
+    int failureCount;
+    long lastChangeTick;
+    long delayTicks;
+  }
+}

@@ -1,0 +1,295 @@
+package io.syncline.sync.device;
+
+import io.syncline.core.SynclineException;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.protocol.Handshakes;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.ProtocolException;
+import io.syncline.sync.protocol.PushSender;
+import io.syncline.sync.protocol.RangeSender;
+import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Push;
+import io.syncline.sync.protocol.wire.Rejection;
+import io.syncline.sync.protocol.wire.Status;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A device's side of a connection after the handshake. It seals and pushes, stores and merges what
+ * the depot sends, and relays what the depot lost, all at once. When the three are done it reports
+ * its status, which ends the round; a watching device then continues.
+ */
+final class DepotSession implements Link.Listener, PushSender.Target {
+  /** A depot that sends only heartbeats for this long has a storage problem. */
+  private static final int MAX_WAITING_TICK_COUNT = 120;
+
+  private final NodeServices services;
+  private final SyncRound round;
+  private final OutboundHandshake.Agreement agreement;
+  private final Link link;
+  private final PushSender pushSender;
+  private final RangeSender relaySender;
+  private final StatusReporter reporter;
+  private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
+  private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
+  private PullState pullState = PullState.RECEIVING;
+  private @Nullable RuntimeException pushFailure;
+  private @Nullable String pullProblem;
+  private boolean isPushing;
+  private boolean isReporting;
+  private long receivedByteCount;
+  private long mergedByteCount;
+  private long reportedPushByteCount = -1;
+  private int waitingTickCount;
+
+  private enum PullState {
+    RECEIVING,
+    MERGING,
+    DONE
+  }
+
+  DepotSession(NodeServices services, SyncRound round, OutboundHandshake.Agreement agreement) {
+    this.services = services;
+    this.round = round;
+    this.agreement = agreement;
+    link = agreement.link();
+    pushSender =
+        new PushSender(
+            services,
+            agreement.peerVector(),
+            agreement.welcome().getUploadsList(),
+            agreement.clockSteps(),
+            this);
+    relaySender = new RangeSender(link, services, this::finishRoundIfDone);
+    reporter = new StatusReporter(services, link);
+  }
+
+  /** Returns the status that the site reported at the end of the round. */
+  CompletableFuture<Status> start() {
+    link.setListener(this);
+    startPush();
+    relaySender.sendIntervals(VectorCodec.decodeFetch(agreement.welcome().getRelay()));
+    if (agreement.welcome().hasSnapshotVersion()) {
+      pullState = PullState.MERGING;
+      link.continueWith(
+          services.getApplier().awaitApplied(new VersionVector()), unused -> loadSnapshot());
+    } else {
+      services.getApplier().gatherBacklog(agreement.peerVector());
+      services.getApplier().requestStep();
+      mergeIfReceived();
+    }
+    return roundEnd;
+  }
+
+  Link getLink() {
+    return link;
+  }
+
+  PushSender getPushSender() {
+    return pushSender;
+  }
+
+  /** Completes with the cause when the connection ends. */
+  CompletableFuture<RuntimeException> getClosure() {
+    return closure;
+  }
+
+  /** Pushes the edits committed since the last call. The round's own push comes first. */
+  void pushNewEdits() {
+    if (isPushing && (isReporting || pullState != PullState.DONE)) {
+      pushSender.pushNewEdits();
+    }
+  }
+
+  void recordMerge(long byteCount) {
+    mergedByteCount += byteCount;
+    reportProgress(
+        SyncProgress.Phase.MERGE, mergedByteCount, agreement.welcome().getBacklogByteCount());
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    waitingTickCount = 0;
+    switch (message.getBodyCase()) {
+      case RANGE ->
+          link.processMessage(message, services.storeRange(message.getRange()), this::recordRange);
+      case RECEIPT -> pushSender.receiveReceipt(message.getReceipt());
+      case REJECTION -> stopPush(describeRejection(message.getRejection()));
+      case REPORT_REPLY -> reporter.receiveReply(message.getReportReply());
+      case UNAVAILABLE ->
+          throw Link.createUnreachableError("it truncated its log during the round");
+      case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
+      default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    relaySender.resumeSending();
+  }
+
+  @Override
+  public void onTick() {
+    agreement.clockSteps().checkNoStep();
+    boolean isWaiting =
+        pushSender.isAwaitingReceipt()
+            || reporter.isAwaitingReply()
+            || (pullState == PullState.RECEIVING && !link.hasPendingInput());
+    waitingTickCount = isWaiting ? waitingTickCount + 1 : 0;
+    if (waitingTickCount > MAX_WAITING_TICK_COUNT) {
+      throw Link.createUnreachableError(
+          "no progress for %d heartbeats".formatted(MAX_WAITING_TICK_COUNT));
+    }
+    if (roundEnd.isDone()) {
+      if (isPushing) {
+        pushSender.pushAllBatches();
+      }
+      services.getApplier().requestStep();
+      reporter.reportIfDue();
+    }
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    pushSender.stop();
+    roundEnd.completeExceptionally(Link.describeClose(failure));
+    closure.complete(Link.describeClose(failure));
+  }
+
+  @Override
+  public void sendPush(Push push) {
+    link.sendBulkFrame(Message.newBuilder().setPush(push).build().toByteArray());
+  }
+
+  @Override
+  public void onPushProgress() {
+    if (pushSender.getTotalByteCount() > 0
+        && pushSender.getConfirmedByteCount() != reportedPushByteCount) {
+      reportedPushByteCount = pushSender.getConfirmedByteCount();
+      reportProgress(
+          SyncProgress.Phase.PUSH, reportedPushByteCount, pushSender.getTotalByteCount());
+    }
+    finishRoundIfDone();
+  }
+
+  @Override
+  public void onPushFailure(RuntimeException failure) {
+    link.fail(failure);
+  }
+
+  /** The seal queues behind the record of the clock check, and the migrations behind the seal. */
+  private void startPush() {
+    if (!agreement.welcome().getPushRefusal().isEmpty()) {
+      pushFailure =
+          Link.createUnreachableError(
+              Handshakes.sanitizeText(agreement.welcome().getPushRefusal()));
+      return;
+    }
+    link.continueWith(
+        services
+            .getClockRecorder()
+            .recordAcceptance(agreement.offsetMillis(), agreement.clockSteps()),
+        unused -> {});
+    isPushing = true;
+    pushSender.pushAllBatches();
+  }
+
+  /** The pull still completes: a site that cannot push is no reason to leave it stale. */
+  private void stopPush(RuntimeException failure) {
+    pushFailure = failure;
+    pushSender.stop();
+    if (isReporting) {
+      throw failure;
+    }
+    finishRoundIfDone();
+  }
+
+  private RuntimeException describeRejection(Rejection rejection) {
+    String message =
+        "%s did not accept this site's edits, which stay saved: %s"
+            .formatted(link.getPeer().name(), Handshakes.sanitizeText(rejection.getDescription()));
+    return rejection.getLeadMillis() > 0
+        ? new ClockSkewException(message, rejection.getLeadMillis(), false)
+        : new SynclineException(message);
+  }
+
+  private void recordRange(long byteCount) {
+    receivedByteCount += byteCount;
+    if (pullState == PullState.RECEIVING) {
+      reportProgress(
+          SyncProgress.Phase.PULL, receivedByteCount, agreement.welcome().getBacklogByteCount());
+    }
+    services.getApplier().requestStep();
+    mergeIfReceived();
+  }
+
+  private void mergeIfReceived() {
+    if (pullState == PullState.RECEIVING
+        && services.getLog().getHeads().covers(agreement.peerVector())) {
+      pullState = PullState.MERGING;
+      link.continueWith(
+          services.getApplier().awaitApplied(agreement.peerVector()), unused -> finishPull());
+    }
+  }
+
+  private void loadSnapshot() {
+    int schemaVersion = services.getApplier().getSchemaVersion();
+    int snapshotVersion = agreement.welcome().getSnapshotVersion();
+    if (schemaVersion >= snapshotVersion && services.getApplier().getProblem() == null) {
+      link.continueWith(
+          round.loadSnapshot(link),
+          unused -> roundEnd.completeExceptionally(new Failover.ReconnectException()));
+      return;
+    }
+    pullProblem =
+        ("cannot pull: this site is behind the depot's retention and needs its snapshot, which has"
+                + " schema version %d, while this site stays at %d; %s")
+            .formatted(
+                snapshotVersion,
+                schemaVersion,
+                Objects.requireNonNullElse(
+                    services.getApplier().getProblem(), "raise or remove the pin"));
+    finishPull();
+  }
+
+  private void finishPull() {
+    pullState = PullState.DONE;
+    finishRoundIfDone();
+  }
+
+  private void finishRoundIfDone() {
+    if (!isReporting
+        && pullState == PullState.DONE
+        && pushSender.isIdle()
+        && relaySender.isDrained()) {
+      isReporting = true;
+      String problem = pushFailure != null ? pushFailure.getMessage() : pullProblem;
+      link.continueWith(reporter.reportRound(round.getElapsedMillis(), problem), this::endRound);
+    }
+  }
+
+  private void endRound(Status status) {
+    if (pushFailure != null
+        && (isPushing || status.getPendingEditCount() > 0 || round.isWatching())) {
+      throw pushFailure;
+    }
+    roundEnd.complete(
+        pullProblem == null && pushFailure != null
+            ? status.toBuilder().clearProblem().build()
+            : status);
+    if (!round.isWatching() || pullProblem != null) {
+      link.close();
+    }
+  }
+
+  private void reportProgress(SyncProgress.Phase phase, long doneCount, long totalCount) {
+    if (!roundEnd.isDone()) {
+      round.getListener().onProgress(new SyncProgress(phase, doneCount, totalCount));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.syncline.sync.device;
+
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Site;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Syncs one site with the depots: single rounds, or continuously. All methods can be called from
+ * any thread. Several nodes, in any processes, can use one site at once, a depot's site too.
+ */
+public final class DeviceNode implements AutoCloseable {
+  private final EventLoop eventLoop;
+  private final CompletableFuture<DeviceScheduler> scheduler;
+
+  /** Opens no file and no connection yet. The node does not close {@code site}. */
+  public DeviceNode(
+      Environment environment, Site site, SyncSettings settings, SyncListener listener) {
+    eventLoop = environment.getEventLoop();
+    scheduler =
+        CompletableFuture.supplyAsync(
+            () -> new DeviceScheduler(new NodeServices(environment, site, settings), listener),
+            eventLoop);
+  }
+
+  /** Runs one round with the first depot of the site's own list that answers. */
+  public CompletableFuture<SyncResult> syncOnce() {
+    return syncOnce(List.of());
+  }
+
+  /**
+   * Runs a round that starts after this call. It fails with {@link ClockSkewException}, {@link
+   * DepotUnreachableException} or another {@link SynclineException}.
+   *
+   * @param depots the addresses to try, in order; if empty, the site's own list
+   */
+  public CompletableFuture<SyncResult> syncOnce(List<Address> depots) {
+    return callScheduler(state -> state.requestRound(depots));
+  }
+
+  /**
+   * Stays connected until {@link #stop}, reconnecting after every failure. The listener receives
+   * the results and failures.
+   *
+   * @param depots the addresses to try, in order; if empty, the site's own list
+   */
+  public void watch(List<Address> depots) {
+    runOnScheduler(state -> state.startWatching(depots));
+  }
+
+  /** Tells a watching node to push now, instead of at its next poll. */
+  public void notifyLocalCommit() {
+    runOnScheduler(DeviceScheduler::pushNewEdits);
+  }
+
+  /** Runs the known migrations, merges what was received and replays the quarantine, offline. */
+  public CompletableFuture<Void> replayOffline() {
+    return callScheduler(DeviceScheduler::replayOffline);
+  }
+
+  /** Compares the site's tables with those of the first of {@code depots} that answers. */
+  public CompletableFuture<DigestComparison> compareDigest(List<Address> depots) {
+    return callScheduler(state -> state.compareDigest(depots));
+  }
+
+  /** Fails unfinished rounds, and completes when the node's files are closed. Idempotent. */
+  public CompletableFuture<Void> stop() {
+    return callScheduler(DeviceScheduler::stop);
+  }
+
+  /** Blocks until {@link #stop} completes, so it must not run on the event loop. */
+  @Override
+  public void close() {
+    Futures.awaitResult(stop());
+  }
+
+  private <T> CompletableFuture<T> callScheduler(
+      Function<DeviceScheduler, CompletableFuture<T>> operation) {
+    return eventLoop.startOperation(() -> scheduler.thenCompose(operation));
+  }
+
+  private void runOnScheduler(Consumer<DeviceScheduler> action) {
+    eventLoop.execute(() -> action.accept(scheduler.join()));
+  }
+}

@@ -1,0 +1,263 @@
+package io.syncline.sync.device;
+
+import io.syncline.core.SynclineException;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.sync.protocol.Backoff;
+import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.PeriodicTask;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a device's rounds one at a time, and restarts a watching connection when it ends. */
+final class DeviceScheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeviceScheduler.class);
+  private static final int MAX_RECONNECT_HEARTBEATS = 15;
+
+  private final NodeServices services;
+  private final SyncListener listener;
+  private final EventLoop eventLoop;
+  private final Deque<Request> requests = new ArrayDeque<>();
+  private final List<Failover<?>> failovers = new ArrayList<>();
+  private final List<PeriodicTask> periodicTasks = new ArrayList<>();
+
+  private @Nullable List<Address> watchedDepots;
+  private @Nullable SyncRound round;
+  private @Nullable CompletableFuture<Void> stopped;
+  private EventLoop.@Nullable Timer reconnectTimer;
+  private boolean isLive;
+  private boolean isSampling;
+  private int failureCount;
+  private long replayedEditCount;
+
+  private record Request(List<Address> depots, CompletableFuture<SyncResult> result) {}
+
+  DeviceScheduler(NodeServices services, SyncListener listener) {
+    this.services = services;
+    this.listener = listener;
+    eventLoop = services.getEnvironment().getEventLoop();
+
+    services.getApplier().setListener(this::reportStep);
+    services.getControl().addListener(this::applyControlChange);
+  }
+
+  CompletableFuture<SyncResult> requestRound(List<Address> depots) {
+    checkRunning();
+    Request request = new Request(depots, new CompletableFuture<>());
+    requests.add(request);
+    startNextRound();
+    return request.result();
+  }
+
+  void startWatching(List<Address> depots) {
+    if (stopped == null) {
+      watchedDepots = depots;
+      stopTimers();
+      startTimers();
+      startNextRound();
+    }
+  }
+
+  void pushNewEdits() {
+    DepotSession session = getSession();
+    if (session != null && watchedDepots != null) {
+      session.pushNewEdits();
+    }
+  }
+
+  CompletableFuture<Void> replayOffline() {
+    checkRunning();
+    return services
+        .getLog()
+        .flush()
+        .thenCompose(
+            unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
+        .thenAccept(unused -> {});
+  }
+
+  CompletableFuture<DigestComparison> compareDigest(List<Address> depots) {
+    checkRunning();
+    Failover<DigestComparison> failover = createFailover(depots, new DigestSession(services));
+    return failover.start().whenComplete((result, failure) -> removeFailover(failover));
+  }
+
+  CompletableFuture<Void> stop() {
+    if (stopped == null) {
+      stopped = services.close();
+      watchedDepots = null;
+      requests.forEach(request -> request.result().completeExceptionally(createStoppedError()));
+      requests.clear();
+      List.copyOf(failovers).forEach(failover -> failover.cancel(createStoppedError()));
+      stopTimers();
+    }
+    return stopped;
+  }
+
+  /** A request while watching replaces the live connection, whose round began before it. */
+  private void startNextRound() {
+    DepotSession session = getSession();
+    if (isLive && session != null && !requests.isEmpty()) {
+      session.getLink().close();
+    } else if (round == null && (watchedDepots != null || !requests.isEmpty())) {
+      startRound(requests.poll());
+    }
+  }
+
+  private void startRound(@Nullable Request request) {
+    if (reconnectTimer != null) {
+      reconnectTimer.cancel();
+    }
+    List<Address> depots =
+        request != null && !request.depots().isEmpty()
+            ? request.depots()
+            : Objects.requireNonNullElse(watchedDepots, List.of());
+    CompletableFuture<SyncResult> result =
+        request == null ? new CompletableFuture<>() : request.result();
+    SyncRound started = new SyncRound(services, listener, watchedDepots != null);
+    round = started;
+    Failover<SyncResult> failover = createFailover(depots, started);
+    Futures.handleOutcome(
+        failover.start().exceptionallyCompose(this::recordRefusal),
+        outcome -> {
+          continueAfterRound(failover, started, outcome);
+          result.complete(outcome);
+        },
+        failure -> {
+          endConnection(failover, failure);
+          result.completeExceptionally(failure);
+        });
+  }
+
+  /** Stores a clock refusal before the caller learns of it, since the process may then exit. */
+  private CompletableFuture<SyncResult> recordRefusal(Throwable failure) {
+    RuntimeException cause = Futures.unwrapFailure(failure);
+    if (cause instanceof ClockSkewException skew) {
+      return services
+          .getClockRecorder()
+          .recordRefusal(skew.getOffsetMillis(), skew.isPeerVerified())
+          .thenCompose(unused -> CompletableFuture.failedFuture(cause));
+    }
+    return CompletableFuture.failedFuture(cause);
+  }
+
+  private void continueAfterRound(
+      Failover<SyncResult> failover, SyncRound finished, SyncResult outcome) {
+    DepotSession session = Objects.requireNonNull(finished.getSession());
+    if (!finished.isWatching()) {
+      endConnection(failover, null);
+      return;
+    }
+    failureCount = outcome.pullProblem() == null ? 0 : failureCount;
+    isLive = true;
+    listener.onRoundComplete(outcome);
+    Futures.handleOutcome(
+        session.getClosure(),
+        cause -> endConnection(failover, requests.isEmpty() ? cause : null),
+        failure -> LOGGER.error("cannot reconnect", failure));
+    startNextRound();
+  }
+
+  private void endConnection(Failover<?> failover, @Nullable RuntimeException failure) {
+    round = null;
+    isLive = false;
+    removeFailover(failover);
+    if (failure != null && watchedDepots != null && requests.isEmpty()) {
+      long heartbeatMillis = services.getSettings().heartbeatMillis();
+      long delayMillis =
+          Backoff.computeDelayMillis(
+              ++failureCount,
+              heartbeatMillis / 4,
+              MAX_RECONNECT_HEARTBEATS * heartbeatMillis,
+              services.getEnvironment().getRandom());
+      reconnectTimer = eventLoop.schedule(delayMillis, this::startNextRound);
+      listener.onFailure(failure);
+    } else {
+      startNextRound();
+    }
+  }
+
+  private <T> Failover<T> createFailover(List<Address> depots, Failover.Exchange<T> exchange) {
+    Failover<T> failover =
+        new Failover<>(
+            services, depots.isEmpty() ? services.getSite().getDepotAddresses() : depots, exchange);
+    failovers.add(failover);
+    startTimers();
+    return failover;
+  }
+
+  private void removeFailover(Failover<?> failover) {
+    failovers.remove(failover);
+    if (failovers.isEmpty() && watchedDepots == null) {
+      stopTimers();
+    }
+  }
+
+  private void startTimers() {
+    if (periodicTasks.isEmpty()) {
+      periodicTasks.add(
+          new PeriodicTask(eventLoop, services.getSettings().heartbeatMillis(), this::tick));
+      if (watchedDepots != null) {
+        periodicTasks.add(
+            new PeriodicTask(
+                eventLoop, services.getSettings().localPollMillis(), this::pushNewEdits));
+      }
+    }
+  }
+
+  private void stopTimers() {
+    periodicTasks.forEach(PeriodicTask::cancel);
+    periodicTasks.clear();
+  }
+
+  private void tick() {
+    services.getClockRecorder().recordSample();
+    List.copyOf(failovers).forEach(Failover::tick);
+    if (watchedDepots != null && round == null) {
+      services.getApplier().requestStep(); // Replays offline, for example after an unpin.
+    }
+  }
+
+  private void applyControlChange() {
+    if (isLive) {
+      services.getApplier().requestStep();
+    }
+  }
+
+  private void reportStep(MergeResult result, long byteCount, long heldEditCount) {
+    DepotSession session = getSession();
+    if (byteCount == 0) {
+      replayedEditCount += result.getAppliedEditCount();
+      listener.onProgress(
+          new SyncProgress(
+              SyncProgress.Phase.REPLAY, replayedEditCount, replayedEditCount + heldEditCount));
+      replayedEditCount = heldEditCount == 0 ? 0 : replayedEditCount;
+    } else if (session != null) {
+      session.recordMerge(byteCount);
+    }
+    listener.onMerge(result, services.getApplier().getApplied());
+  }
+
+  private @Nullable DepotSession getSession() {
+    return round == null ? null : round.getSession();
+  }
+
+  private void checkRunning() {
+    if (stopped != null) {
+      throw createStoppedError();
+    }
+  }
+
+  private static SynclineException createStoppedError() {
+    return new SynclineException("the sync was stopped");
+  }
+}

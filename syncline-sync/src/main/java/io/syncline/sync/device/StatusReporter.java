@@ -1,0 +1,132 @@
+package io.syncline.sync.device;
+
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.ProtocolException;
+import io.syncline.sync.protocol.Pruner;
+import io.syncline.sync.protocol.StatusSchedule;
+import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Report;
+import io.syncline.sync.protocol.wire.ReportReply;
+import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports a device's status to its depot. The reply confirms that the depot has stored everything
+ * sent before, and says what enough depots hold, so that the device can delete its copy.
+ */
+final class StatusReporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StatusReporter.class);
+
+  /** Replicated ranges stay this long, within the size limit, in case their depots lose them. */
+  private static final long RANGE_GRACE_MILLIS = Duration.ofDays(7).toMillis();
+
+  private static final long MAX_GRACE_BYTES = 64 << 20;
+
+  private final NodeServices services;
+  private final Link link;
+  private final StatusSchedule schedule;
+  private final Deque<CompletableFuture<ReportReply>> pendingReplies = new ArrayDeque<>();
+  private long durationMillis;
+
+  StatusReporter(NodeServices services, Link link) {
+    this.services = services;
+    this.link = link;
+    schedule = new StatusSchedule(services);
+  }
+
+  /** Completes with the reported status once the depot has confirmed it. */
+  CompletableFuture<Status> reportRound(long roundMillis, @Nullable String problem) {
+    durationMillis = roundMillis;
+    return services
+        .readStatus()
+        .thenCompose(
+            status -> {
+              schedule.recordReport(status);
+              return sendReport(
+                  problem == null ? status : status.toBuilder().setProblem(problem).build(), true);
+            });
+  }
+
+  /** Call once per heartbeat while watching. */
+  void reportIfDue() {
+    link.continueWith(
+        schedule.pollStatus(),
+        due -> due.ifPresent(status -> link.continueWith(sendReport(status, false), unused -> {})));
+  }
+
+  boolean isAwaitingReply() {
+    return !pendingReplies.isEmpty();
+  }
+
+  void receiveReply(ReportReply reply) {
+    CompletableFuture<ReportReply> pending = pendingReplies.poll();
+    if (pending == null) {
+      throw new ProtocolException("a reply matches no report");
+    }
+    pending.complete(reply);
+  }
+
+  private CompletableFuture<Status> sendReport(Status status, boolean isRoundEnd) {
+    CompletableFuture<ReportReply> reply = new CompletableFuture<>();
+    pendingReplies.add(reply);
+    Report.Builder report =
+        Report.newBuilder()
+            .setStatus(status.toBuilder().setDurationMillis(durationMillis))
+            .setIsRoundEnd(isRoundEnd);
+    link.send(Message.newBuilder().setReport(report));
+    LastSync lastSync = new LastSync(services.getClock().getEpochMillis(), link.getPeer().name());
+    return services
+        .getReplica()
+        .execute(lastSync::store)
+        .thenCombine(
+            reply,
+            (unused, received) ->
+                VectorCodec.expandLowerBound(
+                    received.getReplicated(), services.getLog().getHeads()))
+        .thenCompose(this::deleteReplicatedData)
+        .thenApply(unused -> status);
+  }
+
+  private CompletableFuture<Boolean> deleteReplicatedData(VersionVector replicated) {
+    if (services.getSite().getIdentity().role().isDepot()) {
+      return CompletableFuture.completedFuture(false); // Its server applies a depot's retention.
+    }
+    Pruner pruner = new Pruner(services);
+    return pruner
+        .pruneReplica(replicated)
+        .thenCombine(services.getLog().read(StatusReporter::chooseRangeAge), (unused, age) -> age)
+        .thenCompose(
+            age ->
+                age.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : pruner.truncateLog(replicated, age.getAsLong()))
+        .exceptionally(
+            failure -> {
+              LOGGER.warn(
+                  "cannot delete replicated data: {}", Futures.unwrapFailure(failure).getMessage());
+              return false;
+            });
+  }
+
+  /** Returns the age from which replicated ranges are deleted; empty if nothing is due. */
+  private static OptionalLong chooseRangeAge(StreamLog log) {
+    if (log.countRetainedBytes() > MAX_GRACE_BYTES) {
+      return OptionalLong.of(0);
+    }
+    return log.getTruncator().hasRecordOlderThan(2 * RANGE_GRACE_MILLIS)
+        ? OptionalLong.of(RANGE_GRACE_MILLIS)
+        : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,138 @@
+package io.syncline.sync.device;
+
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Status;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One round across all its attempts: it starts a session on each depot and adds up their work. */
+final class SyncRound implements Failover.Exchange<SyncResult> {
+  private static final int MAX_SNAPSHOT_COUNT = 3;
+
+  private final NodeServices services;
+  private final SyncListener listener;
+  private final boolean isWatching;
+  private final long startNanos;
+  private final long initialMergedEditCount;
+  private final long initialEntryCount;
+  private @Nullable DepotSession session;
+  private @Nullable Status initialStatus;
+  private long pushedEditCount;
+  private long pushedByteCount;
+  private long sentByteCount;
+  private long receivedByteCount;
+  private long snapshotByteCount;
+  private int snapshotCount;
+
+  SyncRound(NodeServices services, SyncListener listener, boolean isWatching) {
+    this.services = services;
+    this.listener = listener;
+    this.isWatching = isWatching;
+    startNanos = services.getClock().getMonotonicNanos();
+    initialMergedEditCount = services.getApplier().getMergedEditCount();
+    initialEntryCount = services.getCounters().getReceivedEntryCount();
+  }
+
+  /** Returns the session with the current depot, or null before the first handshake. */
+  @Nullable DepotSession getSession() {
+    return session;
+  }
+
+  boolean isWatching() {
+    return isWatching;
+  }
+
+  SyncListener getListener() {
+    return listener;
+  }
+
+  long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(services.getClock().getMonotonicNanos() - startNanos);
+  }
+
+  @Override
+  public CompletableFuture<Hello.Builder> prepareHello() {
+    // On a depot's directory the server fetches the ranges that the log lacks.
+    boolean skipsApplied = !services.getSite().getIdentity().role().isDepot() || snapshotCount > 0;
+    return services
+        .alignLog(skipsApplied)
+        .thenCombine(services.readStatus(), (unused, status) -> createHello(status));
+  }
+
+  @Override
+  public CompletableFuture<SyncResult> startSession(OutboundHandshake.Agreement agreement) {
+    collectCounts();
+    session = new DepotSession(services, this, agreement);
+    return session.start().thenApply(status -> createResult(agreement, status));
+  }
+
+  @Override
+  public long getProgress() {
+    long entryCount = services.getCounters().getReceivedEntryCount() - initialEntryCount;
+    return entryCount
+        + snapshotByteCount
+        + pushedByteCount
+        + (session == null ? 0 : session.getPushSender().getConfirmedByteCount());
+  }
+
+  /** Merges the depot's snapshot. The next attempt then pulls what follows it. */
+  CompletableFuture<Boolean> loadSnapshot(Link link) {
+    if (snapshotCount == MAX_SNAPSHOT_COUNT) {
+      throw Link.createUnreachableError("its snapshots are older than its log");
+    }
+    return services
+        .loadSnapshot(
+            link,
+            (doneCount, totalCount) -> {
+              snapshotByteCount = Math.max(snapshotByteCount, doneCount);
+              listener.onProgress(
+                  new SyncProgress(SyncProgress.Phase.SNAPSHOT, doneCount, totalCount));
+            })
+        .thenApply(
+            result -> {
+              snapshotCount++;
+              listener.onMerge(result, services.getApplier().getApplied());
+              return true;
+            });
+  }
+
+  private Hello.Builder createHello(Status status) {
+    initialStatus = initialStatus == null ? status : initialStatus;
+    int maxVersion = status.hasPinnedVersion() ? status.getPinnedVersion() : Integer.MAX_VALUE;
+    return Hello.newBuilder()
+        .setMode(isWatching ? Hello.Mode.WATCH : Hello.Mode.ROUND)
+        .setMaxSnapshotVersion(
+            snapshotCount > 0 || !status.getProblem().isEmpty() ? 0 : maxVersion);
+  }
+
+  private void collectCounts() {
+    if (session != null) {
+      pushedEditCount += session.getPushSender().getConfirmedEditCount();
+      pushedByteCount += session.getPushSender().getConfirmedByteCount();
+      sentByteCount += session.getLink().getConnection().getSentByteCount();
+      receivedByteCount += session.getLink().getConnection().getReceivedByteCount();
+    }
+  }
+
+  private SyncResult createResult(OutboundHandshake.Agreement agreement, Status status) {
+    collectCounts();
+    return new SyncResult(
+        agreement.link().getPeer().name(),
+        agreement.welcome().getIsIsolated(),
+        pushedEditCount,
+        services.getApplier().getMergedEditCount() - initialMergedEditCount,
+        sentByteCount,
+        receivedByteCount,
+        Objects.requireNonNull(initialStatus).getSchemaVersion(),
+        status.getSchemaVersion(),
+        status.getQuarantinedEditCount(),
+        snapshotCount > 0,
+        getElapsedMillis(),
+        status.getProblem().isEmpty() ? null : status.getProblem());
+  }
+}

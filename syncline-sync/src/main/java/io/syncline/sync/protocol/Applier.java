@@ -1,0 +1,200 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link MergeStepper}'s steps on the replica's worker whenever there may be work. */
+public final class Applier {
+  /**
+   * How long a backlog may arrive before its merge starts. One large merge writes each page once,
+   * so it beats overlapping unless the download is slow.
+   */
+  private static final long MAX_GATHER_MILLIS = 400;
+
+  private final Environment environment;
+  private final LogService log;
+  private final StorageWorker<Replica> replica;
+  private final MergeStepper stepper;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private Listener listener = (result, byteCount, heldEditCount) -> {};
+  private VersionVector applied = new VersionVector();
+  private @Nullable VersionVector gatherTarget;
+  private @Nullable String problem;
+  private int schemaVersion;
+  private long mergedEditCount;
+  private boolean isRequested;
+  private boolean isRunning;
+  private boolean isClosed;
+
+  /** Observes the steps that changed {@code data.db}. */
+  public interface Listener {
+    /** Takes the size of the merged batches; for a replay, 0 and the edits that remain held. */
+    void onStep(MergeResult result, long byteCount, long heldEditCount);
+  }
+
+  Applier(
+      Environment environment,
+      LogService log,
+      StorageWorker<Replica> replica,
+      MergeStepper stepper) {
+    this.environment = environment;
+    this.log = log;
+    this.replica = replica;
+    this.stepper = stepper;
+  }
+
+  public void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
+  /** Returns the applied vector after the last step. Nobody modifies the instance. */
+  public VersionVector getApplied() {
+    return applied;
+  }
+
+  /** Returns the schema version after the last step. */
+  public int getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  /** Returns the number of edits that merges have applied or held. */
+  public long getMergedEditCount() {
+    return mergedEditCount;
+  }
+
+  /** Returns why received changes do not apply, or null if they do. */
+  public @Nullable String getProblem() {
+    return problem;
+  }
+
+  /**
+   * Delays merges, but not migrations, until the log covers {@code target} or a moment has passed.
+   */
+  public void gatherBacklog(VersionVector target) {
+    if (!log.getHeads().covers(target)) {
+      gatherTarget = target;
+      environment.getEventLoop().schedule(MAX_GATHER_MILLIS, () -> endGathering(target));
+    }
+  }
+
+  /**
+   * Completes when the log's batches within {@code target} are applied or held and nothing held can
+   * apply, or when {@link #getProblem} prevents that.
+   */
+  public CompletableFuture<Boolean> awaitApplied(VersionVector target) {
+    Waiter waiter = new Waiter(target, new CompletableFuture<>());
+    waiters.add(waiter);
+    requestStep();
+    return waiter.future();
+  }
+
+  /** Reads the applied vector and the schema version, so that they are known before any step. */
+  public CompletableFuture<Void> readState() {
+    return replica
+        .submit(
+            opened ->
+                Map.entry(
+                    new VersionVector(opened.getAppliedVector()), opened.getSchema().getVersion()))
+        .thenAccept(
+            state -> {
+              applied = state.getKey();
+              schemaVersion = state.getValue();
+            });
+  }
+
+  /** Starts steps, which continue until one finds nothing to do. */
+  public void requestStep() {
+    isRequested = true;
+    if (isRunning || isClosed) {
+      return;
+    }
+    isRequested = false;
+    isRunning = true;
+    if (gatherTarget != null && log.getHeads().covers(gatherTarget)) {
+      gatherTarget = null;
+    }
+    boolean canMerge = gatherTarget == null;
+    List<Waiter> earlierWaiters = List.copyOf(waiters);
+    long startNanos = environment.getClock().getMonotonicNanos();
+    Futures.handleOutcome(
+        replica.submit(opened -> stepper.runStep(opened, canMerge)),
+        step -> finishStep(step, earlierWaiters, startNanos),
+        this::failStep);
+  }
+
+  CompletableFuture<Void> close() {
+    isClosed = true;
+    return CompletableFuture.allOf(replica.close(stepper::close));
+  }
+
+  private void endGathering(VersionVector target) {
+    if (target.equals(gatherTarget)) {
+      gatherTarget = null;
+      requestStep();
+    }
+  }
+
+  private void finishStep(MergeStepper.Step step, List<Waiter> earlierWaiters, long startNanos) {
+    applied = step.applied();
+    schemaVersion = step.schemaVersion();
+    problem = step.problem();
+    if (step.byteCount() > 0) {
+      mergedEditCount += step.result().getAppliedEditCount() + step.result().getHeldEditCount();
+    }
+    if (step.byteCount() > 0 || step.result().hasProgress()) {
+      listener.onStep(step.result(), step.byteCount(), step.heldEditCount());
+    }
+    earlierWaiters.stream()
+        .filter(waiter -> waiter.isSatisfied(step.unapplied()))
+        .forEach(this::completeWaiter);
+    isRequested |= step.hasProgress();
+    long elapsedMillis =
+        TimeUnit.NANOSECONDS.toMillis(environment.getClock().getMonotonicNanos() - startNanos);
+    long pauseMillis = Math.min(step.pauseMillis(), elapsedMillis / 2);
+    if (pauseMillis > 0) {
+      environment.getEventLoop().schedule(pauseMillis, this::startNextStep);
+    } else {
+      startNextStep();
+    }
+  }
+
+  private void completeWaiter(Waiter waiter) {
+    waiters.remove(waiter);
+    waiter.future().complete(true);
+  }
+
+  private void startNextStep() {
+    isRunning = false;
+    if (isRequested) {
+      requestStep();
+    }
+  }
+
+  /** The next request tries again. */
+  private void failStep(RuntimeException failure) {
+    isRunning = false;
+    problem = String.valueOf(failure.getMessage());
+    log.repairIfCorrupt(failure);
+    List<Waiter> failedWaiters = List.copyOf(waiters);
+    waiters.clear();
+    failedWaiters.forEach(waiter -> waiter.future().completeExceptionally(failure));
+  }
+
+  private record Waiter(VersionVector target, CompletableFuture<Boolean> future) {
+    boolean isSatisfied(@Nullable List<Interval> unapplied) {
+      return unapplied != null
+          && unapplied.stream()
+              .allMatch(item -> item.startOffset() >= target.getOffset(item.streamId()));
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.sync.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the outbox the evidence from which it restamps unsealed edits. A comparison is dropped if
+ * the clock steps before it is stored, because it would then describe another clock.
+ */
+public final class ClockRecorder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClockRecorder.class);
+
+  private final Clock clock;
+  private final StorageWorker<Replica> replica;
+  private boolean isSampling;
+
+  ClockRecorder(Clock clock, StorageWorker<Replica> replica) {
+    this.clock = clock;
+    this.replica = replica;
+  }
+
+  /** Fails if the clock has stepped. {@code offsetMillis} is this site's time minus the peer's. */
+  public CompletableFuture<Boolean> recordAcceptance(long offsetMillis, ClockStepDetector steps) {
+    return replica.execute(
+        opened -> {
+          steps.checkNoStep();
+          opened.getOutbox().recordClockAccepted(offsetMillis);
+        });
+  }
+
+  /** Only the refusal of a verified depot moves edits; any other is only shown. */
+  public CompletableFuture<Boolean> recordRefusal(long offsetMillis, boolean isPeerVerified) {
+    ClockStepDetector steps = new ClockStepDetector(clock);
+    return replica.execute(
+        opened ->
+            opened
+                .getOutbox()
+                .recordClockRefusal(offsetMillis, isPeerVerified && !steps.hasStepped()));
+  }
+
+  /** Compares the wall clock with the monotonic clock. Call once per heartbeat. */
+  public void recordSample() {
+    if (!isSampling) {
+      isSampling = true;
+      Futures.handleOutcome(
+          replica
+              .execute(opened -> opened.getOutbox().recordClockSample())
+              .whenComplete((result, failure) -> isSampling = false),
+          unused -> {},
+          failure -> LOGGER.debug("cannot record a clock sample", failure));
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Refusal;
+import io.syncline.sync.runtime.TransportException;
+
+/** Builds and checks the messages that open or end a connection. */
+public final class Handshakes {
+  static final int PROTOCOL_VERSION = 1;
+  private static final int MAX_DESCRIPTION_LENGTH = 500;
+
+  private Handshakes() {}
+
+  public static void checkProtocolVersion(Hello hello) {
+    if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
+      throw new ProtocolException(
+          "protocolVersion=%d is not supported (the depot speaks %d); upgrade the older Syncline"
+              .formatted(hello.getProtocolVersion(), PROTOCOL_VERSION));
+    }
+  }
+
+  /** Returns the failure that a refusal for another reason than the clock or the vector means. */
+  public static RuntimeException toFailure(Refusal refusal) {
+    String description = sanitizeText(refusal.getDescription());
+    if (refusal.getRetryMillis() > 0) {
+      return new PeerBusyException(description, refusal.getRetryMillis());
+    }
+    return refusal.getReason() == Refusal.Reason.PROTOCOL_ERROR
+        ? new TransportException(TransportException.Reason.INVALID_FRAME, "refused: " + description)
+        : Link.createUnreachableError(description);
+  }
+
+  /** Makes a peer's text safe for logs and terminals: one line of bounded length. */
+  public static String sanitizeText(String text) {
+    StringBuilder safeText = new StringBuilder();
+    text.codePoints()
+        .limit(MAX_DESCRIPTION_LENGTH)
+        .forEach(point -> safeText.appendCodePoint(Character.isISOControl(point) ? ' ' : point));
+    return safeText.toString();
+  }
+
+  static Refusal.Builder describeFailure(RuntimeException failure) {
+    boolean isPeerFault =
+        failure instanceof ProtocolException || failure instanceof MalformedDataException;
+    return Refusal.newBuilder()
+        .setReason(isPeerFault ? Refusal.Reason.PROTOCOL_ERROR : Refusal.Reason.UNAVAILABLE)
+        .setDescription(sanitizeText(String.valueOf(failure.getMessage())));
+  }
+}

@@ -1,0 +1,303 @@
+package io.syncline.sync.protocol;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.syncline.core.Clock;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Refusal;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.ConnectionHandler;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.security.SiteIdentity;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection that carries {@link Message}s, with heartbeats and bounded memory in both
+ * directions. Every failure of a callback or of awaited work closes this link only.
+ */
+public final class Link implements ConnectionHandler {
+  /** A peer that provokes replies without reading them is disconnected at this backlog. */
+  private static final long MAX_UNSENT_CONTROL_BYTES = 4 << 20;
+
+  /** What a message costs in memory beyond its bytes, so that tiny ones are bounded too. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
+  private final Clock clock;
+  private final TrafficCounters counters;
+  private final long maxPendingByteCount;
+  private final Deque<Message> heldMessages = new ArrayDeque<>();
+  private Listener listener;
+  private @Nullable Connection connection;
+  private boolean isOpen;
+  private boolean isClosed;
+  private boolean isSuspended;
+  private boolean hasSentSinceTick;
+  private long pendingByteCount;
+  private long unsentControlByteCount;
+  private long lastReceivedByteCount;
+  private int silentTickCount;
+
+  /** Receives a link's events. */
+  public interface Listener {
+    default void onOpen() {}
+
+    void onMessage(Message message);
+
+    default void onWritable() {}
+
+    /** Called once per heartbeat period. */
+    default void onTick() {}
+
+    /** Called once and last. The failure is null if either side closed the link in order. */
+    void onClose(@Nullable RuntimeException failure);
+  }
+
+  /** Reading pauses while more than {@code maxPendingByteCount} received bytes are unprocessed. */
+  public Link(Clock clock, TrafficCounters counters, long maxPendingByteCount, Listener listener) {
+    this.clock = clock;
+    this.counters = counters;
+    this.maxPendingByteCount = maxPendingByteCount;
+    this.listener = listener;
+  }
+
+  public void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
+  /** Remembers a connection attempt, so that {@link #close} can abandon it. */
+  public void setConnection(Connection attempt) {
+    connection = attempt;
+  }
+
+  public Connection getConnection() {
+    return Objects.requireNonNull(connection);
+  }
+
+  public SiteIdentity getPeer() {
+    return getConnection().getPeer();
+  }
+
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  public boolean isWritable() {
+    return isOpen && getConnection().isWritable();
+  }
+
+  /** Returns whether received messages still wait for this node's storage. */
+  public boolean hasPendingInput() {
+    return pendingByteCount > 0;
+  }
+
+  public void send(Message.Builder message) {
+    if (isOpen) {
+      byte[] frame = message.build().toByteArray();
+      counters.controlByteCount += frame.length;
+      unsentControlByteCount = isWritable() ? 0 : unsentControlByteCount + frame.length;
+      sendBulkFrame(frame);
+    }
+  }
+
+  /** Sends an encoded message whose sender limits what it has in flight. */
+  public void sendBulkFrame(byte[] frame) {
+    if (isOpen) {
+      counters.sentByteCount += frame.length;
+      hasSentSinceTick = true;
+      getConnection().send(frame);
+    }
+  }
+
+  /** Passes the result of {@code work} to {@code action}, unless the link has closed by then. */
+  public <T> void continueWith(CompletableFuture<T> work, Consumer<T> action) {
+    Futures.handleOutcome(
+        work,
+        result -> {
+          if (!isClosed) {
+            action.accept(result);
+          }
+        },
+        this::fail);
+  }
+
+  /** Like {@link #continueWith}, and counts {@code message} as unprocessed until then. */
+  public <T> void processMessage(Message message, CompletableFuture<T> work, Consumer<T> action) {
+    long byteCount = estimateMemory(message);
+    addPendingBytes(byteCount);
+    continueWith(
+        work,
+        result -> {
+          addPendingBytes(-byteCount);
+          action.accept(result);
+        });
+  }
+
+  /** Like {@link #continueWith}, and delivers no message until {@code action} has run. */
+  public <T> void suspendUntil(CompletableFuture<T> work, Consumer<T> action) {
+    isSuspended = true;
+    continueWith(
+        work,
+        result -> {
+          isSuspended = false;
+          action.accept(result);
+          deliverHeldMessages();
+        });
+  }
+
+  /**
+   * Sends a heartbeat if the link is idle, and fails it after {@code maxSilentTickCount} calls
+   * without a received byte. Counting calls keeps a pause of this process from blaming the peer.
+   */
+  public void tick(int maxSilentTickCount) {
+    long receivedByteCount = isOpen ? getConnection().getReceivedByteCount() : 0;
+    boolean isSilent = receivedByteCount == lastReceivedByteCount && !isReadPaused();
+    lastReceivedByteCount = receivedByteCount;
+    silentTickCount = isSilent ? silentTickCount + 1 : 0;
+    if (silentTickCount >= maxSilentTickCount) {
+      fail(createUnreachableError("no answer for %d heartbeats".formatted(silentTickCount)));
+    } else if (!hasSentSinceTick && isWritable()) {
+      send(Message.newBuilder().setHeartbeatMillis(clock.getEpochMillis()));
+    }
+    hasSentSinceTick = false;
+    if (!isClosed) {
+      runCallback(listener::onTick);
+    }
+  }
+
+  public static TransportException createUnreachableError(String cause) {
+    return new TransportException(TransportException.Reason.UNREACHABLE, cause);
+  }
+
+  /** Returns {@code failure}, or for an orderly close a failure that says so. */
+  public static RuntimeException describeClose(@Nullable RuntimeException failure) {
+    return failure != null ? failure : createUnreachableError("the connection was closed");
+  }
+
+  /** Sends {@code refusal} and closes. */
+  public void refuse(Refusal.Builder refusal) {
+    send(Message.newBuilder().setRefusal(refusal));
+    close();
+  }
+
+  /** Closes the link, after telling the peer why if the cause is not the network. */
+  public void fail(RuntimeException failure) {
+    if (!(failure instanceof TransportException || failure instanceof PeerBusyException)) {
+      send(Message.newBuilder().setRefusal(Handshakes.describeFailure(failure)));
+    }
+    onClose(failure);
+  }
+
+  public void close() {
+    onClose(null);
+  }
+
+  @Override
+  public void onOpen(Connection opened) {
+    connection = opened;
+    if (isClosed) {
+      opened.close();
+    } else {
+      isOpen = true;
+      runCallback(listener::onOpen);
+    }
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    if (!isClosed) {
+      counters.receivedByteCount += frame.length;
+      runCallback(() -> receiveMessage(parseMessage(frame)));
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    if (!isClosed) {
+      runCallback(listener::onWritable);
+    }
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    if (!isClosed) {
+      isClosed = true;
+      isOpen = false;
+      heldMessages.clear();
+      if (connection != null) {
+        connection.close();
+      }
+      listener.onClose(failure);
+    }
+  }
+
+  private void receiveMessage(Message message) {
+    if (unsentControlByteCount > MAX_UNSENT_CONTROL_BYTES) {
+      throw createUnreachableError("the peer sends requests and does not read the replies");
+    }
+    if (message.hasHeartbeatMillis()) {
+      checkPeerClock(message.getHeartbeatMillis());
+    } else if (isSuspended && !message.hasRefusal()) {
+      heldMessages.add(message);
+      addPendingBytes(estimateMemory(message));
+    } else {
+      listener.onMessage(message);
+    }
+  }
+
+  /** Only a lead is conclusive: a time that is behind may have waited in a queue. */
+  private void checkPeerClock(long peerMillis) {
+    if (peerMillis > clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
+      throw createUnreachableError("the peer's clock is more than five minutes ahead");
+    }
+  }
+
+  private void deliverHeldMessages() {
+    while (!isSuspended && !heldMessages.isEmpty()) {
+      Message message = heldMessages.remove();
+      listener.onMessage(message);
+      addPendingBytes(-estimateMemory(message));
+    }
+  }
+
+  private void addPendingBytes(long byteCount) {
+    boolean wasPaused = isReadPaused();
+    pendingByteCount += byteCount;
+    if (isOpen && isReadPaused() != wasPaused) {
+      getConnection().setReadPaused(!wasPaused);
+    }
+  }
+
+  private boolean isReadPaused() {
+    return pendingByteCount > maxPendingByteCount;
+  }
+
+  private void runCallback(Runnable callback) {
+    try {
+      callback.run();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private static long estimateMemory(Message message) {
+    return (long) message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  private static Message parseMessage(byte[] frame) {
+    try {
+      return Message.parseFrom(frame);
+    } catch (InvalidProtocolBufferException e) {
+      throw new ProtocolException(
+          "a frame of %d bytes is not a valid message".formatted(frame.length), e);
+    }
+  }
+}

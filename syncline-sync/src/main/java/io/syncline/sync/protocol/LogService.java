@@ -1,0 +1,217 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.storage.log.CorruptRangeException;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.sqlite.StorageException;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's access to its stream log: group commit for writes, a few concurrent readers, and the
+ * committed heads. A write's future completes, and the heads move, only after the fsync.
+ */
+public final class LogService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
+  private static final int READER_COUNT = 4;
+
+  private final StorageWorker<StreamLog> writer;
+  private final List<StorageWorker<StreamLog>> readers = new ArrayList<>();
+  private Listener listener = new Listener() {};
+  private final VersionVector heads = new VersionVector();
+  private List<Write<?>> queuedWrites = new ArrayList<>();
+  private boolean isCommitting;
+  private @Nullable String problem;
+
+  /** Observes the heads. */
+  public interface Listener {
+    /** Called with the entries that became durable. */
+    default void onAdvance(List<Interval> intervals) {}
+
+    /** Called when a head has moved back, which invalidates what peers know about this site. */
+    default void onRewind() {}
+  }
+
+  LogService(Environment environment, Supplier<StreamLog> opener) {
+    writer = new StorageWorker<>(environment.createWorker("log-writer"), opener, StreamLog::close);
+    for (int index = 0; index < READER_COUNT; index++) {
+      readers.add(
+          new StorageWorker<>(environment.createWorker("log-reader"), opener, StreamLog::close));
+    }
+  }
+
+  public void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
+  /** Returns the live heads, which the caller must not modify or pass to a worker. */
+  public VersionVector getHeads() {
+    return heads;
+  }
+
+  /** Returns why the last write failed, or null if it succeeded. */
+  public @Nullable String getProblem() {
+    return problem;
+  }
+
+  /**
+   * Runs {@code task} in the next group's transaction. If it throws, only its own changes are
+   * rolled back, unless the cause is the storage itself.
+   */
+  public <T> CompletableFuture<T> write(Function<StreamLog, T> task) {
+    Write<T> write = new Write<>(task);
+    queuedWrites.add(write);
+    commitNextGroup();
+    return write.future;
+  }
+
+  /** Like {@link #write}, for a task without a result. */
+  public CompletableFuture<Boolean> update(Consumer<StreamLog> task) {
+    return write(
+        log -> {
+          task.accept(log);
+          return true;
+        });
+  }
+
+  /** Completes after the queued writes, with the heads as the file has them. */
+  public CompletableFuture<Boolean> flush() {
+    return update(log -> {});
+  }
+
+  /** Runs {@code task} on the least busy reader. */
+  public <T> CompletableFuture<T> read(Function<StreamLog, T> task) {
+    return Collections.min(readers, Comparator.comparingInt(StorageWorker::getQueuedTaskCount))
+        .submit(task)
+        .whenComplete((result, failure) -> repairIfCorrupt(failure));
+  }
+
+  /** Truncates in steps, between which other writes commit. Returns whether it deleted a range. */
+  public CompletableFuture<Boolean> truncateStreams(VersionVector limit, long ageMillis) {
+    return write(log -> log.getTruncator().truncateStreams(limit, ageMillis))
+        .thenCompose(
+            deletedCount ->
+                deletedCount > 0
+                    ? truncateStreams(limit, ageMillis).thenApply(unused -> true)
+                    : writer
+                        .execute(log -> log.getTruncator().reclaimSpace())
+                        .thenApply(unused -> false));
+  }
+
+  /** If {@code failure} is a damaged record, rewinds its stream so that it is fetched again. */
+  void repairIfCorrupt(@Nullable Throwable failure) {
+    if (failure != null && Futures.unwrapFailure(failure) instanceof CorruptRangeException damage) {
+      LOGGER.error("{}", damage.getMessage());
+      Futures.handleOutcome(
+          update(log -> log.isolateDamage(damage)),
+          unused -> {},
+          repairFailure -> LOGGER.error("cannot repair log.db: {}", repairFailure.getMessage()));
+    }
+  }
+
+  CompletableFuture<Void> close() {
+    return CompletableFuture.allOf(
+        Stream.concat(readers.stream(), Stream.of(writer))
+            .map(StorageWorker::close)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void commitNextGroup() {
+    if (isCommitting || queuedWrites.isEmpty()) {
+      return;
+    }
+    List<Write<?>> group = queuedWrites;
+    queuedWrites = new ArrayList<>();
+    isCommitting = true;
+    Futures.handleOutcome(
+        writer.submit(log -> commitGroup(log, group)),
+        changedHeads -> {
+          problem = null;
+          applyHeads(changedHeads);
+          group.forEach(Write::complete);
+          finishGroup();
+        },
+        failure -> {
+          problem = failure.getMessage();
+          group.forEach(write -> write.future.completeExceptionally(failure));
+          finishGroup();
+        });
+  }
+
+  private static Map<Long, Long> commitGroup(StreamLog log, List<Write<?>> group) {
+    log.callInTransaction(
+        () -> {
+          group.forEach(write -> write.run(log));
+          return true;
+        });
+    return log.readChangedHeads();
+  }
+
+  private void finishGroup() {
+    isCommitting = false;
+    commitNextGroup();
+  }
+
+  private void applyHeads(Map<Long, Long> changedHeads) {
+    List<Interval> advances = new ArrayList<>();
+    boolean hasRewound = false;
+    for (Map.Entry<Long, Long> head : changedHeads.entrySet()) {
+      Interval change =
+          new Interval(head.getKey(), heads.getOffset(head.getKey()), head.getValue());
+      heads.setOffset(change.streamId(), change.endOffset());
+      hasRewound |= change.endOffset() < change.startOffset();
+      if (!change.isEmpty()) {
+        advances.add(change);
+      }
+    }
+    if (hasRewound) {
+      listener.onRewind();
+    }
+    if (!advances.isEmpty()) {
+      listener.onAdvance(advances);
+    }
+  }
+
+  private static final class Write<T> {
+    final CompletableFuture<T> future = new CompletableFuture<>();
+    final Function<StreamLog, T> task;
+    @Nullable T result;
+    @Nullable RuntimeException failure;
+
+    Write(Function<StreamLog, T> task) {
+      this.task = task;
+    }
+
+    void run(StreamLog log) {
+      try {
+        result = log.callInTransaction(() -> task.apply(log));
+      } catch (StorageException e) {
+        throw e; // SQLite may have rolled back the whole group.
+      } catch (RuntimeException e) {
+        failure = e;
+      }
+    }
+
+    void complete() {
+      if (failure != null) {
+        future.completeExceptionally(failure);
+      } else {
+        future.complete(result);
+      }
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.site.Site;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the log into {@code data.db}, one bounded transaction per step. Merges of the log and
+ * replays of the quarantine alternate, so that a live edit never waits for a whole backlog.
+ * Confined to the replica's worker.
+ */
+final class MergeStepper implements AutoCloseable {
+  /** Bounds the encoded batches that one merge keeps in memory. */
+  private static final long MAX_STEP_BYTES = 48 << 20;
+
+  private static final int MAX_STEP_BATCH_COUNT = 150_000;
+
+  private final Site site;
+  private final Supplier<StreamLog> logOpener;
+
+  /** Streams whose next batch this release cannot read, and why. The other streams go on. */
+  private final Map<Long, String> blockedStreams = new TreeMap<>();
+
+  private @Nullable StreamLog log;
+  private @Nullable FleetView installedView;
+  private boolean isReplayTurn;
+
+  /**
+   * What a step did.
+   *
+   * @param byteCount the size of the merged batches; 0 for a replay
+   * @param heldEditCount after a replay, the edits that remain in the quarantine
+   * @param unapplied if not null, all that was left to do when the step began
+   * @param problem why received changes do not apply; null if they do
+   */
+  record Step(
+      MergeResult result,
+      long byteCount,
+      long heldEditCount,
+      VersionVector applied,
+      @Nullable List<Interval> unapplied,
+      int schemaVersion,
+      long pauseMillis,
+      @Nullable String problem) {
+    boolean hasProgress() {
+      return byteCount > 0 || result.hasProgress() || unapplied == null;
+    }
+  }
+
+  MergeStepper(Site site, Supplier<StreamLog> logOpener) {
+    this.site = site;
+    this.logOpener = logOpener;
+  }
+
+  /** Runs the pending migrations and one transaction; a merge only if {@code canMerge}. */
+  Step runStep(Replica replica, boolean canMerge) {
+    installControlRecords(replica);
+    replica.getSchema().applyPendingMigrations();
+    if (!replica.getSchema().findDrift().isEmpty()) {
+      return createStep(replica, new MergeResult(), 0, List.of());
+    }
+    List<Interval> unapplied = listUnapplied(replica);
+    boolean isMergeDue = canMerge && !unapplied.isEmpty();
+    boolean triesReplay = isReplayTurn || !isMergeDue;
+    MergeResult replayed = triesReplay ? replica.replay() : new MergeResult();
+    isReplayTurn = isMergeDue && !replayed.hasProgress();
+    return isReplayTurn
+        ? mergeLog(replica, unapplied, triesReplay)
+        : createStep(replica, replayed, 0, replayed.hasProgress() ? null : unapplied);
+  }
+
+  private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
+    Selection selection = selectBatches(unapplied, replica.getMergeBudget().maxEditCount());
+    if (selection.batches.isEmpty()) { // What remains is blocked, or is part of a batch.
+      return createStep(replica, new MergeResult(), 0, isReplayDone ? List.of() : null);
+    }
+    MergeResult merged = replica.merge(selection.batches, selection.endOffsets);
+    return createStep(replica, merged, selection.byteCount, isReplayDone ? unapplied : null);
+  }
+
+  @Override
+  public void close() {
+    if (log != null) {
+      log.close();
+    }
+  }
+
+  private void installControlRecords(Replica replica) {
+    FleetView view = site.getControlStore().getView();
+    if (!view.equals(installedView)) {
+      site.installMigrations(replica);
+      view.getSkippedPredecessors()
+          .forEach(skip -> replica.skipPredecessor(skip.siteId(), skip.batchHash()));
+      installedView = view;
+    }
+  }
+
+  private List<Interval> listUnapplied(Replica replica) {
+    List<Interval> unapplied =
+        new VersionVector(replica.getAppliedVector()).listMissing(getLog().getBatchHeads());
+    unapplied.removeIf(interval -> blockedStreams.containsKey(interval.streamId()));
+    return unapplied;
+  }
+
+  private Selection selectBatches(List<Interval> unapplied, long maxEditCount) {
+    Selection selection = new Selection();
+    BatchCursor cursor = getLog().getReader().openBatchCursor(unapplied);
+    for (LoggedBatch logged = cursor.readNextBatch();
+        logged != null;
+        logged = cursor.readNextBatch()) {
+      try {
+        if (!selection.addBatch(logged, maxEditCount)) {
+          break;
+        }
+      } catch (MalformedDataException e) {
+        blockedStreams.put(
+            logged.streamId(),
+            "cannot read stream=%s before offset=%d: %s"
+                .formatted(
+                    StreamIds.formatStreamId(logged.streamId()),
+                    logged.endOffset(),
+                    e.getMessage()));
+        cursor.skipStream(logged.streamId());
+      }
+    }
+    return selection;
+  }
+
+  private Step createStep(
+      Replica replica, MergeResult result, long byteCount, @Nullable List<Interval> unapplied) {
+    long pauseMillis = result.hasProgress() ? replica.getMergeBudget().pauseMillis() : 0;
+    VersionVector applied = new VersionVector(replica.getAppliedVector());
+    long heldEditCount =
+        byteCount == 0 && result.hasProgress() ? replica.getStatus().quarantinedEditCount() : 0;
+    return new Step(
+        result,
+        byteCount,
+        heldEditCount,
+        applied,
+        unapplied,
+        replica.getSchema().getVersion(),
+        pauseMillis,
+        findProblem(replica.getSchema()));
+  }
+
+  private @Nullable String findProblem(ReplicaSchema schema) {
+    if (!schema.findDrift().isEmpty()) {
+      return "nothing is merged, because the schema was changed outside a migration: "
+          + schema.findDrift().get(0);
+    }
+    return schema
+        .getMigrationFailure()
+        .or(() -> blockedStreams.values().stream().findFirst())
+        .orElse(null);
+  }
+
+  private StreamLog getLog() {
+    if (log == null) {
+      log = logOpener.get();
+    }
+    return log;
+  }
+
+  private static final class Selection {
+    final List<Batch> batches = new ArrayList<>();
+    final Map<Long, Long> endOffsets = new TreeMap<>();
+    long editCount;
+    long byteCount;
+
+    /** Returns false, without adding it, if the batch is not the first and exceeds a limit. */
+    boolean addBatch(LoggedBatch logged, long maxEditCount) {
+      boolean isFull =
+          byteCount + logged.encoded().getSize() > MAX_STEP_BYTES
+              || batches.size() == MAX_STEP_BATCH_COUNT;
+      if (isFull && !batches.isEmpty()) {
+        return false;
+      }
+      Batch batch = Batch.decode(logged.encoded());
+      if (editCount + batch.header().editCount() > maxEditCount && !batches.isEmpty()) {
+        return false;
+      }
+      batches.add(batch);
+      endOffsets.put(logged.streamId(), logged.endOffset());
+      editCount += batch.header().editCount();
+      byteCount += logged.encoded().getSize();
+      return true;
+    }
+  }
+}

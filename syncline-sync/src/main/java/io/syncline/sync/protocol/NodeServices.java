@@ -1,0 +1,222 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.log.Range;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.sync.control.ControlService;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.protocol.wire.CompressedRange;
+import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.security.VerifyingKey;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What every session of one node shares: its storage, control records and settings. */
+public final class NodeServices {
+  private final Environment environment;
+  private final Site site;
+  private final SyncSettings settings;
+  private final TrafficCounters counters = new TrafficCounters();
+  private final ControlService control;
+  private final LogService log;
+  private final StorageWorker<Replica> replica;
+  private final Applier applier;
+  private final ClockRecorder clockRecorder;
+
+  /** Opens nothing yet; each file is opened by the first task that needs it. */
+  public NodeServices(Environment environment, Site site, SyncSettings settings) {
+    this.environment = environment;
+    this.site = site;
+    this.settings = settings;
+    Supplier<StreamLog> logOpener = () -> StreamLog.open(site.getLogFile(), environment.getClock());
+    control = new ControlService(environment, site.getControlStore(), settings.heartbeatMillis());
+    log = new LogService(environment, logOpener);
+    replica = createReplicaWorker("replica");
+    applier = new Applier(environment, log, replica, new MergeStepper(site, logOpener));
+    clockRecorder = new ClockRecorder(environment.getClock(), replica);
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public Clock getClock() {
+    return environment.getClock();
+  }
+
+  public Site getSite() {
+    return site;
+  }
+
+  public int getSiteId() {
+    return site.getIdentity().siteId();
+  }
+
+  public SyncSettings getSettings() {
+    return settings;
+  }
+
+  public TrafficCounters getCounters() {
+    return counters;
+  }
+
+  public ControlService getControl() {
+    return control;
+  }
+
+  public LogService getLog() {
+    return log;
+  }
+
+  /** Returns the worker that seals, migrates and merges. */
+  public StorageWorker<Replica> getReplica() {
+    return replica;
+  }
+
+  public Applier getApplier() {
+    return applier;
+  }
+
+  public ClockRecorder getClockRecorder() {
+    return clockRecorder;
+  }
+
+  /** Returns a further connection to the replica, for reads that must not delay merges. */
+  public StorageWorker<Replica> createReplicaWorker(String name) {
+    return new StorageWorker<>(environment.createWorker(name), site::openReplica, Replica::close);
+  }
+
+  /** Verifies and appends a received range, and returns the size of its entries after the fsync. */
+  public CompletableFuture<Long> storeRange(CompressedRange encoded) {
+    int depotId = StreamIds.getDepotId(encoded.getStreamId());
+    VerifyingKey key =
+        control
+            .getView()
+            .findDepotKey(depotId)
+            .orElseThrow(
+                () ->
+                    Link.createUnreachableError(
+                        "received a range of siteId=%d, which is not a known depot"
+                            .formatted(depotId)));
+    return log.write(
+            streamLog -> {
+              Range range = RangeCodec.decodeRange(encoded, key);
+              return new StoredRange(
+                  range.entries().size(), streamLog.appendRange(range), range.countBytes());
+            })
+        .thenApply(
+            stored -> {
+              counters.receivedEntryCount += stored.entryCount();
+              counters.duplicateEntryCount += stored.entryCount() - stored.newEntryCount();
+              return stored.byteCount();
+            });
+  }
+
+  /**
+   * Makes the log fit {@code data.db} after a restore of either file or a snapshot. A stream whose
+   * floor is above the applied offset restarts at that offset. If {@code skipsApplied}, so does one
+   * whose head is below it; a depot instead tries to fetch those ranges, so that it can serve them.
+   */
+  public CompletableFuture<Boolean> alignLog(boolean skipsApplied) {
+    CompletableFuture<Boolean> logOpened = log.flush();
+    return replica
+        .submit(opened -> new VersionVector(opened.getAppliedVector()))
+        .thenCombine(logOpened, (applied, unused) -> applied)
+        .thenCompose(
+            applied -> log.update(streamLog -> alignStreams(streamLog, applied, skipsApplied)));
+  }
+
+  /** Downloads the peer's snapshot, resuming an earlier attempt, and merges it durably. */
+  public CompletableFuture<MergeResult> loadSnapshot(Link link, TransferProgress progress) {
+    return control
+        .downloadSnapshot(link.getConnection(), site.getSnapshotDownloadFile(), progress)
+        .thenCompose(file -> replica.submit(opened -> mergeSnapshot(opened, file)));
+  }
+
+  /**
+   * If {@code data.db} is lost, installs the snapshot of the first of {@code depots} that sends it.
+   */
+  public CompletableFuture<Void> restoreMissingDatabase(
+      List<Address> depots, TransferProgress progress) {
+    if (site.hasDatabase() || depots.isEmpty()) {
+      return CompletableFuture.completedFuture(null); // Opening a missing file names the remedy.
+    }
+    return control
+        .openSession(depots.get(0))
+        .thenCompose(
+            connection ->
+                control
+                    .downloadSnapshot(connection, site.getSnapshotDownloadFile(), progress)
+                    .whenComplete((file, failure) -> connection.close()))
+        .thenCompose(
+            file -> environment.createWorker("restore").submit(() -> installSnapshot(file)))
+        .handle((unused, failure) -> depots.subList(1, depots.size()))
+        .thenCompose(remaining -> restoreMissingDatabase(remaining, progress));
+  }
+
+  /** Returns this site's state, for the fleet status. */
+  public CompletableFuture<Status> readStatus() {
+    String problem = Objects.requireNonNullElse(applier.getProblem(), "");
+    return replica.submit(
+        opened -> {
+          ReplicaStatus state = opened.getStatus();
+          Status.Builder status =
+              Status.newBuilder()
+                  .setSchemaVersion(state.schemaVersion())
+                  .setPendingEditCount(state.pendingEditCount())
+                  .setQuarantinedEditCount(state.quarantinedEditCount())
+                  .setDroppedValueCount(state.droppedValueCount())
+                  .setProblem(problem);
+          opened.getSchema().getPin().ifPresent(status::setPinnedVersion);
+          return status.build();
+        });
+  }
+
+  /** Completes when every file is closed. A transaction that is running ends first. */
+  public CompletableFuture<Void> close() {
+    control.close();
+    return CompletableFuture.allOf(applier.close(), log.close());
+  }
+
+  private boolean installSnapshot(Path file) {
+    site.installSnapshot(file);
+    return true;
+  }
+
+  private MergeResult mergeSnapshot(Replica opened, Path file) {
+    try {
+      site.installMigrations(opened);
+      opened.getSchema().applyPendingMigrations();
+      MergeResult result = opened.mergeSnapshot(file);
+      opened.makeDurable();
+      return result;
+    } finally {
+      DurableFiles.deleteRecursively(file);
+    }
+  }
+
+  private static void alignStreams(StreamLog log, VersionVector applied, boolean skipsApplied) {
+    applied
+        .listMissing(log.getFloors())
+        .forEach(gap -> log.restartStream(gap.streamId(), gap.startOffset()));
+    if (skipsApplied) {
+      log.getHeads()
+          .listMissing(applied)
+          .forEach(gap -> log.restartStream(gap.streamId(), gap.endOffset()));
+    }
+  }
+
+  private record StoredRange(int entryCount, int newEntryCount, long byteCount) {}
+}

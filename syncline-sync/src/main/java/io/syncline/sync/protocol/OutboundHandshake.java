@@ -1,0 +1,148 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.wire.CompactVector;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Refusal;
+import io.syncline.sync.protocol.wire.Welcome;
+import io.syncline.sync.runtime.Address;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dialing side of a handshake, for devices and depots alike: Hello, the clock check, and the
+ * wait for the peer's control records. Nothing else moves before it has succeeded.
+ */
+public final class OutboundHandshake implements Link.Listener {
+  /** Large enough that a download continues during a group commit. */
+  private static final long MAX_PENDING_BYTES = 4 << 20;
+
+  private final NodeServices services;
+  private final CompletableFuture<Hello.Builder> helloTemplate;
+  private final Link link;
+  private final CompletableFuture<Agreement> result = new CompletableFuture<>();
+  private VersionVector sentVector = new VersionVector();
+  private ClockStepDetector clockSteps;
+  private long sentMillis;
+  private boolean isFullVector;
+  private boolean hasOpened;
+
+  /**
+   * A successful handshake.
+   *
+   * @param sentVector this site's heads as the peer knows them
+   * @param offsetMillis this site's time minus the peer's
+   * @param clockSteps measures steps of this site's clock since the check
+   */
+  public record Agreement(
+      Link link,
+      Welcome welcome,
+      VersionVector sentVector,
+      VersionVector peerVector,
+      long offsetMillis,
+      ClockStepDetector clockSteps) {}
+
+  /** Starts connecting. {@code helloTemplate} completes when the log's heads are current. */
+  public OutboundHandshake(
+      NodeServices services, Address address, CompletableFuture<Hello.Builder> helloTemplate) {
+    this.services = services;
+    this.helloTemplate = helloTemplate;
+    clockSteps = new ClockStepDetector(services.getClock());
+    link = new Link(services.getClock(), services.getCounters(), MAX_PENDING_BYTES, this);
+    link.setConnection(services.getControl().connect(address, link));
+  }
+
+  public Link getLink() {
+    return link;
+  }
+
+  /** Returns whether the peer has authenticated, even if the link has closed since. */
+  public boolean hasOpened() {
+    return hasOpened;
+  }
+
+  /** On success, a dependent action must replace the link's listener before it returns. */
+  public CompletableFuture<Agreement> getResult() {
+    return result;
+  }
+
+  @Override
+  public void onOpen() {
+    hasOpened = true;
+    if (!link.getPeer().role().isDepot()) {
+      throw new ProtocolException("%s is not a depot".formatted(link.getPeer()));
+    }
+    link.suspendUntil(helloTemplate, this::sendHello);
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    switch (message.getBodyCase()) {
+      case WELCOME -> receiveWelcome(message.getWelcome());
+      case REFUSAL -> receiveRefusal(message.getRefusal());
+      default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    result.completeExceptionally(Link.describeClose(failure));
+  }
+
+  private void sendHello(Hello.Builder template) {
+    clockSteps = new ClockStepDetector(services.getClock());
+    sentMillis = services.getClock().getEpochMillis();
+    sentVector = services.getLog().getHeads().createCopy();
+    CompactVector vector =
+        isFullVector ? VectorCodec.encodeFull(sentVector) : VectorCodec.encodeCompact(sentVector);
+    template
+        .setProtocolVersion(Handshakes.PROTOCOL_VERSION)
+        .setEpochMillis(sentMillis)
+        .setVector(vector);
+    link.send(Message.newBuilder().setHello(template));
+  }
+
+  private void receiveWelcome(Welcome welcome) {
+    long offsetMillis = checkClock(welcome.getEpochMillis(), welcome.getIsClockVerified());
+    VersionVector peerVector =
+        VectorCodec.applyDifference(sentVector, welcome.getVectorDifference());
+    Agreement agreement =
+        new Agreement(link, welcome, sentVector, peerVector, offsetMillis, clockSteps);
+    link.suspendUntil(
+        services.getControl().awaitExchange(link.getConnection()),
+        unused -> result.complete(agreement));
+  }
+
+  private void receiveRefusal(Refusal refusal) {
+    if (refusal.getReason() == Refusal.Reason.FULL_VECTOR_NEEDED && !isFullVector) {
+      isFullVector = true;
+      link.continueWith(helloTemplate, this::sendHello);
+      return;
+    }
+    if (refusal.getReason() == Refusal.Reason.CLOCK_SKEW) {
+      checkClock(refusal.getEpochMillis(), refusal.getIsClockVerified());
+    }
+    throw Handshakes.toFailure(refusal);
+  }
+
+  /** Returns this site's offset. A comparison across a step of its own clock proves nothing. */
+  private long checkClock(long peerMillis, boolean isPeerVerified) {
+    ClockComparison comparison =
+        new ClockComparison(sentMillis, peerMillis, services.getClock().getEpochMillis());
+    clockSteps.checkNoStep();
+    long offsetMillis = comparison.getOffsetMillis();
+    if (comparison.isSkewed()) {
+      throw new ClockSkewException(
+          ("refused for clock skew: this site's clock is %s the clock of %s, and the limit is 5"
+                  + " minutes; correct %s and sync again; local edits are saved")
+              .formatted(
+                  ClockComparison.describeOffset(offsetMillis),
+                  link.getPeer().name(),
+                  isPeerVerified ? "this site's clock" : "the clock that is wrong"),
+          offsetMillis,
+          isPeerVerified);
+    }
+    return offsetMillis;
+  }
+}

@@ -1,0 +1,73 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.sqlite.Metadata;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Deletes what a site no longer needs. Use it only while the site's clock is checked. */
+public final class Pruner {
+  private static final String LAST_PRUNE_KEY = "last_prune_millis";
+  private static final int PRUNES_PER_RETENTION = 32;
+  private static final long DROPPED_VALUE_RETENTION_MILLIS = Duration.ofDays(30).toMillis();
+
+  private final NodeServices services;
+
+  public Pruner(NodeServices services) {
+    this.services = services;
+  }
+
+  /** Returns how often it is worth pruning what is kept for {@code retentionMillis}. */
+  public static long computePeriodMillis(long retentionMillis) {
+    return retentionMillis / PRUNES_PER_RETENTION;
+  }
+
+  /**
+   * If it is due, deletes the old own batches that {@code replicated} covers, old records of
+   * applied batches and, on a device, old dropped values.
+   */
+  public CompletableFuture<Boolean> pruneReplica(VersionVector replicated) {
+    long nowMillis = services.getClock().getEpochMillis();
+    return services.getReplica().execute(replica -> pruneIfDue(replica, replicated, nowMillis));
+  }
+
+  /**
+   * Deletes the ranges that {@code limit} covers, that are at least {@code ageMillis} old and whose
+   * merge is durable. Returns whether there was one.
+   */
+  public CompletableFuture<Boolean> truncateLog(VersionVector limit, long ageMillis) {
+    return services
+        .getReplica()
+        .submit(
+            replica -> {
+              VersionVector applied = new VersionVector(replica.getAppliedVector());
+              replica.makeDurable();
+              return applied.intersectWith(limit);
+            })
+        .thenCompose(durable -> services.getLog().truncateStreams(durable, ageMillis));
+  }
+
+  private void pruneIfDue(Replica replica, VersionVector replicated, long nowMillis) {
+    SyncSettings settings = services.getSettings();
+    Metadata metadata = new Metadata(replica.getDatabase());
+    if (Math.abs(nowMillis - metadata.getLong(LAST_PRUNE_KEY))
+        < computePeriodMillis(settings.ownBatchRetentionMillis())) {
+      return;
+    }
+    ReplicaWrites.runWithoutFsync(
+        replica,
+        () -> {
+          replica
+              .getSealedBatches()
+              .deleteReplicated(
+                  replicated.getOffsets(), nowMillis - settings.ownBatchRetentionMillis());
+          replica.pruneHistory(
+              nowMillis - Math.max(settings.retentionMillis(), settings.ownBatchRetentionMillis()));
+          if (!services.getSite().getIdentity().role().isDepot()) {
+            replica.getQuarantine().purgeDroppedValues(nowMillis - DROPPED_VALUE_RETENTION_MILLIS);
+          }
+          metadata.setValue(LAST_PRUNE_KEY, nowMillis);
+        });
+  }
+}

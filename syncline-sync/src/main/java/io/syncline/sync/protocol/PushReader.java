@@ -1,0 +1,159 @@
+package io.syncline.sync.protocol;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.Hash;
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.Entry;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.wire.Fragment;
+import io.syncline.sync.protocol.wire.Push;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Seals the outbox and cuts the own batches that one depot lacks into pushes, in commit order.
+ * Confined to the replica's worker.
+ */
+final class PushReader {
+  private static final int MAX_LISTED_BATCH_COUNT = 2_000;
+  private static final int MAX_WHOLE_BATCH_BYTES_PER_PUSH = 32 << 10;
+
+  private final SyncSettings settings;
+  private final Map<Long, Long> depotVector;
+  private final Map<Hash, Long> uploadedByteCounts;
+  private final Runnable clockCheck;
+  private final Deque<Batch> unreadBatches = new ArrayDeque<>();
+  private long listedSequence;
+  private long listedByteCount;
+  private long sealedOutboxSequence = -1;
+
+  /**
+   * A message and the batches that it completes, which have consecutive sequence numbers.
+   *
+   * @param byteCount the size of the batch data in the message
+   */
+  record PreparedPush(Push message, List<BatchHeader> headers, long byteCount) {}
+
+  /** The next pushes, and the size of all batches found so far. */
+  record Page(List<PreparedPush> pushes, long listedByteCount) {}
+
+  /** Takes how much of each batch the depot has from an interrupted push. */
+  PushReader(
+      SyncSettings settings,
+      VersionVector depotVector,
+      Map<Hash, Long> uploadedByteCounts,
+      Runnable clockCheck) {
+    this.settings = settings;
+    this.depotVector = depotVector.createCopy().getOffsets();
+    this.uploadedByteCounts = new HashMap<>(uploadedByteCounts);
+    this.clockCheck = clockCheck;
+  }
+
+  /**
+   * Returns about {@code maxByteCount} of pushes; none if there is nothing to push.
+   *
+   * @param seals whether to seal the edits made since the last seal
+   * @param listsAlways whether to look for batches even if this call sealed none
+   */
+  Page readPage(Replica replica, boolean seals, boolean listsAlways, long maxByteCount) {
+    boolean hasSealed = seals && sealNewEdits(replica);
+    if (unreadBatches.isEmpty() && (hasSealed || listsAlways)) {
+      listBatches(replica);
+    }
+    List<PreparedPush> pushes = new ArrayList<>();
+    for (long byteCount = 0; byteCount < maxByteCount && !unreadBatches.isEmpty(); ) {
+      PreparedPush push = isWhole(unreadBatches.getFirst()) ? readWholeBatches() : readFragment();
+      pushes.add(push);
+      byteCount += push.byteCount();
+    }
+    return new Page(pushes, listedByteCount);
+  }
+
+  private boolean sealNewEdits(Replica replica) {
+    long outboxSequence = replica.getOutbox().getLastSequence();
+    if (outboxSequence == sealedOutboxSequence) {
+      return false;
+    }
+    replica.seal(clockCheck);
+    sealedOutboxSequence = outboxSequence;
+    return true;
+  }
+
+  private void listBatches(Replica replica) {
+    for (Batch batch :
+        replica
+            .getSealedBatches()
+            .listMissing(depotVector, listedSequence, MAX_LISTED_BATCH_COUNT)) {
+      unreadBatches.add(batch);
+      listedSequence = batch.header().sequence();
+      listedByteCount += batch.getEncoded().getSize() - getUploadedByteCount(batch);
+    }
+  }
+
+  private PreparedPush readWholeBatches() {
+    List<Entry> entries = new ArrayList<>();
+    List<BatchHeader> headers = new ArrayList<>();
+    long byteCount = 0;
+    Batch batch;
+    do {
+      batch = unreadBatches.removeFirst();
+      byte[] encoded = batch.getEncoded().readAll();
+      entries.add(Entry.ofWholeBatch(encoded));
+      headers.add(batch.header());
+      byteCount += encoded.length;
+    } while (byteCount < MAX_WHOLE_BATCH_BYTES_PER_PUSH && isFollowedByWholeBatch(batch));
+    return new PreparedPush(
+        Push.newBuilder().setBatches(RangeCodec.encodeEntries(entries)).build(),
+        headers,
+        byteCount);
+  }
+
+  private boolean isFollowedByWholeBatch(Batch batch) {
+    Batch next = unreadBatches.peekFirst();
+    return next != null
+        && isWhole(next)
+        && next.header().sequence() == batch.header().sequence() + 1;
+  }
+
+  private PreparedPush readFragment() {
+    Batch batch = unreadBatches.getFirst();
+    ByteSource encoded = batch.getEncoded();
+    long position = getUploadedByteCount(batch);
+    int length =
+        (int)
+            Math.min(
+                RangeCodec.choosePieceBytes(encoded.getSize(), settings),
+                encoded.getSize() - position);
+    boolean isLast = position + length == encoded.getSize();
+    Fragment.Builder fragment =
+        Fragment.newBuilder()
+            .setBatchHash(RangeCodec.encodeHash(batch.hash()))
+            .setPosition(position)
+            .setData(UnsafeByteOperations.unsafeWrap(encoded.read(position, length)))
+            .setIsLast(isLast);
+    uploadedByteCounts.put(batch.hash(), position + length);
+    if (isLast) {
+      uploadedByteCounts.remove(unreadBatches.removeFirst().hash());
+    }
+    return new PreparedPush(
+        Push.newBuilder().setFragment(fragment).build(),
+        isLast ? List.of(batch.header()) : List.of(),
+        length);
+  }
+
+  private long getUploadedByteCount(Batch batch) {
+    long byteCount = uploadedByteCounts.getOrDefault(batch.hash(), 0L);
+    return Math.max(0, Math.min(byteCount, batch.getEncoded().getSize() - 1));
+  }
+
+  private boolean isWhole(Batch batch) {
+    return RangeCodec.isWholeEntry(batch.getEncoded().getSize(), settings);
+  }
+}

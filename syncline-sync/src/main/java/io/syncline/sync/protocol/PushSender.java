@@ -1,0 +1,209 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.Hash;
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.wire.Push;
+import io.syncline.sync.protocol.wire.Receipt;
+import io.syncline.sync.protocol.wire.Upload;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Pushes the site's own batches to one depot, within a window, and stores their receipts. A depot
+ * uses it too, with itself as the target. It exists only after a clock check.
+ */
+public final class PushSender {
+  /** Holds a week of one laptop's edits, so that the push need not wait for a merge. */
+  private static final long WINDOW_BYTES = 4 << 20;
+
+  private final StorageWorker<Replica> replica;
+  private final PushReader reader;
+  private final Target target;
+  private final Deque<PushReader.PreparedPush> unconfirmedPushes = new ArrayDeque<>();
+  private final List<Confirmation> unstoredConfirmations = new ArrayList<>();
+  private long unconfirmedByteCount;
+  private long confirmedByteCount;
+  private long totalByteCount;
+  private long confirmedEditCount;
+  private boolean isSealRequested;
+  private boolean isListRequested = true;
+  private boolean isWorking;
+  private boolean isStopped;
+
+  /** The depot's side. */
+  public interface Target {
+    void sendPush(Push push);
+
+    /** Called when the counts or {@link #isIdle} may have changed. */
+    void onPushProgress();
+
+    /** Called once; the sender has stopped. */
+    void onPushFailure(RuntimeException failure);
+  }
+
+  /**
+   * Creates an idle sender.
+   *
+   * @param depotVector decides which confirmed batches are pushed again
+   * @param clockSteps cancels a seal if the clock has stepped since it was checked
+   */
+  public PushSender(
+      NodeServices services,
+      VersionVector depotVector,
+      List<Upload> uploads,
+      ClockStepDetector clockSteps,
+      Target target) {
+    Map<Hash, Long> uploadedByteCounts = new HashMap<>();
+    uploads.forEach(
+        item ->
+            uploadedByteCounts.put(
+                RangeCodec.decodeHash(item.getBatchHash()), item.getByteCount()));
+    this.replica = services.getReplica();
+    this.reader =
+        new PushReader(
+            services.getSettings(), depotVector, uploadedByteCounts, clockSteps::checkNoStep);
+    this.target = target;
+  }
+
+  /** Seals and pushes the edits committed so far. Costs one point read if there are none. */
+  public void pushNewEdits() {
+    isSealRequested = true;
+    startWork();
+  }
+
+  /** Like {@link #pushNewEdits}, and also finds the batches that another process has sealed. */
+  public void pushAllBatches() {
+    isListRequested = true;
+    pushNewEdits();
+  }
+
+  public void receiveReceipt(Receipt receipt) {
+    PushReader.PreparedPush push = unconfirmedPushes.poll();
+    int batchCount = receipt.getBatchCount();
+    if (push == null || batchCount < 0 || batchCount > push.headers().size()) {
+      throw new ProtocolException(
+          "a receipt for batchCount=%d matches no push".formatted(batchCount));
+    }
+    unconfirmedByteCount -= push.byteCount();
+    confirmedByteCount += push.byteCount();
+    if (batchCount > 0) {
+      List<BatchHeader> headers = push.headers().subList(0, batchCount);
+      confirmedEditCount += headers.stream().mapToLong(BatchHeader::editCount).sum();
+      unstoredConfirmations.add(
+          new Confirmation(
+              headers.get(0).sequence(), headers.get(batchCount - 1).sequence(), receipt));
+    }
+    startWork();
+    target.onPushProgress();
+  }
+
+  /** Sends nothing more. The receipts received so far are still stored. */
+  public void stop() {
+    isStopped = true;
+    unconfirmedPushes.clear();
+  }
+
+  /** Returns whether everything requested is confirmed, or stopped, and the receipts are stored. */
+  public boolean isIdle() {
+    return !isWorking && unconfirmedPushes.isEmpty();
+  }
+
+  public boolean isAwaitingReceipt() {
+    return !unconfirmedPushes.isEmpty();
+  }
+
+  public long getConfirmedEditCount() {
+    return confirmedEditCount;
+  }
+
+  public long getConfirmedByteCount() {
+    return confirmedByteCount;
+  }
+
+  /** Returns the size of the batches found so far. */
+  public long getTotalByteCount() {
+    return totalByteCount;
+  }
+
+  private void startWork() {
+    boolean reads =
+        !isStopped
+            && (isSealRequested || isListRequested)
+            && unconfirmedByteCount <= WINDOW_BYTES / 2;
+    if (isWorking || (!reads && unstoredConfirmations.isEmpty())) {
+      return;
+    }
+    isWorking = true;
+    List<Confirmation> confirmations = List.copyOf(unstoredConfirmations);
+    unstoredConfirmations.clear();
+    CompletableFuture<Boolean> stored =
+        confirmations.isEmpty()
+            ? CompletableFuture.completedFuture(true)
+            : replica.execute(opened -> storeReceipts(opened, confirmations));
+    Futures.handleOutcome(
+        CompletableFuture.allOf(stored, reads ? readPage() : stored),
+        unused -> finishWork(),
+        this::failWork);
+  }
+
+  private CompletableFuture<Void> readPage() {
+    boolean seals = isSealRequested;
+    boolean listsAlways = isListRequested;
+    long maxByteCount = WINDOW_BYTES - unconfirmedByteCount;
+    isSealRequested = false;
+    isListRequested = false;
+    return replica
+        .submit(opened -> reader.readPage(opened, seals, listsAlways, maxByteCount))
+        .thenAccept(this::sendPage);
+  }
+
+  private void sendPage(PushReader.Page page) {
+    totalByteCount = page.listedByteCount();
+    isListRequested |= !page.pushes().isEmpty();
+    for (PushReader.PreparedPush push : page.pushes()) {
+      if (!isStopped) {
+        unconfirmedPushes.add(push);
+        unconfirmedByteCount += push.byteCount();
+        target.sendPush(push.message());
+      }
+    }
+  }
+
+  private void finishWork() {
+    isWorking = false;
+    startWork();
+    target.onPushProgress();
+  }
+
+  private void failWork(RuntimeException failure) {
+    stop();
+    target.onPushFailure(failure);
+  }
+
+  /** A receipt that a power loss undoes only causes a second push, so it needs no fsync. */
+  private static void storeReceipts(Replica replica, List<Confirmation> confirmations) {
+    ReplicaWrites.runWithoutFsync(
+        replica,
+        () -> {
+          for (Confirmation item : confirmations) {
+            replica
+                .getSealedBatches()
+                .acknowledge(
+                    item.firstSequence(),
+                    item.lastSequence(),
+                    item.receipt().getStreamId(),
+                    item.receipt().getEndOffset());
+          }
+        });
+  }
+
+  private record Confirmation(long firstSequence, long lastSequence, Receipt receipt) {}
+}

@@ -1,0 +1,126 @@
+package io.syncline.sync.protocol;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.Hash;
+import io.syncline.storage.log.Entry;
+import io.syncline.storage.log.Range;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.sync.protocol.wire.CompressedRange;
+import io.syncline.sync.protocol.wire.Entries;
+import io.syncline.sync.security.Signer;
+import io.syncline.sync.security.VerifyingKey;
+import java.util.List;
+
+/** Converts entries and signed ranges to and from their messages. Thread-safe. */
+public final class RangeCodec {
+  /** The limit on the entries of one message, after decompression. */
+  public static final int MAX_ENTRIES_BYTES = 1 << 20;
+
+  private static final String SIGNATURE_PURPOSE = "stream";
+  private static final int MIN_COMPRESSED_BYTES = 512;
+  private static final int COMPRESSION_LEVEL = 3;
+  private static final int MIN_PIECE_BYTES = 4 << 10;
+  private static final int PIECES_PER_TRANSFER = 32;
+
+  private RangeCodec() {}
+
+  /**
+   * Returns the size of the pieces in which {@code totalByteCount} bytes are stored or sent. An
+   * interruption loses at most one piece, which is a small part of a small transfer too.
+   */
+  public static int choosePieceBytes(long totalByteCount, SyncSettings settings) {
+    long byteCount = Math.max(MIN_PIECE_BYTES, totalByteCount / PIECES_PER_TRANSFER);
+    return (int) Math.min(byteCount, settings.maxRangeBytes());
+  }
+
+  /** Returns whether a batch travels and is stored as one entry, or else in fragments. */
+  public static boolean isWholeEntry(long batchByteCount, SyncSettings settings) {
+    return batchByteCount <= Math.min(4 * MIN_PIECE_BYTES, settings.maxRangeBytes());
+  }
+
+  public static Entries encodeEntries(List<Entry> entries) {
+    ByteWriter writer = new ByteWriter();
+    Entry.writeEntries(entries, writer);
+    byte[] plain = writer.toByteArray();
+    byte[] compressed =
+        plain.length < MIN_COMPRESSED_BYTES ? plain : Zstd.compress(plain, COMPRESSION_LEVEL);
+    boolean isSmaller = compressed.length < plain.length;
+    return Entries.newBuilder()
+        .setData(UnsafeByteOperations.unsafeWrap(isSmaller ? compressed : plain))
+        .setUncompressedByteCount(isSmaller ? plain.length : 0)
+        .build();
+  }
+
+  public static List<Entry> decodeEntries(Entries encoded) {
+    int plainCount = encoded.getUncompressedByteCount();
+    if (plainCount < 0 || Math.max(plainCount, encoded.getData().size()) > MAX_ENTRIES_BYTES) {
+      throw new ProtocolException(
+          "a message's entries exceed the limit of %d bytes".formatted(MAX_ENTRIES_BYTES));
+    }
+    byte[] data = encoded.getData().toByteArray();
+    List<Entry> entries =
+        Entry.readEntries(new ByteReader(plainCount == 0 ? data : decompress(data, plainCount)));
+    if (entries.isEmpty()) {
+      throw new ProtocolException("a message has no entries");
+    }
+    return entries;
+  }
+
+  public static Range signRange(Range range, Signer signer) {
+    byte[] signature = signer.sign(SIGNATURE_PURPOSE, range.encodeSignedContent());
+    return range.replaceSignature(ByteString.copyFrom(signature));
+  }
+
+  public static CompressedRange encodeRange(Range range) {
+    return CompressedRange.newBuilder()
+        .setStreamId(range.streamId())
+        .setStartOffset(range.startOffset())
+        .setPreviousHash(encodeHash(range.previousHash()))
+        .setSignature(range.signature())
+        .setEntries(encodeEntries(range.entries()))
+        .build();
+  }
+
+  /** Decodes a range and verifies that the holder of {@code depotKey} signed it. */
+  static Range decodeRange(CompressedRange encoded, VerifyingKey depotKey) {
+    Range range =
+        Range.create(
+            encoded.getStreamId(),
+            VectorCodec.checkOffset(encoded.getStartOffset()),
+            decodeHash(encoded.getPreviousHash()),
+            decodeEntries(encoded.getEntries()),
+            encoded.getSignature());
+    byte[] signature = range.signature().toByteArray();
+    if (!depotKey.verifySignature(SIGNATURE_PURPOSE, range.encodeSignedContent(), signature)) {
+      throw new ProtocolException(
+          "the range at stream=%s, startOffset=%d is not signed by its depot"
+              .formatted(StreamIds.formatStreamId(range.streamId()), range.startOffset()));
+    }
+    return range;
+  }
+
+  public static ByteString encodeHash(Hash hash) {
+    return ByteString.copyFrom(hash.toBytes());
+  }
+
+  public static Hash decodeHash(ByteString encoded) {
+    if (encoded.size() != Hash.BYTE_COUNT) {
+      throw new ProtocolException(
+          "a hash has %d bytes, expected %d".formatted(encoded.size(), Hash.BYTE_COUNT));
+    }
+    return Hash.fromBytes(encoded.toByteArray());
+  }
+
+  private static byte[] decompress(byte[] compressed, int plainCount) {
+    try {
+      return Zstd.decompress(compressed, plainCount);
+    } catch (ZstdException e) {
+      throw new ProtocolException("a message's entries do not decompress: " + e.getMessage(), e);
+    }
+  }
+}

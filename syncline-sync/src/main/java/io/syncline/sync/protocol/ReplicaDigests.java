@@ -1,0 +1,42 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.storage.Replica;
+import io.syncline.storage.inspect.Digest;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sync.protocol.wire.DigestReply;
+import io.syncline.sync.protocol.wire.TableHash;
+import java.util.TreeMap;
+
+/** Computes the digest by which two sites tell lag from divergence. Runs on a replica's worker. */
+public final class ReplicaDigests {
+  private ReplicaDigests() {}
+
+  public static DigestReply computeDigest(Replica replica) {
+    long outboxSequence = replica.getOutbox().getLastSequence();
+    boolean wasEmpty = hasNoUnsealedOrHeldEdit(replica);
+    Digest digest = replica.computeDigest();
+    boolean isSettled =
+        wasEmpty
+            && hasNoUnsealedOrHeldEdit(replica)
+            && outboxSequence == replica.getOutbox().getLastSequence()
+            && replica.getSealedBatches().listMissing(digest.vector(), 0, 1).isEmpty();
+    DigestReply.Builder reply =
+        DigestReply.newBuilder()
+            .setSchemaVersion(digest.schemaVersion())
+            .setApplied(VectorCodec.encodeOffsets(new TreeMap<>(digest.vector())))
+            .setIsSettled(isSettled);
+    for (Digest.TableDigest table : digest.tables()) {
+      reply.addTables(
+          TableHash.newBuilder()
+              .setName(table.name())
+              .setRowCount(table.rowCount())
+              .setHash(RangeCodec.encodeHash(table.hash())));
+    }
+    return reply.build();
+  }
+
+  private static boolean hasNoUnsealedOrHeldEdit(Replica replica) {
+    ReplicaStatus status = replica.getStatus();
+    return status.pendingEditCount() == 0 && status.quarantinedEditCount() == 0;
+  }
+}

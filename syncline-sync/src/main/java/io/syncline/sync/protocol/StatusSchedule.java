@@ -1,0 +1,49 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.sync.protocol.wire.Status;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a site that stays connected reports its status: on a change, or after an interval.
+ */
+public final class StatusSchedule {
+  private final NodeServices services;
+  private @Nullable Status reportedStatus;
+  private long tickCount;
+  private boolean isReading;
+
+  public StatusSchedule(NodeServices services) {
+    this.services = services;
+  }
+
+  /** Call once per heartbeat. Completes with the status if it is due. */
+  public CompletableFuture<Optional<Status>> pollStatus() {
+    tickCount++;
+    if (isReading) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    isReading = true;
+    return services
+        .readStatus()
+        .whenComplete((status, failure) -> isReading = false)
+        .thenApply(this::selectIfDue);
+  }
+
+  /** Notes a status that was reported for another reason. */
+  public void recordReport(Status status) {
+    reportedStatus = status;
+    tickCount = 0;
+  }
+
+  private Optional<Status> selectIfDue(Status status) {
+    SyncSettings settings = services.getSettings();
+    if (status.equals(reportedStatus)
+        && tickCount * settings.heartbeatMillis() < settings.statusIntervalMillis()) {
+      return Optional.empty();
+    }
+    recordReport(status);
+    return Optional.of(status);
+  }
+}

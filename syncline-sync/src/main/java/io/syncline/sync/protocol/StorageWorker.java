@@ -1,0 +1,78 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.SynclineException;
+import io.syncline.sync.runtime.Worker;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A resource that is opened on first use and touched only by its own serial worker. */
+public final class StorageWorker<R> {
+  private final Worker worker;
+  private final Supplier<R> opener;
+  private final Consumer<R> closer;
+  private int queuedTaskCount;
+  private volatile boolean isClosed;
+
+  /** Confined to the worker. */
+  private @Nullable R resource;
+
+  public StorageWorker(Worker worker, Supplier<R> opener, Consumer<R> closer) {
+    this.worker = worker;
+    this.opener = opener;
+    this.closer = closer;
+  }
+
+  /** Runs {@code task} on the worker. The future completes on the event loop. */
+  public <T> CompletableFuture<T> submit(Function<R, T> task) {
+    queuedTaskCount++;
+    return worker
+        .submit(() -> task.apply(getResource()))
+        .whenComplete((result, failure) -> queuedTaskCount--);
+  }
+
+  /** Like {@link #submit}, for a task without a result. */
+  public CompletableFuture<Boolean> execute(Consumer<R> task) {
+    return submit(
+        opened -> {
+          task.accept(opened);
+          return true;
+        });
+  }
+
+  int getQueuedTaskCount() {
+    return queuedTaskCount;
+  }
+
+  /** Fails the tasks that have not started, and closes the resource after the running one. */
+  public CompletableFuture<Boolean> close() {
+    return close(() -> {});
+  }
+
+  /** Also runs {@code cleanup} on the worker, first. */
+  CompletableFuture<Boolean> close(Runnable cleanup) {
+    isClosed = true;
+    return worker.submit(
+        () -> {
+          cleanup.run();
+          R opened = resource;
+          resource = null;
+          if (opened != null) {
+            closer.accept(opened);
+          }
+          return true;
+        });
+  }
+
+  private R getResource() {
+    if (isClosed) {
+      throw new SynclineException("the node has stopped");
+    }
+    if (resource == null) {
+      resource = opener.get();
+    }
+    return resource;
+  }
+}
