@@ -36,7 +36,7 @@ final class DeviceScheduler {
   private @Nullable CompletableFuture<Void> stopped;
   private EventLoop.@Nullable Timer reconnectTimer;
   private boolean isLive;
-  private boolean isSampling;
+
   private int failureCount;
   private long replayedEditCount;
 

@@ -9,6 +9,7 @@ import io.syncline.sync.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +139,7 @@ public final class Applier {
   }
 
   private void endGathering(VersionVector target) {
-    if (target.equals(gatherTarget)) {
+    if (Objects.equals(target, gatherTarget)) {
       gatherTarget = null;
       requestStep();
     }
