@@ -1,0 +1,121 @@
+package io.syncline.sync.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.Clock;
+import io.syncline.core.schema.Migration;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.JoinOptions;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteJoiner;
+import io.syncline.sync.transport.NettyRuntime;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Sites in one process, connected by TLS over the loopback interface. */
+public final class LoopbackFleet implements AutoCloseable {
+  public static final String SCHEMA = "CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL, state)";
+  private static final Address ANY_PORT = new Address("127.0.0.1", 0);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final NettyRuntime runtime = new NettyRuntime(2);
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final Path directory;
+  private final SyncSettings settings;
+  private final Site headquarters;
+  private final DepotNode headquartersNode;
+
+  public LoopbackFleet(Path directory, SyncSettings settings) {
+    this.directory = directory;
+    this.settings = settings;
+    headquarters =
+        track(
+            Headquarters.init(
+                directory.resolve("hq"), "hq", null, Clock.SYSTEM, new SplittableRandom(1)));
+    Migration migration = MigrationPlanner.planNext(List.of(), SCHEMA, Clock.SYSTEM).migration();
+    Futures.awaitResult(
+        new Headquarters(createEnvironment(), headquarters).publishMigration(migration));
+    try (Replica replica = headquarters.openReplica()) {
+      headquarters.installMigrations(replica);
+      replica.getSchema().applyPendingMigrations();
+    }
+    headquartersNode = startDepot(headquarters);
+  }
+
+  public Site getHeadquarters() {
+    return headquarters;
+  }
+
+  public DepotNode getHeadquartersNode() {
+    return headquartersNode;
+  }
+
+  public Environment createEnvironment() {
+    return runtime.createEnvironment(Clock.SYSTEM);
+  }
+
+  public Site joinSite(String name, Role role) {
+    Environment environment = createEnvironment();
+    CredentialsFile credentials =
+        Futures.awaitResult(
+                new Headquarters(environment, headquarters)
+                    .enroll(
+                        List.of(new EnrolmentRequest(name, role)),
+                        List.of(headquartersNode.getAddress())))
+            .get(0);
+    return track(
+        Futures.awaitResult(
+            SiteJoiner.join(
+                environment, directory.resolve(name), credentials, JoinOptions.DEFAULT)));
+  }
+
+  public DepotNode startDepot(Site site) {
+    return track(
+        Futures.awaitResult(DepotNode.start(createEnvironment(), site, settings, ANY_PORT, null)));
+  }
+
+  public DeviceNode createDevice(Site site) {
+    return track(new DeviceNode(createEnvironment(), site, settings, SyncListener.NONE));
+  }
+
+  public Database openDatabase(Site site) {
+    return track(site.openReplica()).getDatabase();
+  }
+
+  public <T extends AutoCloseable> T track(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  public static void waitUntil(String description, BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - startNanos).as(description).isLessThan(TIMEOUT_NANOS);
+      java.util.concurrent.locks.LockSupport.parkNanos(200_000);
+    }
+  }
+
+  @Override
+  public void close() throws Exception {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+    runtime.close();
+  }
+}
