@@ -27,7 +27,8 @@ final class ClockSkewChecker implements PromiseChecker {
             "%s was accepted with clockLeadMillis=%d".formatted(round, round.clockLeadMillis()));
       }
     }
-    long maxEarlierMillis = 0;
+    history.observations().forEach(observation -> checkNothingAheadMerged(history, observation));
+long maxEarlierMillis = 0;
     for (Transaction transaction : history.transactions()) {
       for (ItemEdit edit : transaction.edits()) {
         EditTime time = history.editTimes().get(edit.id());
@@ -41,7 +42,18 @@ final class ClockSkewChecker implements PromiseChecker {
     }
   }
 
-  private static void checkNotMovedBack(
+  private static void checkNothingAheadMerged(History history, Observation observation) {
+  if (history.clockFaultHosts().contains(observation.hostName())) { return; }
+  for (int editId : observation.editIds().stream().filter(history::hasUniqueTime).toArray()) {
+    EditTime time = history.editTimes().getOrDefault(editId, EditTime.ZERO);
+    long leadMillis = Timestamp.toEpochMillis(time.clock()) - observation.epochMillis();
+    if (leadMillis > Clock.MAX_SKEW_MILLIS + MEASUREMENT_ERROR_MILLIS) {
+      throw new ViolationException("%s shows edit %d, stamped %d ms ahead".formatted(observation, editId, leadMillis));
+    }
+  }
+}
+
+private static void checkNotMovedBack(
       History history, Transaction transaction, long stampMillis) {
     if (!history.clockFaultHosts().contains(transaction.getAuthor())
         && stampMillis < transaction.getCommitMillis()) {

@@ -16,7 +16,7 @@ public record Round(
     Observation deviceAtEnd,
     int maxSchemaVersion,
     long clockLeadMillis,
-    boolean hasPullProblem) {
+    boolean hasPullProblem, boolean isSnapshotLoaded) {
   @Override
   public String toString() {
     return "the round of " + deviceAtEnd + " with " + depotAtStart;

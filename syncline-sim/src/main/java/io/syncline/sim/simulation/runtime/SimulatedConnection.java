@@ -79,7 +79,7 @@ final class SimulatedConnection implements Connection {
     if (!isClosed) {
       sentByteCount += frame.length + FRAME_OVERHEAD_BYTES;
       isWritable &= sentByteCount - acknowledgedByteCount < network.getSettings().sendBufferBytes();
-      transmitFrame(frame.clone());
+      transmitFrame(network.copyFrame(getHostName(), frame));
     }
   }
 
@@ -145,14 +145,9 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  void reset() {
-    failWithReset();
-    sendReset();
-  }
-
-  /** Closes this end of a terminated process. */
+  /** Closes this end at once, without sending the end of the stream. */
   void abandon(boolean notifiesPeer) {
-    release();
+    failWithReset();
     if (notifiesPeer) {
       sendReset();
     }

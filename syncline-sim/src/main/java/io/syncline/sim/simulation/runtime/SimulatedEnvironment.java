@@ -63,20 +63,21 @@ public final class SimulatedEnvironment implements Environment {
     return new SerialExecutor();
   }
 
-  /** Ends the process as SIGKILL does: the operating system resets its connections. */
-  public void kill() {
-    isTerminated = true;
-    transport.closeSockets(true);
+  /**
+   * Closes every socket and fails all later ones. Tasks still run, so that the node can release its
+   * files, but nothing that it does reaches a peer.
+   *
+   * @param resetsPeers true as after SIGKILL; false as after a power loss, which a peer notices
+   *     only when it sends or times out
+   */
+  public void disconnect(boolean resetsPeers) {
+    transport.closeSockets(resetsPeers);
   }
 
-  /** Ends the process as a power loss does: a peer notices only when it sends or times out. */
-  public void powerOff() {
+  /** Discards every pending and later task. */
+  public void terminate() {
     isTerminated = true;
-    transport.closeSockets(false);
-  }
-
-  public boolean isTerminated() {
-    return isTerminated;
+    disconnect(true);
   }
 
   SimulatedHost getHost() {

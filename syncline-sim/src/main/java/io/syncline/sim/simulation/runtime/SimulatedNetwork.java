@@ -13,7 +13,9 @@ import java.util.random.RandomGenerator;
 
 /** Directed links between hosts, each open or blocked, and the sockets that use them. */
 public final class SimulatedNetwork {
-  private record Link(String sourceHost, String destinationHost) {}
+  private static final int FRAMES_PER_CORRUPTION = 6;
+
+ private record Link(String sourceHost, String destinationHost) {}
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -22,6 +24,8 @@ public final class SimulatedNetwork {
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<FrameObserver> observers = new ArrayList<>();
   private final List<RuntimeException> handlerFailures = new ArrayList<>();
+  private final Set<String> corruptingHosts = new HashSet<>();
+  private final Map<String, Credentials> substituteCredentials = new HashMap<>();
   private NetworkSettings settings = NetworkSettings.DEFAULT;
 
   public SimulatedNetwork(Scheduler scheduler) {
@@ -65,9 +69,31 @@ public final class SimulatedNetwork {
   public void resetConnections(String host) {
     for (SimulatedConnection connection : List.copyOf(connections)) {
       if (connection.getHostName().equals(host)) {
-        connection.reset();
+        connection.abandon(true);
       }
     }
+  }
+
+  /** Makes {@code host} a defective peer, which truncates or overwrites some of its frames. */
+  public void startCorruptingFrames(String host) { corruptingHosts.add(host); }
+
+  public void stopCorruptingFrames() { corruptingHosts.clear(); }
+
+  /** Makes {@code host} connect with {@code credentials} instead of those that its node passes. */
+  public void substituteCredentials(String host, Credentials credentials) { substituteCredentials.put(host, credentials); }
+
+  Credentials resolveCredentials(String host, Credentials ownCredentials) { return substituteCredentials.getOrDefault(host, ownCredentials); }
+
+  /** Returns the receiver's copy of a frame that {@code sourceHost} sends. */
+  byte[] copyFrame(String sourceHost, byte[] frame) {
+    if (!corruptingHosts.contains(sourceHost) || random.nextInt(FRAMES_PER_CORRUPTION) != 0) {
+      return frame.clone();
+    }
+    byte[] corruptFrame = Arrays.copyOf(frame, 1 + random.nextInt(frame.length));
+    if (random.nextBoolean()) {
+      random.nextBytes(corruptFrame);
+    }
+    return corruptFrame;
   }
 
   boolean isLinkOpen(String sourceHost, String destinationHost) {

@@ -27,6 +27,8 @@ final class SimulatedTransport implements Transport {
   private final List<ServerSocket> serverSockets = new ArrayList<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
 
+  private boolean isDisconnected;
+
   SimulatedTransport(SimulatedEnvironment environment, SimulatedNetwork network) {
     this.environment = environment;
     this.network = network;
@@ -35,10 +37,14 @@ final class SimulatedTransport implements Transport {
   @Override
   public Connection connect(Credentials credentials, Address address, ConnectionHandler handler) {
     SimulatedConnection client = createConnection(address, () -> handler);
+    if (isDisconnected) {
+      client.abandon(false);
+      return client;
+    }
     long handshakeMicros = network.drawLatencyMicros() * 3;
     network
         .getScheduler()
-        .scheduleAfterMicros(handshakeMicros, () -> completeHandshake(client, credentials));
+        .scheduleAfterMicros(handshakeMicros, () -> completeHandshake(client, network.resolveCredentials(client.getHostName(), credentials)));
     client.scheduleConnectTimeout(CONNECT_TIMEOUT_MILLIS);
     return client;
   }
@@ -52,16 +58,16 @@ final class SimulatedTransport implements Transport {
     ServerSocket socket =
         new ServerSocket(
             new Address(environment.getHost().getName(), port), credentials, handlerFactory);
-    if (!network.bindSocket(socket)) {
+    if (isDisconnected || !network.bindSocket(socket)) {
       return CompletableFuture.failedFuture(
-          new SynclineException("address " + socket.getAddress() + " is in use"));
+          new SynclineException("cannot listen on " + socket.getAddress()));
     }
     serverSockets.add(socket);
     return CompletableFuture.supplyAsync(() -> socket, environment.getEventLoop());
   }
 
-  /** Closes every socket without a callback, because the process has ended. */
   void closeSockets(boolean notifiesPeers) {
+    isDisconnected = true;
     serverSockets.forEach(ServerSocket::close);
     List.copyOf(connections).forEach(connection -> connection.abandon(notifiesPeers));
   }

@@ -20,8 +20,13 @@ public final class Trace {
   }
 
   public void recordStep(String description) {
-    lines.add(Instant.ofEpochMilli(epochMillis.getAsLong()) + " " + description);
+    recordNote(description);
     updateHash(description.hashCode());
+  }
+
+  /** Adds a line that is not hashed, so it may name files, whose paths differ between runs. */
+  public void recordNote(String description) {
+    lines.add(Instant.ofEpochMilli(epochMillis.getAsLong()) + " " + description);
   }
 
   public List<String> getLines() {

@@ -55,8 +55,22 @@ public record Observation(
     return missingEditIds;
   }
 
-  @Override
-  public String toString() {
+  public boolean hasSameContents(Observation other) {
+ return schemaVersion == other.schemaVersion && editIds.equals(other.editIds) && ownEditIds.equals(other.ownEditIds) && rows.equals(other.rows);
+}
+
+/** Returns the visible edits as ranges, such as {@code 1-4,7}. */
+public String formatEditIds() {
+  StringJoiner ranges = new StringJoiner(",");
+  for (int first = editIds.nextSetBit(0); first >= 0; ) {
+    int last = editIds.nextClearBit(first) - 1;
+    ranges.add(first == last ? String.valueOf(first) : first + "-" + last);
+    first = editIds.nextSetBit(last + 1);
+  }
+  return ranges.toString();
+}
+
+@Override public String toString() {
     return hostName + " at " + Instant.ofEpochMilli(epochMillis);
   }
 }

@@ -1,0 +1,79 @@
+/** Ends every fault and syncs until nothing is unsent or held, or records why that failed. */
+final class Drain {
+  private static final int MAX_PASS_COUNT = 24;
+  private static final long PASS_DELAY_MILLIS = 3_000;
+
+  /**
+   * A wrong depot and a device that are fast by the same amount can produce a batch that all others
+   * defer. Only a run with a wrong depot gets this much time for it, halfway through.
+   */
+  private static final Duration MAX_DEFERRAL = Duration.ofHours(3);
+
+  private final SimulatedFleet fleet;
+  private final HistoryRecorder recorder;
+  private final FaultInjector injector;
+
+  Drain(SimulatedFleet fleet, HistoryRecorder recorder, FaultInjector injector) {
+    this.fleet = fleet;
+    this.recorder = recorder;
+    this.injector = injector;
+  }
+
+  void drainFleet() {
+    fleet.getScheduler().getTrace().recordStep("the faults stop");
+    String obstacle = "";
+    for (int passIndex = 0; passIndex < MAX_PASS_COUNT; passIndex++) {
+      injector.endFaults(1);
+      if (passIndex == MAX_PASS_COUNT / 2 && fleet.getDepots().stream().map(SimulatedSite::getName).anyMatch(recorder.getHistory().clockFaultHosts()::contains)) {
+        fleet.skipTime(MAX_DEFERRAL);
+      }
+      fleet.getScheduler().runFor(PASS_DELAY_MILLIS);
+      obstacle = syncDevices().or(this::findObstacle).orElse(null);
+      if (obstacle == null) {
+        return;
+      }
+    }
+    recorder.getHistory().failures().add("not drained after %d passes: %s".formatted(MAX_PASS_COUNT, obstacle));
+  }
+
+  /** Revoked devices sync too, as a last attempt to get in. */
+  private Optional<String> syncDevices() {
+    Map<SimulatedSite, CompletableFuture<Boolean>> rounds = new LinkedHashMap<>();
+    for (SimulatedSite site : fleet.getSites()) {
+      if (!site.isDepot() && site.isRunning()) {
+        rounds.put(site, recorder.startRound(site));
+      }
+    }
+    List<SimulatedSite> members = injector.getMembers();
+    rounds.keySet().retainAll(members);
+    for (Map.Entry<SimulatedSite, CompletableFuture<Boolean>> round : rounds.entrySet()) {
+      if (!fleet.awaitResult(round.getValue())) {
+        return Optional.of("the round of " + round.getKey() + " failed");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> findObstacle() {
+    Observation previous = null;
+    for (SimulatedSite site : injector.getMembers()) {
+      if (!site.isRunning() || !site.hasReplica()) {
+        return Optional.of(site + " has not started");
+      }
+      DepotStats stats = site.findDepot().map(DepotNode::getStats).orElse(null);
+      if (stats != null && (!stats.isReady() || stats.unappliedByteCount() > 0 || stats.problem() != null)) {
+        return Optional.of("%s has unavailableReason=%s, unappliedByteCount=%d, problem=%s".formatted(site, stats.unavailableReason(), stats.unappliedByteCount(), stats.problem()));
+      }
+      ReplicaStatus status = site.getReplica().getStatus();
+      if (status.pendingEditCount() > 0 || status.quarantinedEditCount() > 0 || status.schemaVersion() < status.latestSchemaVersion()) {
+        return Optional.of(site + " has " + status);
+      }
+      Observation observation = recorder.observeReplica(site);
+      if (previous != null && (!previous.editIds().equals(observation.editIds()) || previous.schemaVersion() != observation.schemaVersion())) {
+        return Optional.of(site + " differs from " + previous.hostName());
+      }
+      previous = observation;
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,46 @@
+/**
+ * What one seed runs. Each seed enables only some faults, which produces deeper combinations of
+ * those than enabling all would.
+ *
+ * @param commitsOnDepots false if the only depot can lose its disk, and with it its own edits
+ */
+record RunProfile(int depotCount, int deviceCount, int stepCount, SyncSettings settings, List<Fault> faults, boolean commitsOnDepots) {
+  /** Each of these can remove the only other copy of an edit that a sole depot loses. */
+  private static final Set<Fault> DEVICE_LOSSES = Set.of(Fault.DEVICE_RESTORE, Fault.DEVICE_REVOCATION, Fault.LONG_ABSENCE);
+
+  static RunProfile generateProfile(RandomGenerator random) {
+    int depotCount = chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5);
+    double faultProbability = random.nextDouble(0.15, 0.6);
+    List<Fault> faults = new ArrayList<>();
+    for (Fault fault : Fault.values()) {
+      if (random.nextDouble() < (fault == Fault.MIGRATION ? 0.8 : faultProbability)) {
+        faults.add(fault);
+      }
+    }
+    boolean losesOnlyDepot = depotCount == 1 && faults.contains(Fault.HEADQUARTERS_RESTORE);
+    if (losesOnlyDepot) {
+      faults.removeAll(DEVICE_LOSSES);
+    }
+    SyncSettings.Builder settings = SyncSettings.DEFAULT.toBuilder()
+        .setHeartbeatMillis(chooseValue(random, 1_000, 2_000))
+        .setLocalPollMillis(chooseValue(random, 500, 2_000))
+        .setStatusIntervalMillis(chooseValue(random, 10_000, 60_000))
+        .setRingCount(chooseValue(random, 1, 3))
+        .setMaxRangeBytes(chooseValue(random, 100, 1_000, SyncSettings.DEFAULT.maxRangeBytes()))
+        .setMaxDeviceCount(chooseValue(random, 1_000, 1_000, 1_000, 2));
+    if (random.nextInt(3) == 0) {
+      settings.setRetentionMillis(chooseValue(random, 0, 5_000, 20_000));
+    }
+    if (random.nextInt(4) == 0 && !losesOnlyDepot) {
+      settings.setOwnBatchRetentionMillis(0);
+    }
+    if (random.nextInt(6) == 0) {
+      settings.setMinSnapshotBacklogBytes(0);
+    }
+    return new RunProfile(depotCount, random.nextInt(2, 5), random.nextInt(40, 120), settings.build(), faults, !losesOnlyDepot);
+  }
+
+  private static int chooseValue(RandomGenerator random, int... values) {
+    return values[random.nextInt(values.length)];
+  }
+}

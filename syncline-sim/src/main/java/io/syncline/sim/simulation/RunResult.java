@@ -1,0 +1,7 @@
+/**
+ * The outcome of one seed.
+ *
+ * @param traceHash covers every step, every observation and every delivered frame
+ * @param counters the numbers of edits, rounds and faults by name
+ */
+public record RunResult(long seed, List<Violation> violations, long traceHash, List<String> traceLines, Map<String, Long> counters) {}

@@ -1,0 +1,93 @@
+import io.syncline.cli.CommandProvider;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code syncline simulate}: runs a range of seeds on several threads. */
+@Command(name = "simulate", description = "Runs fleets under seeded faults and checks every promise.",
+    footer = {"%nExamples:", "  syncline simulate --seeds 1000 --threads 8", "  syncline simulate --first-seed 42 --seeds 1 --trace"})
+public final class SimulateCommand implements Callable<Integer>, CommandProvider {
+  private static final int SEEDS_PER_PROGRESS_LINE = 5_000;
+
+  @Option(names = "--first-seed", paramLabel = "N", description = "The first seed. Default: 1.")
+  long firstSeed = 1;
+
+  @Option(names = "--seeds", paramLabel = "N", description = "The number of seeds. Default: 100.")
+  int seedCount = 100;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Default: the number of cores.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--trace", description = "Print every step of each seed.")
+  boolean printsTrace;
+
+  @Mixin ScratchOption scratch = new ScratchOption();
+
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  private final AtomicLong startedSeedCount = new AtomicLong();
+  private final Map<String, Long> totals = new TreeMap<>();
+  private int finishedSeedCount;
+  private int failedSeedCount;
+
+  @Override
+  public String getName() { return "simulate"; }
+
+  @Override
+  public Object createCommand() { return new SimulateCommand(); }
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    if (seedCount < 1 || threadCount < 1) {
+      throw new ParameterException(spec.commandLine(), "--seeds and --threads must be at least 1");
+    }
+    Path directory = scratch.createDirectory();
+    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
+    try {
+      Simulator simulator = new Simulator(directory);
+      Callable<Object> task = Executors.callable(() -> runSeeds(simulator));
+      for (Future<Object> worker : executor.invokeAll(Collections.nCopies(threadCount, task))) {
+        worker.get();
+      }
+    } finally {
+      executor.shutdown();
+      DurableFiles.deleteRecursively(directory);
+    }
+    return printTotals();
+  }
+
+  private void runSeeds(Simulator simulator) {
+    for (long index = startedSeedCount.getAndIncrement(); index < seedCount; index = startedSeedCount.getAndIncrement()) {
+      recordResult(simulator.runSeed(firstSeed + index));
+    }
+  }
+
+  private synchronized void recordResult(RunResult result) {
+    PrintWriter output = spec.commandLine().getOut();
+    if (printsTrace) {
+      result.traceLines().forEach(output::println);
+      output.printf("seed=%d traceHash=%016x%n", result.seed(), result.traceHash());
+    }
+    result.violations().forEach(violation -> output.printf("seed=%d %s%n", result.seed(), violation));
+    result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
+    failedSeedCount += result.violations().isEmpty() ? 0 : 1;
+    if (++finishedSeedCount % SEEDS_PER_PROGRESS_LINE == 0) {
+      output.printf("%d of %d seeds finished, %d failed%n", finishedSeedCount, seedCount, failedSeedCount);
+    }
+    output.flush();
+  }
+
+  private synchronized int printTotals() {
+    PrintWriter output = spec.commandLine().getOut();
+    totals.forEach((name, count) -> output.printf("%12d %s%n", count, name));
+    output.printf("seeds %d to %d: %d failed%n", firstSeed, firstSeed + seedCount - 1, failedSeedCount);
+    output.flush();
+    return failedSeedCount == 0 ? 0 : 1;
+  }
+}

@@ -1,0 +1,124 @@
+import java.util.logging.LogRecord;
+
+/** One seed: random commits, rounds and faults, then a period without faults, then the checks. */
+final class Simulation implements SiteListener {
+  private static final double FAULT_END_PROBABILITY = 0.08;
+  private static final List<Integer> MAX_STEP_DELAYS_MILLIS = List.of(5, 50, 50, 300, 300, 1_500, 6_000);
+
+  private final long seed;
+  private final RandomGenerator random;
+  private final RunProfile profile;
+  private final SimulatedFleet fleet;
+  private final HistoryRecorder recorder;
+  private final Map<String, Long> counters = new TreeMap<>();
+
+  Simulation(long seed, Path directory) {
+    this.seed = seed;
+    random = new SplittableRandom(~seed);
+    profile = RunProfile.generateProfile(random);
+    fleet = new SimulatedFleet(directory, seed, profile.settings());
+    recorder = new HistoryRecorder(fleet);
+  }
+
+  RunResult runAndCheck(FleetTemplates templates) {
+    Trace trace = fleet.getScheduler().getTrace();
+    try (NodeLog log = new NodeLog(this::recordLogMessage); fleet) {
+      templates.populateFleet(fleet, profile.depotCount(), profile.deviceCount());
+      trace.recordStep(profile.toString());
+      runFleet();
+    } catch (RuntimeException e) {
+      recorder.recordFailure("the run", e);
+    }
+    fleet.getNetwork().getHandlerFailures().forEach(failure -> recorder.recordIfUnexpected("a connection handler", failure));
+    countTotals();
+    return new RunResult(seed, Violation.findViolations(recorder.getHistory()), trace.getHash(), trace.getLines(), counters);
+  }
+
+  @Override
+  public void onReplicaCommit(SimulatedSite site) {
+    recorder.observeReplica(site);
+  }
+
+  private void runFleet() {
+    fleet.setListener(this);
+    FaultInjector injector = new FaultInjector(fleet, recorder);
+    injector.endFaults(1);
+    fleet.getScheduler().runFor(random.nextInt(2_000));
+    for (int stepIndex = 0; stepIndex < profile.stepCount(); stepIndex++) {
+      runStep(injector);
+      int maxDelayMillis = MAX_STEP_DELAYS_MILLIS.get(random.nextInt(MAX_STEP_DELAYS_MILLIS.size()));
+      fleet.getScheduler().runFor(random.nextInt(maxDelayMillis));
+      injector.endFaults(FAULT_END_PROBABILITY);
+    }
+    new Drain(fleet, recorder, injector).drainFleet();
+    recorder.recordFinalState(injector.getMembers());
+  }
+
+  private void runStep(FaultInjector injector) {
+    double choice = random.nextDouble();
+    if (choice < 0.35) {
+      injector.commitTransaction(site -> profile.commitsOnDepots() || !site.isDepot());
+    } else if (choice < 0.68 || profile.faults().isEmpty()) {
+      runDeviceCommand();
+    } else {
+      Fault fault = profile.faults().get(random.nextInt(profile.faults().size()));
+      if (injector.injectFault(fault)) {
+        addToCounter("fault " + fault, 1);
+      }
+    }
+  }
+
+  /** Mostly starts a round; otherwise starts watching, replays offline or exits. */
+  private void runDeviceCommand() {
+    List<SimulatedSite> devices = fleet.getSites().stream().filter(site -> !site.isDepot() && site.isRunning()).toList();
+    if (devices.isEmpty()) {
+      return;
+    }
+    SimulatedSite device = devices.get(random.nextInt(devices.size()));
+    SimulatedSite depot = fleet.getDepots().get(random.nextInt(fleet.getDepots().size()));
+    Trace trace = fleet.getScheduler().getTrace();
+    CompletableFuture<?> command = switch (random.nextInt(20)) {
+      case 0 -> {
+        trace.recordStep(device + " watches");
+        yield device.watch();
+      }
+      case 1 -> {
+        trace.recordStep(device + " replays offline");
+        yield device.callDevice(DeviceNode::replayOffline);
+      }
+      case 2 -> {
+        trace.recordStep(device + " exits");
+        device.stop();
+        yield CompletableFuture.completedFuture(true);
+      }
+      case 3, 4, 5, 6, 7 -> recorder.startRound(device);
+      default -> recorder.startRound(device, depot);
+    };
+    Futures.handleOutcome(command, result -> {}, failure -> recorder.recordIfUnexpected(device.getName(), failure));
+  }
+
+  private void recordLogMessage(LogRecord record) {
+    fleet.getScheduler().getTrace().recordNote("log: " + record.getMessage());
+    if (record.getThrown() != null) {
+      recorder.recordIfUnexpected(record.getMessage(), record.getThrown());
+    }
+  }
+
+  private void countTotals() {
+    History history = recorder.getHistory();
+    addToCounter("seeds", 1);
+    addToCounter("events", fleet.getScheduler().getExecutedEventCount());
+    addToCounter("transactions", history.transactions().size());
+    history.transactions().forEach(transaction -> addToCounter("edits", transaction.edits().size()));
+    addToCounter("edits with an observed clock error", history.observedErrorEditIds().cardinality());
+    addToCounter("edits of unauthorized authors", history.unauthorizedEditIds().cardinality());
+    addToCounter("observations", history.observations().size());
+    addToCounter("checked rounds", history.rounds().size());
+    addToCounter("checked rounds that loaded a snapshot", history.rounds().stream().filter(Round::isSnapshotLoaded).count());
+    fleet.getSites().forEach(site -> addToCounter("commits undone by power loss", site.getLostCommitCount()));
+  }
+
+  private void addToCounter(String name, long amount) {
+    counters.merge(name, amount, Long::sum);
+  }
+}

@@ -1,0 +1,22 @@
+/** Runs seeds in a scratch directory. Thread-safe: each seed runs on its caller's thread. */
+public final class Simulator {
+  private final Path directory;
+  private final FleetTemplates templates;
+  private final AtomicLong runCount = new AtomicLong();
+
+  /** The caller deletes {@code directory}. One in a RAM file system makes fsync free. */
+  public Simulator(Path directory) {
+    this.directory = directory;
+    templates = new FleetTemplates(directory);
+  }
+
+  /** Returns the same result for the same {@code seed} and code. */
+  public RunResult runSeed(long seed) {
+    Path runDirectory = directory.resolve("run-" + runCount.incrementAndGet());
+    try {
+      return new Simulation(seed, runDirectory).runAndCheck(templates);
+    } finally {
+      DurableFiles.deleteRecursively(runDirectory);
+    }
+  }
+}

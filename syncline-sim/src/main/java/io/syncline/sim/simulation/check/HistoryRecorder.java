@@ -1,0 +1,192 @@
+/** Runs the application's transactions and rounds on a fleet, and records them in a history. */
+public final class HistoryRecorder {
+  /** Keeps evidence that depends on the five-minute limit clear of that limit. */
+  private static final long MIN_EVIDENT_ERROR_MILLIS = Clock.MAX_SKEW_MILLIS + 30_000;
+
+  private final SimulatedFleet fleet;
+  private final History history = History.createEmpty();
+  private final TransactionGenerator generator;
+  private final Map<String, SiteRecord> records = new HashMap<>();
+  private final BitSet replicatedEditIds = new BitSet();
+
+  public HistoryRecorder(SimulatedFleet fleet) {
+    this.fleet = fleet;
+    generator = new TransactionGenerator(fleet.getScheduler().createRandom());
+  }
+
+  public History getHistory() { return history; }
+
+  /** Reads the replica of {@code site}, and records the result if it has changed. */
+  public Observation observeReplica(SimulatedSite site) {
+    SiteRecord record = getRecord(site);
+    Replica replica = site.getReplica();
+    Observation observation = Observation.readReplica(site.getName(), fleet.getScheduler().getEpochMillis(), replica.getSchema().getVersion(), record.ownEditIds, replica.getDatabase());
+    if (record.lastObservation == null || !record.lastObservation.hasSameContents(observation)) {
+      history.observations().add(observation);
+      record.lastObservation = observation;
+      recordStep("%s shows v%d %s".formatted(site, observation.schemaVersion(), observation.formatEditIds()));
+      BitSet receivedEditIds = (BitSet) observation.editIds().clone();
+      receivedEditIds.andNot(record.ownEditIds);
+      replicatedEditIds.or(receivedEditIds);
+      if (site.isDepot()) {
+        record.replicatedEditIds.or(receivedEditIds);
+      }
+    }
+    return observation;
+  }
+
+  public Transaction commitTransaction(SimulatedSite site) {
+    SiteRecord record = getRecord(site);
+    Observation before = observeReplica(site);
+    List<ItemEdit> edits = generator.commitTransaction(site.getReplica().getDatabase(), before);
+    record.ownEditIds = (BitSet) record.ownEditIds.clone();
+    edits.forEach(edit -> record.ownEditIds.set(edit.id()));
+    recordStep(site + " commits " + edits.stream().map(ItemEdit::toString).toList());
+    Transaction transaction = new Transaction(before, edits, observeReplica(site), site.getHost().getWallOffsetMillis());
+    history.transactions().add(transaction);
+    recordClockReading(site);
+    record.editIdsSinceClockStep.or(transaction.getEditIds());
+    if (record.isClockRefused) {
+      history.observedErrorEditIds().or(transaction.getEditIds());
+    } else if (transaction.clockOffsetMillis() > MIN_EVIDENT_ERROR_MILLIS) {
+      record.fastTransactions.add(transaction);
+    }
+    return transaction;
+  }
+
+  /** Starts a round of {@code device}, records its outcome, and returns whether it completed. */
+public CompletableFuture<Boolean> startRound(SimulatedSite device, SimulatedSite... depots) {
+    Map<String, SiteState> statesAtStart = new HashMap<>();
+    fleet.getDepots().forEach(depot -> statesAtStart.put(depot.getName(), getState(depot)));
+    SiteState deviceAtStart = getState(device);
+    recordStep(device + " syncs with " + List.of(depots));
+    return device.sync(depots).handle((result, failure) -> {
+      if (failure != null) {
+        recordRoundFailure(deviceAtStart, Futures.unwrapFailure(failure));
+      } else {
+        recordRound(deviceAtStart, statesAtStart.get(result.depotName()), result);
+      }
+return failure == null;
+});
+  }
+
+  /** Records an exception unless it is a refusal or a network failure that Syncline reports. */
+  public void recordIfUnexpected(String source, Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      boolean isExpected = cause instanceof CompletionException || cause instanceof InvalidProtocolBufferException || (cause instanceof SynclineException && !(cause instanceof StorageException));
+      if (!isExpected) {
+        recordFailure(source, failure);
+        return;
+      }
+    }
+  }
+
+  public void recordFailure(String source, Throwable failure) {
+    StringWriter stackTrace = new StringWriter();
+    failure.printStackTrace(new PrintWriter(stackTrace));
+    fleet.getScheduler().getTrace().recordNote(source + " failed: " + stackTrace);
+    history.failures().add(source + " failed: " + failure);
+  }
+
+  public void recordClockStep(SimulatedSite site) {
+    history.clockFaultHosts().add(site.getName());
+    getRecord(site).editIdsSinceClockStep.clear();
+    getRecord(site).isClockRefused = false;
+    recordDisturbance(site);
+  }
+
+  /** Exempts the rounds that {@code site} is part of now from the checks. */
+  public void recordDisturbance(SimulatedSite site) {
+    getRecord(site).disturbanceCount++;
+  }
+
+  public DiskContents getDiskContents(SimulatedSite site) {
+    SiteRecord record = getRecord(site);
+    BitSet unsentEditIds = (BitSet) record.ownEditIds.clone();
+    unsentEditIds.andNot(replicatedEditIds);
+    return new DiskContents(record.ownEditIds, (BitSet) record.replicatedEditIds.clone(), unsentEditIds);
+  }
+
+  /** Records that the disk of {@code site} was replaced by a copy that holds {@code contents}. */
+  public void recordDiskReplacement(SimulatedSite site, DiskContents contents) {
+    SiteRecord record = new SiteRecord();
+    record.ownEditIds = contents.ownEditIds();
+    record.replicatedEditIds.or(contents.replicatedEditIds());
+    record.disturbanceCount = getRecord(site).disturbanceCount + 1;
+    records.put(site.getName(), record);
+    history.copiedEditIds().or(contents.unsentEditIds());
+  }
+
+  /** Records the final contents of {@code sites}, and what their disks are responsible for. */
+  public void recordFinalState(List<SimulatedSite> sites) {
+    for (SimulatedSite site : sites) {
+      history.retainedEditIds().or(getRecord(site).ownEditIds);
+      history.retainedEditIds().or(getRecord(site).replicatedEditIds);
+      if (site.hasReplica()) {
+        Observation observation = observeReplica(site);
+        history.finalObservations().add(observation);
+        observation.editIds().stream().forEach(editId -> history.editTimes().computeIfAbsent(editId, id -> readEditTime(site.getReplica(), id)));
+      }
+    }
+  }
+
+  private record SiteState(SimulatedSite site, int disturbanceCount, BitSet ownEditIds, @Nullable Observation observation) {}
+
+  private SiteState getState(SimulatedSite site) {
+    SiteRecord record = getRecord(site);
+    return new SiteState(site, record.disturbanceCount, record.ownEditIds, record.lastObservation);
+  }
+
+  private boolean isUndisturbed(SiteState state) {
+    return getRecord(state.site()).disturbanceCount == state.disturbanceCount() && !state.site().isStopping();
+  }
+
+  private void recordRound(SiteState device, @Nullable SiteState depot, SyncResult result) {
+    recordStep(device.site() + " completes " + result);
+    if (depot == null || !isUndisturbed(device) || !isUndisturbed(depot)) {
+      return;
+    }
+    recordClockReading(device.site());
+    getRecord(depot.site()).replicatedEditIds.or(device.ownEditIds());
+    if (depot.observation() != null) {
+      history.rounds().add(new Round(depot.observation(), observeReplica(device.site()), device.site().getReplica().getSchema().getPin().orElse(Integer.MAX_VALUE),
+          device.site().getHost().getWallOffsetMillis() - depot.site().getHost().getWallOffsetMillis(), result.pullProblem() != null, result.isSnapshotLoaded()));
+    }
+  }
+
+  private void recordRoundFailure(SiteState device, RuntimeException failure) {
+    fleet.getScheduler().getTrace().recordNote(device.site() + " fails its round: " + failure);
+    recordIfUnexpected("a round of " + device.site(), failure);
+    if (failure instanceof ClockSkewException refusal && refusal.isPeerVerified() && isUndisturbed(device) && device.site().getHost().getWallOffsetMillis() > MIN_EVIDENT_ERROR_MILLIS) {
+      SiteRecord record = getRecord(device.site());
+      record.isClockRefused = true;
+      history.observedErrorEditIds().or(record.editIdsSinceClockStep);
+    }
+  }
+
+  /** A right clock that reads well before an earlier edit's wall time is evidence of its error. */
+  private void recordClockReading(SimulatedSite site) {
+    long nowMillis = fleet.getScheduler().getEpochMillis();
+    for (Transaction transaction : getRecord(site).fastTransactions) {
+      long leadMillis = transaction.getCommitMillis() + transaction.clockOffsetMillis() - nowMillis;
+      if (site.getHost().getWallOffsetMillis() == 0 && leadMillis > MIN_EVIDENT_ERROR_MILLIS) {
+        history.observedErrorEditIds().or(transaction.getEditIds());
+      }
+    }
+  }
+
+  /** Returns null while the edit is unsealed. */
+  private static @Nullable EditTime readEditTime(Replica replica, int editId) {
+    Table table = replica.getSchema().getCatalog().findTable("marker").orElseThrow();
+    Timestamp time = replica.readRowState(table.getId(), RowKey.of(table, List.of(Value.ofInteger(editId)))).insertTime();
+    return time == null || time.equals(Timestamp.ZERO) ? null : new EditTime(time.clock(), time.siteId());
+  }
+
+  private SiteRecord getRecord(SimulatedSite site) {
+    return records.computeIfAbsent(site.getName(), name -> new SiteRecord());
+  }
+
+  private void recordStep(String description) {
+    fleet.getScheduler().getTrace().recordStep(description);
+  }
+}

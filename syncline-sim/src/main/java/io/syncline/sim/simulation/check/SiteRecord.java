@@ -1,0 +1,21 @@
+/** What the recorder knows about one host. */
+final class SiteRecord {
+  /** Replaced and never modified, because observations share it. */
+  BitSet ownEditIds = new BitSet();
+
+  BitSet replicatedEditIds = new BitSet();
+
+  /** Transactions under a clock more than five minutes fast, with no evidence of that yet. */
+  final List<Transaction> fastTransactions = new ArrayList<>();
+
+  /** The edits since the last clock step. */
+  final BitSet editIdsSinceClockStep = new BitSet();
+
+  /** Whether a verified depot has refused the clock since its last step. */
+  boolean isClockRefused;
+
+  /** Counts the events after which a running round can no longer be judged. */
+  int disturbanceCount;
+
+  @Nullable Observation lastObservation;
+}

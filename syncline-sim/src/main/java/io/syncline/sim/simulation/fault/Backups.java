@@ -1,0 +1,60 @@
+/** Copies of sites, made with {@code syncline backup} or as images of the file system. */
+final class Backups {
+  record Copy(SimulatedSite source, Path path, boolean isArchive, DiskContents contents, boolean hadClockFault) {}
+
+  private final FaultContext context;
+  private final List<Copy> copies = new ArrayList<>();
+
+  Backups(FaultContext context) {
+    this.context = context;
+  }
+
+  /** Returns a random earlier copy of {@code site}, if there is one. */
+  Optional<Copy> chooseCopy(SimulatedSite site) {
+    List<Copy> candidates = copies.stream().filter(copy -> copy.source().equals(site)).toList();
+    return candidates.isEmpty() ? Optional.empty() : Optional.of(context.chooseElement(candidates));
+  }
+
+  /** Copies a site that has a replica. */
+  Copy createCopy(SimulatedSite site, boolean prefersArchive) {
+    Path path = context.fleet.getRootDirectory().resolve("backup-" + copies.size());
+    context.recordStep("copy " + site + " to " + path.getFileName());
+    boolean hadClockFault = context.recorder.getHistory().clockFaultHosts().contains(site.getName());
+    Optional<Site> openSite = site.findSite().filter(unused -> prefersArchive);
+    Copy copy = new Copy(site, path, openSite.isPresent(), context.recorder.getDiskContents(site), hadClockFault);
+    if (openSite.isPresent()) {
+      try (Site secondProcess = Site.open(site.getDirectory(), site.getHost())) {
+        Backup.create(secondProcess, path);
+      }
+    } else {
+      site.writeImage(path);
+    }
+    copies.add(copy);
+    return copy;
+  }
+
+  /** Replaces the disk of {@code target}, which is the copy's source or a new host. */
+  void restoreCopy(Copy copy, SimulatedSite target) {
+    context.recordStep("restore " + copy.path().getFileName() + " on " + target);
+    context.powerOff(target);
+    if (copy.isArchive()) {
+      DurableFiles.deleteRecursively(target.getDirectory());
+      target.forgetUnsyncedWrites();
+      Backup.restore(target.getDirectory(), copy.path(), target.getHost());
+    } else {
+      target.restoreImage(copy.path());
+    }
+    context.recorder.recordDiskReplacement(target, copy.contents());
+    if (copy.hadClockFault()) {
+      context.recorder.recordClockStep(target);
+    }
+  }
+
+  /** Adds a host with the identity and the contents of {@code copy}. */
+  SimulatedSite addClone(Copy copy) {
+    String hostName = "clone" + context.fleet.getSites().size();
+    SimulatedSite clone = context.fleet.addHost(hostName, copy.source().getCredentials());
+    restoreCopy(copy, clone);
+    return clone;
+  }
+}

@@ -1,0 +1,64 @@
+/** Steps of wall clocks. At most one depot is wrong at a time, and only among three or more. */
+final class ClockFaults implements FaultGroup {
+  private static final int MIN_DEPOT_COUNT = 3;
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+  private static final long MAX_TOLERATED_ERROR_MILLIS = Duration.ofMinutes(4).toMillis();
+  private static final long YEAR_2099_MILLIS = Instant.parse("2099-01-01T00:00:00Z").toEpochMilli();
+
+  private final FaultContext context;
+
+  ClockFaults(FaultContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public Map<Fault, BooleanSupplier> getInjectors() {
+    return Map.of(Fault.DEVICE_CLOCK_STEP, () -> context.applyToSite(site -> !site.isDepot() && hasRightClock(site), this::stepDeviceClock), Fault.DEPOT_CLOCK_STEP, this::stepDepotClock);
+  }
+
+  @Override
+  public void endFaults(double probability) {
+    for (SimulatedSite site : context.fleet.getSites()) {
+      if (!hasRightClock(site) && context.drawOutcome(probability)) {
+        setOffset(site, 0);
+      }
+    }
+  }
+
+  private void stepDeviceClock(SimulatedSite device) {
+    boolean isTolerated = context.random.nextInt(4) == 0;
+    setOffset(device, isTolerated ? context.random.nextLong(-MAX_TOLERATED_ERROR_MILLIS, MAX_TOLERATED_ERROR_MILLIS) : drawLargeOffset());
+  }
+
+  private boolean stepDepotClock() {
+    List<SimulatedSite> depots = context.fleet.getDepots().stream().filter(context::isMember).toList();
+    if (depots.size() < MIN_DEPOT_COUNT || !depots.stream().allMatch(ClockFaults::hasRightClock)) {
+      return false;
+    }
+    setOffset(context.chooseElement(depots), drawLargeOffset());
+    return true;
+  }
+
+  /** Two hosts are rarely wrong by the same amount, and never both in the year 2099. */
+  private long drawLargeOffset() {
+    long nowMillis = context.fleet.getScheduler().getEpochMillis();
+    long errorMillis = context.random.nextLong(HOUR_MILLIS / 6, 3 * HOUR_MILLIS);
+    boolean isYear2099Unused = context.fleet.getSites().stream().allMatch(site -> site.getHost().getEpochMillis() < YEAR_2099_MILLIS);
+    return switch (context.random.nextInt(8)) {
+      case 0 -> -nowMillis;
+      case 1 -> isYear2099Unused ? YEAR_2099_MILLIS - nowMillis : errorMillis;
+      case 2, 3 -> -errorMillis;
+      default -> errorMillis;
+    };
+  }
+
+  private void setOffset(SimulatedSite site, long offsetMillis) {
+    context.recordStep(site + " has clock offset " + Duration.ofMillis(offsetMillis));
+    site.getHost().setWallOffsetMillis(offsetMillis);
+    context.recorder.recordClockStep(site);
+  }
+
+  private static boolean hasRightClock(SimulatedSite site) {
+    return site.getHost().getWallOffsetMillis() == 0;
+  }
+}

@@ -1,0 +1,37 @@
+/** Injects and ends the faults of one run. */
+public final class FaultInjector {
+  private final FaultContext context;
+  private final MembershipFaults membership;
+  private final List<FaultGroup> groups;
+  private final Map<Fault, BooleanSupplier> injectors = new EnumMap<>(Fault.class);
+
+  public FaultInjector(SimulatedFleet fleet, HistoryRecorder recorder) {
+    context = new FaultContext(fleet, recorder);
+    Backups backups = new Backups(context);
+    membership = new MembershipFaults(context);
+    groups = List.of(new NetworkFaults(context), new ProcessFaults(context), new ClockFaults(context), new DiskFaults(context, backups), new SchemaFaults(context, backups), membership);
+    groups.forEach(group -> injectors.putAll(group.getInjectors()));
+  }
+
+  /** Returns false if {@code fault} is not possible now, or if it was only prepared. */
+  public boolean injectFault(Fault fault) {
+    boolean isInjected = Objects.requireNonNull(injectors.get(fault)).getAsBoolean();
+    membership.forgetRevocationsAfterDepotLoss();
+    return isInjected;
+  }
+
+  /** Ends each active fault with about {@code probability}; 1 ends all of them. */
+  public void endFaults(double probability) {
+    groups.forEach(group -> group.endFaults(probability));
+  }
+
+  /** Commits a transaction on a random site that passes {@code filter}. */
+  public void commitTransaction(Predicate<SimulatedSite> filter) {
+    context.applyToSite(filter.and(site -> site.hasReplica() && !site.getHost().isPaused()), site -> membership.classifyTransaction(site, context.recorder.commitTransaction(site)));
+  }
+
+  /** Returns the sites that must converge: those that are not revoked, destroyed or impersonating. */
+  public List<SimulatedSite> getMembers() {
+    return context.fleet.getSites().stream().filter(context::isMember).toList();
+  }
+}

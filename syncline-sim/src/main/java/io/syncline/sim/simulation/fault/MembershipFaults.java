@@ -1,0 +1,103 @@
+/** New sites, revoked devices and destroyed depots. */
+final class MembershipFaults implements FaultGroup {
+  private static final int MAX_JOIN_COUNT = 2;
+
+  private final FaultContext context;
+  private final SimulatedFleet fleet;
+  private final BitSet revokedEditIds = new BitSet();
+
+  /** Hosts whose revocation every depot has known since the last loss of a depot. */
+  private final Set<String> enforcedSiteNames = new HashSet<>();
+
+  private int knownDepotLossCount;
+  private int joinCount;
+
+  MembershipFaults(FaultContext context) {
+    this.context = context;
+    fleet = context.fleet;
+  }
+
+  @Override
+  public Map<Fault, BooleanSupplier> getInjectors() {
+    return Map.of(
+        Fault.JOIN, this::enrollSite,
+        Fault.DEVICE_REVOCATION, () -> context.revokedSiteNames.isEmpty() && fleet.getHeadquarters().isRunning() && context.applyToSite(site -> !site.isDepot(), this::revokeSite),
+        Fault.DESTROYED_DEPOT, () -> context.canLoseDepot() && fleet.getHeadquarters().isRunning() && context.applyToSite(site -> site.getCredentials().getIdentity().role() == Role.DEPOT, this::destroyDepot));
+  }
+
+  /** An operator repeats a revocation that failed or that a restore has undone. */
+  @Override
+  public void endFaults(double probability) {
+    Site headquarters = fleet.getHeadquarters().findSite().orElse(null);
+    for (SimulatedSite site : fleet.getSites()) {
+      if (headquarters != null && context.isRevoked(site) && !knowsRevocation(headquarters, site) && context.drawOutcome(probability)) {
+        revokeSite(site);
+      }
+    }
+  }
+
+  /** Records who may not see {@code transaction}. */
+  void classifyTransaction(SimulatedSite author, Transaction transaction) {
+    forgetRevocationsAfterDepotLoss();
+    History history = context.recorder.getHistory();
+    if (context.impersonators.contains(author)) {
+      history.unauthorizedEditIds().or(transaction.getEditIds());
+    }
+    for (SimulatedSite site : fleet.getSites()) {
+      if (context.impersonators.contains(site) || !isRevocationEnforced(site)) {
+        continue;
+      }
+      if (site.equals(author)) {
+        revokedEditIds.or(transaction.getEditIds());
+        history.unauthorizedEditIds().or(transaction.getEditIds());
+      } else {
+        history.confidentialEditIds().computeIfAbsent(site.getName(), name -> new BitSet()).or(transaction.getEditIds());
+      }
+    }
+  }
+
+  /** A restored depot that reaches no peer cannot know a revocation, and serves the site again. */
+  void forgetRevocationsAfterDepotLoss() {
+    if (knownDepotLossCount != context.getDepotLossCount()) {
+      knownDepotLossCount = context.getDepotLossCount();
+      context.recorder.getHistory().unauthorizedEditIds().andNot(revokedEditIds);
+      context.recorder.getHistory().confidentialEditIds().clear();
+      enforcedSiteNames.clear();
+    }
+  }
+
+  private boolean isRevocationEnforced(SimulatedSite site) {
+    if (context.isRevoked(site) && fleet.getDepots().stream().filter(context::isMember).allMatch(depot -> depot.findSite().filter(open -> knowsRevocation(open, site)).isPresent())) {
+      enforcedSiteNames.add(site.getName());
+    }
+    return enforcedSiteNames.contains(site.getName());
+  }
+
+  private static boolean knowsRevocation(Site observer, SimulatedSite site) {
+    return observer.getControlStore().getView().isRevoked(site.getCredentials().getIdentity().siteId());
+  }
+
+  private boolean enrollSite() {
+    if (joinCount == MAX_JOIN_COUNT || !fleet.getHeadquarters().isRunning() || !context.canPublish()) {
+      return false;
+    }
+    Role role = context.random.nextInt(3) == 0 && fleet.getDepots().size() > 1 ? Role.DEPOT : Role.DEVICE;
+    String name = "new-" + role + ++joinCount;
+    context.observeOperation("enrol " + name, fleet.enrollSite(name, role).thenAccept(credentials -> fleet.addHost(name, credentials)));
+    return true;
+  }
+
+  private void destroyDepot(SimulatedSite depot) {
+    context.recordStep(depot + " is destroyed");
+    context.powerOff(depot);
+    context.destroyedSites.add(depot);
+    context.recordDepotLoss(depot);
+    context.revokedSiteNames.add(depot.getName());
+  }
+
+  private void revokeSite(SimulatedSite site) {
+    String name = site.getCredentials().getIdentity().name();
+    context.revokedSiteNames.add(name);
+    context.observeOperation("revoke " + name, fleet.getHeadquarters().callSite((environment, open) -> new Headquarters(environment, open).revokeSite(name)));
+  }
+}

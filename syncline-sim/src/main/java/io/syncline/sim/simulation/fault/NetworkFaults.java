@@ -1,0 +1,75 @@
+/**
+ * Partitions, resets, delays and a defective peer. A connection never duplicates a frame; lost
+ * acknowledgements and failover make the nodes deliver batches more than once.
+ */
+final class NetworkFaults implements FaultGroup {
+  private static final List<NetworkSettings> SLOW_NETWORKS = List.of(
+      new NetworkSettings(100_000, 600_000, 1_000_000, 64 << 10),
+      new NetworkSettings(1_000, 300_000, 50_000, 256),
+      new NetworkSettings(100, 1_000, 200_000, 64));
+
+  private final FaultContext context;
+  private final SimulatedNetwork network;
+  private boolean isActive;
+
+  NetworkFaults(FaultContext context) {
+    this.context = context;
+    network = context.fleet.getNetwork();
+  }
+
+  @Override
+  public Map<Fault, BooleanSupplier> getInjectors() {
+    return Map.of(
+        Fault.PARTITION, () -> partitionSites(false),
+        Fault.ONE_WAY_PARTITION, () -> partitionSites(true),
+        Fault.CONNECTION_RESET, () -> context.applyToSite(SimulatedSite::isRunning, this::resetConnections),
+        Fault.NETWORK_DELAY, this::slowNetwork,
+        Fault.MALFORMED_FRAMES, () -> context.applyToSite(site -> !site.isDepot(), this::corruptFrames));
+  }
+
+  @Override
+  public void endFaults(double probability) {
+    if (isActive && context.drawOutcome(probability)) {
+      isActive = false;
+      context.recordStep("the network heals");
+      network.setSettings(NetworkSettings.DEFAULT);
+      network.stopCorruptingFrames();
+      network.unblockAllLinks();
+    }
+  }
+
+  private boolean partitionSites(boolean isOneWay) {
+    List<SimulatedSite> sources = new ArrayList<>();
+    List<SimulatedSite> destinations = new ArrayList<>();
+    context.fleet.getSites().forEach(site -> (context.random.nextBoolean() ? sources : destinations).add(site));
+    context.recordStep("partition " + sources + (isOneWay ? " -> " : " <-> ") + destinations);
+    for (SimulatedSite source : sources) {
+      for (SimulatedSite destination : destinations) {
+        network.blockLink(source.getName(), destination.getName());
+        if (!isOneWay) {
+          network.blockLink(destination.getName(), source.getName());
+        }
+      }
+    }
+    isActive = true;
+    return !sources.isEmpty() && !destinations.isEmpty();
+  }
+
+  private void resetConnections(SimulatedSite site) {
+    context.recordStep("reset the connections of " + site);
+    network.resetConnections(site.getName());
+  }
+
+  private boolean slowNetwork() {
+    network.setSettings(context.chooseElement(SLOW_NETWORKS));
+    context.recordStep("the network has " + network.getSettings());
+    isActive = true;
+    return true;
+  }
+
+  private void corruptFrames(SimulatedSite device) {
+    context.recordStep(device + " sends malformed frames");
+    network.startCorruptingFrames(device.getName());
+    isActive = true;
+  }
+}

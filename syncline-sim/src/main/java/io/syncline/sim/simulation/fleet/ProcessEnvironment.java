@@ -1,0 +1,20 @@
+/**
+ * A simulated environment as one site's process receives it: the clock also observes commits.
+ */
+record ProcessEnvironment(SimulatedEnvironment delegate, CommitObserver observer) implements Environment, Clock, CommitObserver {
+  @Override public Clock getClock() { return this; }
+
+  @Override public RandomGenerator getRandom() { return delegate.getRandom(); }
+
+  @Override public EventLoop getEventLoop() { return delegate.getEventLoop(); }
+
+  @Override public Transport getTransport() { return delegate.getTransport(); }
+
+  @Override public Executor createSerialExecutor(String name) { return delegate.createSerialExecutor(name); }
+
+  @Override public long getEpochMillis() { return delegate.getClock().getEpochMillis(); }
+
+  @Override public long getMonotonicNanos() { return delegate.getClock().getMonotonicNanos(); }
+
+  @Override public void onCommit(Path file, boolean isDurable) { observer.onCommit(file, isDurable); }
+}

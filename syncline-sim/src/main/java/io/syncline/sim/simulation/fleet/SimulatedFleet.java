@@ -1,0 +1,162 @@
+/**
+ * A fleet of production nodes in one thread. Methods that return a result run the scheduler until
+ * they have it.
+ *
+ * <pre>{@code
+ * try (SimulatedFleet fleet = new SimulatedFleet(directory, seed, SyncSettings.DEFAULT)) {
+ *   fleet.createHeadquarters("CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL)");
+ *   SimulatedSite laptop = fleet.addSite("laptop", Role.DEVICE);
+ *   laptop.getReplica().getDatabase().execute("INSERT INTO job VALUES ('j1')");
+ *   fleet.awaitResult(laptop.sync());
+ * }
+ * }</pre>
+ */
+public final class SimulatedFleet implements AutoCloseable {
+  /** 2027-01-04T08:00:00Z. */
+  public static final long START_EPOCH_MILLIS = 1_799_049_600_000L;
+  public static final String HEADQUARTERS_NAME = "headquarters";
+  private static final long TIMEOUT_MILLIS = Duration.ofMinutes(20).toMillis();
+
+  private final Path rootDirectory;
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final SyncSettings settings;
+  private final Map<String, SimulatedSite> sites = new LinkedHashMap<>();
+  private SiteListener listener = SiteListener.NONE;
+
+  public SimulatedFleet(Path rootDirectory, long seed, SyncSettings settings) {
+    this.rootDirectory = rootDirectory.toAbsolutePath();
+    this.settings = settings;
+    scheduler = new Scheduler(seed, START_EPOCH_MILLIS);
+    network = new SimulatedNetwork(scheduler);
+  }
+
+  public Path getRootDirectory() { return rootDirectory; }
+
+  public Scheduler getScheduler() { return scheduler; }
+
+  public SimulatedNetwork getNetwork() { return network; }
+
+  public void setListener(SiteListener listener) { this.listener = listener; }
+
+  /** Returns every site in the order of addition. */
+  public List<SimulatedSite> getSites() { return List.copyOf(sites.values()); }
+
+  /** Returns the depots, headquarters included, without their clones. */
+public List<SimulatedSite> getDepots() { return sites.values().stream().filter(site -> site.isDepot() && site.getName().equals(site.getCredentials().getIdentity().name())).toList(); }
+
+  public SimulatedSite getHeadquarters() {
+    return Objects.requireNonNull(sites.get(HEADQUARTERS_NAME), "the fleet has no headquarters");
+  }
+
+  /** Creates and starts headquarters, and publishes {@code schemaSql} as version 1. */
+  public SimulatedSite createHeadquarters(String schemaSql) {
+    Path directory = rootDirectory.resolve(HEADQUARTERS_NAME);
+    Headquarters.init(directory, HEADQUARTERS_NAME, null, new SimulatedHost(HEADQUARTERS_NAME, scheduler), scheduler.createRandom()).close();
+    SimulatedSite headquarters = addHost(HEADQUARTERS_NAME, readCredentials(directory));
+    startSite(headquarters);
+    awaitResult(publishMigration(headquarters, replica -> schemaSql));
+    return headquarters;
+  }
+
+  /** Enrols, joins and starts a site. */
+  public SimulatedSite addSite(String name, Role role) {
+    SimulatedSite site = addHost(name, awaitResult(enrollSite(name, role)));
+    startSite(site);
+    return site;
+  }
+
+  /** Adds a machine with an empty directory. It joins when it is started. */
+  public SimulatedSite addHost(String hostName, CredentialsFile credentials) {
+    SimulatedSite site = new SimulatedSite(this, hostName, rootDirectory.resolve(hostName), credentials);
+    sites.put(hostName, site);
+    return site;
+  }
+
+  /** Adds a machine that is down and has a copy of {@code imageDirectory}. */
+  public SimulatedSite addClone(String hostName, Path imageDirectory) {
+    SimulatedSite clone = addHost(hostName, readCredentials(imageDirectory));
+    clone.restoreImage(imageDirectory);
+    return clone;
+  }
+
+  /** Starts a site and, for a depot, waits until it serves. */
+  public void startSite(SimulatedSite site) {
+    awaitResult(site.start());
+    waitUntil(site + " serves", () -> site.findDepot().map(depot -> depot.getStats().isReady()).orElse(true));
+  }
+
+  /** Stops a site in order, unless it has crashed, and waits until it is down. */
+  public void stopSite(SimulatedSite site) {
+    site.stop();
+    waitUntil(site + " is down", site::isDown);
+    site.closeReplica();
+  }
+
+  public CompletableFuture<CredentialsFile> enrollSite(String name, Role role) {
+    List<Address> addresses = getDepots().stream().map(SimulatedSite::getAddress).toList();
+    return getHeadquarters().callSite((environment, site) -> new Headquarters(environment, site).enroll(List.of(new EnrolmentRequest(name, role)), addresses).thenApply(files -> files.get(0)));
+  }
+
+  /**
+   * Publishes one migration as {@code syncline migrate} does.
+   *
+   * @param sqlFactory returns the DDL, given a replica at the newest known version
+   */
+  public CompletableFuture<Void> publishMigration(SimulatedSite headquarters, Function<Replica, String> sqlFactory) {
+    return headquarters.callSite((environment, site) -> {
+      Headquarters authority = new Headquarters(environment, site);
+      return authority.exchangeRecords()
+          .thenCompose(depotCount -> authority.publishMigration(planMigration(site, sqlFactory)))
+          .thenRun(() -> openMigratedReplica(site).close());
+    });
+  }
+
+  /** Lets {@code duration} pass with every host paused, so that no heartbeat has to be simulated. */
+public void skipTime(Duration duration) {
+  sites.values().forEach(site -> site.getHost().pause());
+  scheduler.runFor(duration.toMillis());
+  getSites().forEach(site -> site.getHost().resume());
+}
+
+public <T> T awaitResult(CompletableFuture<T> future) {
+    waitUntil("an operation ends", future::isDone);
+    return Futures.awaitResult(future);
+  }
+
+  /** Runs the scheduler until {@code condition} holds, and fails after 20 virtual minutes. */
+  public void waitUntil(String description, BooleanSupplier condition) {
+    if (!scheduler.runUntil(condition, TIMEOUT_MILLIS)) {
+      throw new IllegalStateException("timeout while waiting until " + description);
+    }
+  }
+
+  /** Stops every process and closes every file. The directories stay. */
+  @Override
+  public void close() {
+    listener = SiteListener.NONE;
+    sites.values().forEach(SimulatedSite::stop);
+    getSites().forEach(this::stopSite);
+  }
+
+  SyncSettings getSettings() { return settings; }
+
+  SiteListener getListener() { return listener; }
+
+  private static CredentialsFile readCredentials(Path directory) {
+    return CredentialsFile.read(directory.resolve(SimulatedSite.IDENTITY_FILE_NAME));
+  }
+
+  private static Migration planMigration(Site site, Function<Replica, String> sqlFactory) {
+    try (Replica replica = openMigratedReplica(site)) {
+      return MigrationPlanner.planNext(replica.getSchema().getMigrations(), sqlFactory.apply(replica), site.getClock()).migration();
+    }
+  }
+
+  private static Replica openMigratedReplica(Site site) {
+    Replica replica = site.openReplica();
+    site.installMigrations(replica);
+    replica.getSchema().applyPendingMigrations();
+    return replica;
+  }
+}

@@ -1,0 +1,196 @@
+/**
+ * One machine with a site's directory, an application's connection to {@code data.db}, and at most
+ * one Syncline process.
+ *
+ * <p>A crash copies the directory at that instant and disconnects the process. The process then
+ * stops in order, only to release its files, and the copy replaces whatever it left behind.
+ */
+public final class SimulatedSite {
+  static final String IDENTITY_FILE_NAME = "identity";
+  private static final String DATABASE_FILE_NAME = "data.db";
+  private static final int DEPOT_PORT = 7400;
+
+  private final SimulatedFleet fleet;
+  private final SimulatedHost host;
+  private final SimulatedDisk disk;
+  private final CredentialsFile credentials;
+  
+  private @Nullable SiteProcess process;
+  private @Nullable Replica replica;
+  private boolean isStopping;
+  private CrashKind armedCrashKind = CrashKind.KILL;
+  private int commitsUntilCrash;
+
+  SimulatedSite(SimulatedFleet fleet, String hostName, Path directory, CredentialsFile credentials) {
+    this.fleet = fleet;
+    this.credentials = credentials;
+    host = new SimulatedHost(hostName, fleet.getScheduler());
+    disk = new SimulatedDisk(directory, fleet.getScheduler().createRandom());
+  }
+
+  /** Returns the host's name, which is the site's name unless this is a clone. */
+  public String getName() { return host.getName(); }
+
+  public SimulatedHost getHost() { return host; }
+
+  public CredentialsFile getCredentials() { return credentials; }
+
+  public boolean isDepot() { return credentials.getIdentity().role().isDepot(); }
+
+  public Address getAddress() { return new Address(getName(), DEPOT_PORT); }
+
+  public Path getDirectory() { return disk.getDirectory(); }
+
+  public int getLostCommitCount() { return disk.getLostCommitCount(); }
+
+  
+
+  public boolean isRunning() { return process != null; }
+
+  public boolean isStopping() { return isStopping; }
+
+/** Returns whether no process runs or is still releasing its files. */
+  public boolean isDown() { return process == null && !isStopping; }
+
+  /** Returns whether an application can open the database. */
+  public boolean hasReplica() {
+    return !isStopping && (replica != null || (Files.exists(getDirectory().resolve(IDENTITY_FILE_NAME)) && Files.exists(getDirectory().resolve(DATABASE_FILE_NAME))));
+  }
+
+  /** Returns the application's connection. A crash or a stop closes it. */
+  public Replica getReplica() {
+    if (replica == null) {
+      replica = Replica.open(getDirectory().resolve(DATABASE_FILE_NAME), host);
+    }
+    return replica;
+  }
+
+  public Optional<Site> findSite() { return Optional.ofNullable(process).flatMap(SiteProcess::findSite); }
+
+  public Optional<DepotNode> findDepot() { return Optional.ofNullable(process).flatMap(SiteProcess::findDepot); }
+
+  /** Starts a process, which joins first if the directory is not a site. It stops if that fails. */
+public CompletableFuture<?> start() { return startProcess(getAddress()); }
+
+/** Starts a process that runs commands and, even on a depot, does not serve. */
+public CompletableFuture<?> startWithoutServing() { return startProcess(null); }
+
+private CompletableFuture<?> startProcess(@Nullable Address listenAddress) {
+    if (!isDown()) {
+      throw new IllegalStateException(getName() + " is not down");
+    }
+    SimulatedEnvironment simulated = new SimulatedEnvironment(host, fleet.getNetwork());
+    ProcessEnvironment environment = new ProcessEnvironment(simulated, this::handleCommit);
+    SiteProcess started = new SiteProcess(environment, getDirectory(), credentials, fleet.getSettings(), listenAddress);
+    process = started;
+    Futures.handleOutcome(started.getStartup(), node -> {}, failure -> {
+      if (started.equals(process)) {
+        
+        stop();
+      }
+    });
+    return started.getStartup();
+  }
+
+  /** Runs one round with the first of {@code depots} that answers; without any, with any depot. */
+  public CompletableFuture<SyncResult> sync(SimulatedSite... depots) {
+    return callDevice(device -> device.syncOnce(Stream.of(depots).map(SimulatedSite::getAddress).toList()));
+  }
+
+  /** Stays connected to any depot until the process ends. */
+public CompletableFuture<?> watch() {
+  return callDevice(device -> { device.watch(List.of()); return CompletableFuture.completedFuture(true); });
+}
+
+public <T> CompletableFuture<T> callDevice(Function<DeviceNode, CompletableFuture<T>> operation) {
+    return requireProcess().callDevice(operation);
+  }
+
+  /** Runs {@code operation} inside the site's process. */
+  public <T> CompletableFuture<T> callSite(BiFunction<Environment, Site, CompletableFuture<T>> operation) {
+    return requireProcess().callSite(operation);
+  }
+
+  /** Stops the process in order. The site is down once its files are closed. */
+  public void stop() {
+    stopProcess(() -> {});
+  }
+
+  public void crash(CrashKind kind) {
+    if (process == null) {
+      return;
+    }
+    Path imageDirectory = getDirectory().resolveSibling(getName() + ".crash");
+    disk.writeImage(imageDirectory, kind == CrashKind.POWER_LOSS);
+    process.disconnect(kind == CrashKind.KILL);
+    stopProcess(() -> disk.recoverFromImage(imageDirectory));
+  }
+
+  /** Crashes directly after the process's {@code commitCount}th next commit; 0 disarms. */
+  public void armCrash(CrashKind kind, int commitCount) {
+    armedCrashKind = kind;
+    commitsUntilCrash = commitCount;
+  }
+
+  /** Copies the directory as an atomic snapshot of the file system would. */
+  public void writeImage(Path imageDirectory) {
+    disk.writeImage(imageDirectory, false);
+  }
+
+  /** Replaces the directory of a site that is down. */
+  public void restoreImage(Path imageDirectory) {
+    closeReplica();
+    disk.replaceFiles(imageDirectory);
+  }
+
+  /** Call after deleting or replacing files, whose successors could reuse a WAL position. */
+public void forgetUnsyncedWrites() { disk.forgetUnsyncedWrites(); }
+
+/** Closes the application's connection, so that the files can be replaced. */
+  public void closeReplica() {
+    if (replica != null) {
+      replica.close();
+      replica = null;
+    }
+  }
+
+  @Override
+  public String toString() { return getName(); }
+
+  private SiteProcess requireProcess() {
+    return Objects.requireNonNull(process, () -> getName() + " is not running");
+  }
+
+  private void stopProcess(Runnable afterClose) {
+    SiteProcess stopped = process;
+    if (stopped == null) {
+      return;
+    }
+    process = null;
+    isStopping = true;
+    commitsUntilCrash = 0;
+    // A crash can come from inside the node's own task, so the stop is a separate event.
+    fleet.getScheduler().scheduleAfterMillis(0, () -> {
+      host.resume();
+      Futures.handleOutcome(stopped.stop(), unused -> {
+        closeReplica();
+        afterClose.run();
+        isStopping = false;
+      }, failure -> fleet.getScheduler().scheduleAfterMillis(0, () -> { throw failure; }));
+    });
+  }
+
+  private void handleCommit(Path file, boolean isDurable) {
+    if (process == null) {
+      return;
+    }
+    disk.recordCommit(file, isDurable);
+    if (file.equals(getDirectory().resolve(DATABASE_FILE_NAME)) && hasReplica()) {
+      fleet.getListener().onReplicaCommit(this);
+    }
+    if (commitsUntilCrash > 0 && --commitsUntilCrash == 0) {
+      fleet.getScheduler().getTrace().recordStep(getName() + " crashes after a commit to " + file.getFileName());
+      crash(armedCrashKind);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+/**
+ * One run of Syncline on a site: it joins if the directory is not a site yet, then serves as a depot
+ * or syncs as a device.
+ */
+final class SiteProcess {
+  private final ProcessEnvironment environment;
+  private final CompletableFuture<Site> site;
+  private final CompletableFuture<Node> node;
+  private final List<CompletableFuture<?>> operations = new ArrayList<>();
+
+  /** Exactly one of the two is not null. */
+  private record Node(@Nullable DeviceNode device, @Nullable DepotNode depot) {
+    CompletableFuture<Void> stop() {
+      return device != null ? device.stop() : Objects.requireNonNull(depot).stop();
+    }
+  }
+
+  SiteProcess(ProcessEnvironment environment, Path directory, CredentialsFile credentials, SyncSettings settings, @Nullable Address address) { this.environment = environment;
+    site = environment.getEventLoop().startOperation(() -> openSite(directory, credentials));
+    node = site.thenCompose(openSite -> startNode(openSite, settings, address));
+  }
+
+  /** Completes when the node has started, or has failed to. */
+  CompletableFuture<?> getStartup() {
+    return node;
+  }
+
+  Optional<Site> findSite() {
+    return findResult(site);
+  }
+
+  Optional<DepotNode> findDepot() {
+    return findResult(node).map(Node::depot);
+  }
+
+  <T> CompletableFuture<T> callDevice(Function<DeviceNode, CompletableFuture<T>> operation) {
+    return trackOperation(node.thenCompose(started -> operation.apply(Objects.requireNonNull(started.device(), "not a device"))));
+  }
+
+  <T> CompletableFuture<T> callSite(BiFunction<Environment, Site, CompletableFuture<T>> operation) {
+    return trackOperation(site.thenCompose(openSite -> operation.apply(environment, openSite)));
+  }
+
+  void disconnect(boolean resetsPeers) {
+    environment.delegate().disconnect(resetsPeers);
+  }
+
+  /** Completes when the node and every operation have ended and all files are closed. */
+  CompletableFuture<Void> stop() {
+    operations.add(node.thenCompose(Node::stop));
+    return CompletableFuture.allOf(operations.toArray(CompletableFuture<?>[]::new))
+        .handleAsync((unused, failure) -> {
+          findSite().ifPresent(Site::close);
+          environment.delegate().terminate();
+          return null;
+        }, environment.getEventLoop());
+  }
+
+  private <T> CompletableFuture<T> trackOperation(CompletableFuture<T> operation) {
+    operations.removeIf(CompletableFuture::isDone);
+    operations.add(operation);
+    return operation;
+  }
+
+  private CompletableFuture<Site> openSite(Path directory, CredentialsFile credentials) {
+    return Files.exists(directory.resolve(SimulatedSite.IDENTITY_FILE_NAME))
+        ? CompletableFuture.completedFuture(Site.open(directory, environment))
+        : SiteJoiner.join(environment, directory, credentials, JoinOptions.DEFAULT);
+  }
+
+  private CompletableFuture<Node> startNode(Site openSite, SyncSettings settings, @Nullable Address address) { if (address != null && openSite.getIdentity().role().isDepot()) {
+      return DepotNode.start(environment, openSite, settings, address, address).thenApply(depot -> new Node(null, depot));
+    }
+    return CompletableFuture.completedFuture(new Node(new DeviceNode(environment, openSite, settings, SyncListener.NONE), null));
+  }
+
+  private static <T> Optional<T> findResult(CompletableFuture<T> future) {
+    return future.isDone() && !future.isCompletedExceptionally() ? Optional.of(future.join()) : Optional.empty();
+  }
+}
