@@ -177,7 +177,7 @@ return failure == null;
 
   /** Returns null while the edit is unsealed. */
   private static @Nullable EditTime readEditTime(Replica replica, int editId) {
-    Table table = replica.getSchema().getCatalog().findTable("marker").orElseThrow();
+    Table table = replica.getSchema().getCatalog().findLiveTable("marker").orElseThrow();
     Timestamp time = replica.readRowState(table.getId(), RowKey.of(table, List.of(Value.ofInteger(editId)))).insertTime();
     return time == null || time.equals(Timestamp.ZERO) ? null : new EditTime(time.clock(), time.siteId());
   }

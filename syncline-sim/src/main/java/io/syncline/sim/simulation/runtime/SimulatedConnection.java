@@ -170,7 +170,7 @@ final class SimulatedConnection implements Connection {
     long nowMicros = network.getScheduler().getTimeMicros();
     transmissionEndMicros =
         Math.max(nowMicros, transmissionEndMicros)
-            + frame.length * 1_000_000L / network.getSettings().bytesPerSecond();
+            + frame.length * 1_000_000L / network.getBytesPerSecond(remoteAddress.host());
     lastArrivalMicros =
         Math.max(lastArrivalMicros, transmissionEndMicros + network.drawLatencyMicros());
     network

@@ -26,7 +26,8 @@ public final class SimulatedNetwork {
   private final List<RuntimeException> handlerFailures = new ArrayList<>();
   private final Set<String> corruptingHosts = new HashSet<>();
   private final Map<String, Credentials> substituteCredentials = new HashMap<>();
-  private NetworkSettings settings = NetworkSettings.DEFAULT;
+  private final Map<String, Long> bandwidthLimits = new HashMap<>();
+private NetworkSettings settings = NetworkSettings.DEFAULT;
 
   public SimulatedNetwork(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -45,7 +46,12 @@ public final class SimulatedNetwork {
     this.settings = settings;
   }
 
-  public void addObserver(FrameObserver observer) {
+  /** Sets the bandwidth of each connection towards {@code destinationHost}. */
+public void limitBandwidth(String destinationHost, long bytesPerSecond) { bandwidthLimits.put(destinationHost, bytesPerSecond); }
+
+long getBytesPerSecond(String destinationHost) { return bandwidthLimits.getOrDefault(destinationHost, settings.bytesPerSecond()); }
+
+public void addObserver(FrameObserver observer) {
     observers.add(observer);
   }
 

@@ -1,0 +1,154 @@
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A tablet with a wrong clock competes with a laptop whose clock is right. */
+class DeviceClockTest extends SimulatedFleetTestBase {
+  private SimulatedSite depot;
+  private SimulatedSite tablet;
+  private SimulatedSite laptop;
+
+  @BeforeEach
+  void addSites() {
+    depot = fleet.createHeadquarters(JOB_SCHEMA);
+    tablet = addDevice("tablet");
+    laptop = addDevice("laptop");
+    commitSql(laptop, "INSERT INTO job VALUES ('pump', 'new')");
+    settleFleet();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 24})
+  void refusedEditLosesToLaterEditAfterCorrection(int offlineHours) {
+    setClockOffset(tablet, TWO_HOURS);
+    commitSql(tablet, "UPDATE job SET state = 'early'");
+
+    assertThatThrownBy(() -> syncDevice(tablet)).isInstanceOfSatisfying(ClockSkewException.class,
+        refusal -> assertThat(refusal.getOffsetMillis()).isBetween(7_199_000L, 7_201_000L)).hasMessageContaining("ahead");
+    commitSql(tablet, "INSERT INTO job VALUES ('valve', 'while refused')");
+    assertThat(readJobs(depot)).containsExactly("pump=new");
+
+    commitLaterEditOnLaptop();
+    setClockOffset(tablet, Duration.ZERO);
+    commitSql(tablet, "INSERT INTO job VALUES ('vent', 'corrected')");
+    fleet.skipTime(Duration.ofHours(offlineHours));
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late", "valve=while refused", "vent=corrected");
+    assertThat(tablet.getReplica().getOutbox().listRestampings()).isNotEmpty();
+  }
+
+  @Test
+  void refusalDoesNotAdvanceTheDepotsClock() {
+    setClockOffset(tablet, TWO_HOURS);
+    commitSql(tablet, "UPDATE job SET state = 'early'");
+    assertRefused(tablet);
+
+    commitSql(depot, "UPDATE job SET state = 'depot'");
+    commitLaterEditOnLaptop();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late");
+  }
+
+  @Test
+  void correctedEditStillBeatsAnEarlierEdit() {
+    commitSql(laptop, "UPDATE job SET state = 'early'");
+    setClockOffset(tablet, TWO_HOURS);
+    commitSql(tablet, "UPDATE job SET state = 'late'");
+    assertRefused(tablet);
+    setClockOffset(tablet, Duration.ZERO);
+
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 24})
+  void clockCorrectedBeforeFirstContactGivesNoAdvantage(int offlineHours) {
+    fleet.stopSite(tablet);
+    setClockOffset(tablet, TWO_HOURS);
+    commitSql(tablet, "UPDATE job SET state = 'early'");
+    commitLaterEditOnLaptop();
+    setClockOffset(tablet, Duration.ZERO);
+    commitSql(tablet, "INSERT INTO job VALUES ('vent', 'corrected')");
+    fleet.skipTime(Duration.ofHours(offlineHours));
+    fleet.startSite(tablet);
+
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late", "vent=corrected");
+  }
+
+  @Test
+  void clockThatJumpsDuringAConnectionIsCheckedAgain() {
+    fleet.awaitResult(tablet.watch());
+    commitSql(tablet, "INSERT INTO job VALUES ('valve', 'live')");
+    setClockOffset(tablet, TWO_HOURS);
+    commitSql(tablet, "UPDATE job SET state = 'early' WHERE id = 'pump'");
+    assertThat(readJobs(depot)).containsExactly("pump=new", "valve=live");
+
+    commitLaterEditOnLaptop();
+    setClockOffset(tablet, Duration.ZERO);
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late", "valve=live");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1970-01-01T00:00:00Z", "2027-01-04T06:00:00Z", "2099-06-01T00:00:00Z"})
+  void wrongDateIsRefusedAndItsEditsArriveAfterCorrection(String wrongTime) {
+    Instant now = Instant.ofEpochMilli(fleet.getScheduler().getEpochMillis());
+    setClockOffset(tablet, Duration.between(now, Instant.parse(wrongTime)));
+    commitSql(tablet, "UPDATE job SET state = 'wrong date'");
+    commitSql(tablet, "INSERT INTO job VALUES ('valve', 'wrong date')");
+    assertRefused(tablet);
+    setClockOffset(tablet, Duration.ZERO);
+
+    settleFleet();
+    assertThat(readJobs(depot)).containsExactly("pump=wrong date", "valve=wrong date");
+
+    commitSql(tablet, "UPDATE job SET state = 'early' WHERE id = 'pump'");
+    commitLaterEditOnLaptop();
+    settleFleet();
+    assertThat(readJobs(depot)).containsExactly("pump=late", "valve=wrong date");
+  }
+
+  @Test
+  void slightlySlowClockSyncsAndOverwritesWhatItHasSeen() {
+    setClockOffset(tablet, Duration.ofMinutes(-4));
+    commitLaterEditOnLaptop();
+    syncDevice(tablet);
+    commitSql(tablet, "UPDATE job SET state = 'reply'");
+
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=reply");
+  }
+
+  @Test
+  void sleepIsNotTakenForAClockError() {
+    fleet.awaitResult(tablet.watch());
+    commitSql(laptop, "UPDATE job SET state = 'early'");
+    fleet.getNetwork().blockLink("tablet", depot.getName());
+    tablet.getHost().pause();
+    fleet.getScheduler().runFor(TWO_HOURS.toMillis());
+    tablet.getHost().resumeFromSuspend();
+    commitSql(tablet, "UPDATE job SET state = 'after sleep'");
+    fleet.getNetwork().unblockAllLinks();
+
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=after sleep");
+    assertThat(tablet.getReplica().getOutbox().listRestampings()).isEmpty();
+  }
+
+  private void commitLaterEditOnLaptop() {
+    commitSql(laptop, "UPDATE job SET state = 'late' WHERE id = 'pump'");
+    syncDevice(laptop);
+    fleet.getScheduler().runFor(10_000);
+  }
+
+  private void assertRefused(SimulatedSite device) {
+    assertThatThrownBy(() -> syncDevice(device)).isInstanceOf(ClockSkewException.class);
+  }
+}

@@ -1,0 +1,70 @@
+/** Sites whose identity and sync position were copied with their files. */
+class RestoredSiteTest extends SimulatedFleetTestBase {
+  private SimulatedSite depot;
+  private SimulatedSite laptop;
+
+  @BeforeEach
+  void addSites() {
+    depot = fleet.createHeadquarters(JOB_SCHEMA);
+    laptop = addDevice("laptop");
+    insertJob(laptop, "a");
+  }
+
+  @Test
+  void restoredDeviceAndItsCloneKeepEveryWrite() {
+    Path image = directory.resolve("image");
+    laptop.writeImage(image);
+    insertJob(laptop, "b");
+    syncDevice(laptop);
+
+    fleet.stopSite(laptop);
+    laptop.restoreImage(image);
+    fleet.startSite(laptop);
+    SimulatedSite clone = fleet.addClone("clone", image);
+    fleet.startSite(clone);
+    insertJob(laptop, "c");
+    insertJob(clone, "d");
+    settleFleet();
+
+    assertThat(queryStrings(laptop, "SELECT id FROM job ORDER BY id")).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void restoredSoleDepotGetsLostWritesBackFromTheDevices() {
+    SimulatedSite otherLaptop = addDevice("other");
+    syncDevice(laptop);
+    Path backup = directory.resolve("backup");
+    Backup.create(depot.findSite().orElseThrow(), backup);
+    insertJob(laptop, "b");
+    syncDevice(laptop);
+
+    fleet.stopSite(depot);
+    Backup.restore(depot.getDirectory(), backup, depot.getHost());
+    fleet.startSite(depot);
+    insertJob(depot, "c");
+    insertJob(otherLaptop, "d");
+    settleFleet();
+
+    assertThat(queryStrings(depot, "SELECT id FROM job ORDER BY id")).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void restoredDepotGetsItsOwnWritesBackFromItsPeer() {
+    SimulatedSite secondDepot = fleet.addSite("north", Role.DEPOT);
+    Path image = directory.resolve("image");
+    secondDepot.writeImage(image);
+    insertJob(secondDepot, "b");
+
+    fleet.stopSite(secondDepot);
+    secondDepot.restoreImage(image);
+    insertJob(secondDepot, "c");
+    fleet.startSite(secondDepot);
+    settleFleet();
+
+    assertThat(queryStrings(secondDepot, "SELECT id FROM job ORDER BY id")).containsExactly("a", "b", "c");
+  }
+
+  private void insertJob(SimulatedSite site, String id) {
+    commitSql(site, "INSERT INTO job VALUES ('" + id + "', 'new')");
+  }
+}

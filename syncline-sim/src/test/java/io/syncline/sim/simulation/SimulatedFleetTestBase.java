@@ -1,0 +1,60 @@
+/** A simulated fleet for each test, and the steps from which the scenarios are written. */
+abstract class SimulatedFleetTestBase {
+  static final String JOB_SCHEMA = "CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL, state TEXT)";
+  static final Duration TWO_HOURS = Duration.ofHours(2);
+
+  @TempDir Path directory;
+  SimulatedFleet fleet;
+
+  @BeforeEach
+  void createFleet() {
+    fleet = new SimulatedFleet(directory, 1, createSettings()); }
+
+SyncSettings createSettings() { return SyncSettings.DEFAULT.toBuilder().setLocalPollMillis(200).build(); }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  SimulatedSite addDevice(String name) {
+    return fleet.addSite(name, Role.DEVICE);
+  }
+
+  /** Commits {@code sql}, then lets ten seconds pass, so that the next edit is clearly later. */
+  void commitSql(SimulatedSite site, String sql) {
+    Database database = site.getReplica().getDatabase();
+    database.runInTransaction(() -> database.executeScript(sql));
+    fleet.getScheduler().runFor(10_000);
+  }
+
+  SyncResult syncDevice(SimulatedSite device, SimulatedSite... depots) {
+    return fleet.awaitResult(device.sync(depots));
+  }
+
+  static void setClockOffset(SimulatedSite site, Duration offset) {
+    site.getHost().setWallOffsetMillis(offset.toMillis());
+  }
+
+  static List<String> queryStrings(SimulatedSite site, String sql) {
+    return site.getReplica().getDatabase().queryList(sql, row -> row.getString(0));
+  }
+
+  static List<String> readJobs(SimulatedSite site) {
+    return queryStrings(site, "SELECT id || '=' || state FROM job ORDER BY id");
+  }
+
+  /** Syncs every device twice, and checks that all replicas are then identical and drained. */
+  void settleFleet() {
+    for (int passIndex = 0; passIndex < 2; passIndex++) {
+      fleet.getScheduler().runFor(40_000);
+      fleet.getSites().stream().filter(site -> !site.isDepot()).forEach(this::syncDevice);
+    }
+    fleet.getScheduler().runFor(10_000);
+    for (SimulatedSite site : fleet.getSites()) {
+      assertThat(site.getReplica().computeDigest()).as(site.getName()).isEqualTo(fleet.getHeadquarters().getReplica().computeDigest());
+      assertThat(site.getReplica().getStatus().pendingEditCount()).as(site.getName()).isZero();
+      assertThat(site.getReplica().getStatus().quarantinedEditCount()).as(site.getName()).isZero();
+    }
+  }
+}

@@ -1,0 +1,40 @@
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+
+class SimulatorTest {
+  private static final int QUICK_SEED_COUNT = 40;
+
+  private static Path directory;
+  private static Simulator simulator;
+
+  @BeforeAll
+  static void createSimulator() {
+    directory = new ScratchOption().createDirectory();
+    simulator = new Simulator(directory.resolve("first"));
+  }
+
+  @AfterAll
+  static void deleteDirectory() {
+    DurableFiles.deleteRecursively(directory);
+  }
+
+  @Test
+  void keepsEveryPromiseOnTheQuickSeeds() {
+    List<RunResult> results = LongStream.rangeClosed(1, QUICK_SEED_COUNT).parallel().mapToObj(simulator::runSeed).toList();
+
+    assertThat(results).allSatisfy(result -> assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty());
+    assertThat(results).as("some power loss undoes a commit").anyMatch(result -> result.counters().get("commits undone by power loss") > 0);
+  }
+
+  @Test
+  void producesTheSameTraceForTheSameSeed() {
+    Simulator secondSimulator = new Simulator(directory.resolve("second"));
+    Set<Long> traceHashes = new HashSet<>();
+    for (long seed = 1; seed <= 5; seed++) {
+      long traceHash = simulator.runSeed(seed).traceHash();
+      assertThat(secondSimulator.runSeed(seed).traceHash()).as("seed=%d", seed).isEqualTo(traceHash);
+      traceHashes.add(traceHash);
+    }
+    assertThat(traceHashes).hasSize(5);
+  }
+}

@@ -1,0 +1,51 @@
+/** A depot's WAL files while devices pull slowly and one stalls with its connection open. */
+class SlowReaderTest extends SimulatedFleetTestBase {
+  private static final int ROW_COUNT = ScenarioSize.scaleCount(20_000);
+  private static final int REWRITE_COUNT = Math.max(20, ScenarioSize.scaleCount(100));
+  private static final int BODY_BYTES = 1_000;
+  private static final long MAX_WAL_BYTES = 256L << 20;
+
+  @Test
+  void slowAndStalledDevicesHoldNoReadSnapshot() throws IOException {
+    SimulatedSite depot = fleet.createHeadquarters("CREATE TABLE scan(id INTEGER PRIMARY KEY, image BLOB)");
+    SimulatedSite author = addDevice("author");
+    List<SimulatedSite> readers = List.of(addDevice("slow1"), addDevice("slow2"), addDevice("stalled"));
+    commitSql(author, ScenarioSize.defineSeries(ROW_COUNT) + "INSERT INTO scan SELECT value, randomblob(%d) FROM series".formatted(BODY_BYTES));
+    syncDevice(author);
+    readers.forEach(reader -> fleet.getNetwork().limitBandwidth(reader.getName(), ROW_COUNT * BODY_BYTES / 100));
+    readers.forEach(reader -> fleet.awaitResult(reader.watch()));
+
+    long maxWalBytes = 0;
+    for (int rewriteIndex = 0; rewriteIndex < REWRITE_COUNT; rewriteIndex++) {
+      readers.get(2).getHost().resume();
+      fleet.getScheduler().runFor(500);
+      readers.get(2).getHost().pause();
+      commitSql(author, "UPDATE scan SET image = randomblob(%d)".formatted(BODY_BYTES));
+      syncDevice(author);
+      fleet.getScheduler().runFor(2_000);
+      maxWalBytes = Math.max(maxWalBytes, measureWalBytes(depot));
+      if (rewriteIndex % 10 == 9) {
+        assertThat(depot.findDepot().orElseThrow().getStats().deviceConnectionCount()).isGreaterThanOrEqualTo(2);
+        assertWalsCanBeTruncated(depot);
+      }
+    }
+
+    System.out.printf("slow readers: at most %d WAL bytes%n", maxWalBytes);
+    assertThat(maxWalBytes).isLessThan(MAX_WAL_BYTES);
+    assertThat(queryStrings(depot, "SELECT hex(image) FROM scan WHERE id = 1")).isEqualTo(queryStrings(author, "SELECT hex(image) FROM scan WHERE id = 1"));
+  }
+
+  /** A truncating checkpoint succeeds only if no connection holds a read snapshot. */
+  private static void assertWalsCanBeTruncated(SimulatedSite depot) throws IOException {
+    for (String name : List.of("data.db", "log.db")) {
+      try (Database database = Database.open(depot.getDirectory().resolve(name), Clock.SYSTEM)) {
+        assertThat(database.queryLong("PRAGMA wal_checkpoint(TRUNCATE)")).as(name + " is busy").isZero();
+      }
+    }
+    assertThat(measureWalBytes(depot)).isZero();
+  }
+
+  private static long measureWalBytes(SimulatedSite depot) throws IOException {
+    return Files.size(depot.getDirectory().resolve("data.db-wal")) + Files.size(depot.getDirectory().resolve("log.db-wal"));
+  }
+}
