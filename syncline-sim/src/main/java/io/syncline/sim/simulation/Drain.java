@@ -1,3 +1,20 @@
+package io.syncline.sim.simulation;
+
+import java.util.concurrent.CompletableFuture;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.depot.DepotStats;
+import java.time.Duration;
+import io.syncline.sim.simulation.fault.FaultInjector;
+import io.syncline.sim.simulation.check.HistoryRecorder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.syncline.sim.simulation.workload.Observation;
+import java.util.Optional;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+
 /** Ends every fault and syncs until nothing is unsent or held, or records why that failed. */
 final class Drain {
   private static final int MAX_PASS_COUNT = 24;

@@ -1,3 +1,16 @@
+package io.syncline.sim.simulation;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import io.syncline.sim.simulation.workload.MigrationGenerator;
+import java.nio.file.Path;
+import io.syncline.sync.security.Role;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.protocol.SyncSettings;
+
 /**
  * The directories of newly joined fleets, one for each size. A run copies one instead of issuing
  * certificates and joining again. Each is built under a fixed seed. Thread-safe.

@@ -1,3 +1,12 @@
+package io.syncline.sim.simulation;
+
+import java.util.ArrayList;
+import io.syncline.sim.simulation.fault.Fault;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import io.syncline.sync.protocol.SyncSettings;
+
 /**
  * What one seed runs. Each seed enables only some faults, which produces deeper combinations of
  * those than enabling all would.

@@ -1,3 +1,9 @@
+package io.syncline.sim.simulation;
+
+import java.util.List;
+import java.util.Map;
+import io.syncline.sim.simulation.check.Violation;
+
 /**
  * The outcome of one seed.
  *

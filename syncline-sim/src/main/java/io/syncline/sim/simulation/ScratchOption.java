@@ -1,3 +1,10 @@
+package io.syncline.sim.simulation;
+
+import io.syncline.sync.files.FileFailures;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+
 import picocli.CommandLine.Option;
 
 /** Where a simulation keeps the sites' files. */

@@ -1,3 +1,15 @@
+package io.syncline.sim.simulation;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Collections;
+import io.syncline.sync.files.DurableFiles;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.Map;
+import java.nio.file.Path;
+import java.io.PrintWriter;
+import java.util.TreeMap;
+
 import io.syncline.cli.CommandProvider;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;

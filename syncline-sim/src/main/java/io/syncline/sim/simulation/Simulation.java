@@ -1,3 +1,25 @@
+package io.syncline.sim.simulation;
+
+import java.util.concurrent.CompletableFuture;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sim.simulation.fault.Fault;
+import io.syncline.sim.simulation.fault.FaultInjector;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sim.simulation.check.History;
+import io.syncline.sim.simulation.check.HistoryRecorder;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import io.syncline.sim.simulation.check.Round;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sim.simulation.fleet.SiteListener;
+import java.util.SplittableRandom;
+import io.syncline.sim.simulation.runtime.Trace;
+import java.util.TreeMap;
+import io.syncline.sim.simulation.check.Violation;
+
 import java.util.logging.LogRecord;
 
 /** One seed: random commits, rounds and faults, then a period without faults, then the checks. */

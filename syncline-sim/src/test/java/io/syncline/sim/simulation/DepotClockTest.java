@@ -1,3 +1,16 @@
+package io.syncline.sim.simulation;
+
+import org.junit.jupiter.api.BeforeEach;
+import java.time.Duration;
+import java.util.List;
+import io.syncline.sync.security.Role;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.core.SynclineException;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

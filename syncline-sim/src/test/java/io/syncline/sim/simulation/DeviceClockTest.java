@@ -1,3 +1,14 @@
+package io.syncline.sim.simulation;
+
+import org.junit.jupiter.api.BeforeEach;
+import io.syncline.sync.protocol.ClockSkewException;
+import java.time.Duration;
+import java.time.Instant;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

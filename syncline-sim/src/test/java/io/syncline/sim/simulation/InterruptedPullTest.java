@@ -1,3 +1,14 @@
+package io.syncline.sim.simulation;
+
+import java.util.concurrent.CompletableFuture;
+import io.syncline.sim.simulation.fleet.CrashKind;
+import io.syncline.sim.simulation.runtime.NetworkSettings;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.protocol.SyncSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,3 +1,13 @@
+package io.syncline.sim.simulation;
+
+import io.syncline.sync.site.Backup;
+import org.junit.jupiter.api.BeforeEach;
+import java.nio.file.Path;
+import io.syncline.sync.security.Role;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 /** Sites whose identity and sync position were copied with their files. */
 class RestoredSiteTest extends SimulatedFleetTestBase {
   private SimulatedSite depot;

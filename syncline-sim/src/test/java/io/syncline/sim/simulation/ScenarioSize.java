@@ -1,3 +1,5 @@
+package io.syncline.sim.simulation;
+
 /** The row counts of the large scenarios: a fiftieth, unless {@code -Dscenario.fullSize=true}. */
 final class ScenarioSize {
   private static final int DIVISOR = Boolean.getBoolean("scenario.fullSize") ? 1 : 50;

@@ -1,3 +1,19 @@
+package io.syncline.sim.simulation;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import io.syncline.storage.sqlite.Database;
+import java.time.Duration;
+import java.util.List;
+import java.nio.file.Path;
+import io.syncline.sync.security.Role;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.protocol.SyncSettings;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
 /** A simulated fleet for each test, and the steps from which the scenarios are written. */
 abstract class SimulatedFleetTestBase {
   static final String JOB_SCHEMA = "CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL, state TEXT)";

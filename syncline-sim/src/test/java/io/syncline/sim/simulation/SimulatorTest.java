@@ -1,3 +1,14 @@
+package io.syncline.sim.simulation;
+
+import io.syncline.sync.files.DurableFiles;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 

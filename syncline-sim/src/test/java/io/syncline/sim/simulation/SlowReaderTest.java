@@ -1,3 +1,14 @@
+package io.syncline.sim.simulation;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 /** A depot's WAL files while devices pull slowly and one stalls with its connection open. */
 class SlowReaderTest extends SimulatedFleetTestBase {
   private static final int ROW_COUNT = ScenarioSize.scaleCount(20_000);

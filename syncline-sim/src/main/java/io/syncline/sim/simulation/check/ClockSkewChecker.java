@@ -1,5 +1,7 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.sim.simulation.workload.Observation;
+
 import io.syncline.core.Clock;
 import io.syncline.core.row.Timestamp;
 import io.syncline.sim.model.EditTime;

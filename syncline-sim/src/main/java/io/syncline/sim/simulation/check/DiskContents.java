@@ -1,3 +1,7 @@
+package io.syncline.sim.simulation.check;
+
+import java.util.BitSet;
+
 /**
  * The edits for which one copy of a site's disk is responsible. The sets are never modified.
  *

@@ -1,3 +1,34 @@
+package io.syncline.sim.simulation.check;
+
+import java.util.BitSet;
+import io.syncline.core.Clock;
+import io.syncline.sync.protocol.ClockSkewException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import io.syncline.sim.model.EditTime;
+import io.syncline.sync.runtime.Futures;
+import java.util.HashMap;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.syncline.sim.simulation.workload.ItemEdit;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.syncline.sim.simulation.workload.Observation;
+import java.io.PrintWriter;
+import io.syncline.storage.Replica;
+import io.syncline.core.row.RowKey;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.storage.sqlite.StorageException;
+import java.io.StringWriter;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Table;
+import io.syncline.core.row.Timestamp;
+import io.syncline.sim.simulation.workload.Transaction;
+import io.syncline.sim.simulation.workload.TransactionGenerator;
+import io.syncline.core.row.Value;
+
 /** Runs the application's transactions and rounds on a fleet, and records them in a history. */
 public final class HistoryRecorder {
   /** Keeps evidence that depends on the five-minute limit clear of that limit. */

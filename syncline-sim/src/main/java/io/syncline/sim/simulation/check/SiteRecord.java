@@ -1,3 +1,12 @@
+package io.syncline.sim.simulation.check;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.syncline.sim.simulation.workload.Observation;
+import io.syncline.sim.simulation.workload.Transaction;
+
 /** What the recorder knows about one host. */
 final class SiteRecord {
   /** Replaced and never modified, because observations share it. */

@@ -1,3 +1,15 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.ArrayList;
+import io.syncline.sync.site.Backup;
+import io.syncline.sim.simulation.check.DiskContents;
+import io.syncline.sync.files.DurableFiles;
+import java.util.List;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.site.Site;
+
 /** Copies of sites, made with {@code syncline backup} or as images of the file system. */
 final class Backups {
   record Copy(SimulatedSite source, Path path, boolean isArchive, DiskContents contents, boolean hadClockFault) {}

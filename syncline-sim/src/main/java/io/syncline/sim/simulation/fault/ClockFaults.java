@@ -1,3 +1,12 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+
 /** Steps of wall clocks. At most one depot is wrong at a time, and only among three or more. */
 final class ClockFaults implements FaultGroup {
   private static final int MIN_DEPOT_COUNT = 3;

@@ -1,3 +1,16 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.BitSet;
+import java.util.function.BooleanSupplier;
+import io.syncline.sim.simulation.check.DiskContents;
+import io.syncline.sync.files.DurableFiles;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.syncline.sync.security.Role;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+
 /** Restored, cloned and emptied disks. They are permanent; the sites restart like crashed ones. */
 final class DiskFaults implements FaultGroup {
   private static final int MAX_SITE_COUNT = 12;

@@ -1,3 +1,5 @@
+package io.syncline.sim.simulation.fault;
+
 /** What can happen to a fleet besides commits and rounds. */
 public enum Fault {
   PARTITION,

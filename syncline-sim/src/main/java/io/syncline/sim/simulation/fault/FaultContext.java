@@ -1,3 +1,20 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.syncline.sim.simulation.fleet.CrashKind;
+import io.syncline.sync.runtime.Futures;
+import java.util.HashSet;
+import io.syncline.sim.simulation.check.HistoryRecorder;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import java.util.TreeSet;
+
 /** What the fault groups share: the fleet, the sites that have left it, and the loss budget. */
 final class FaultContext {
   /** Syncline keeps three copies, so it tolerates the loss of two depots' disks. */

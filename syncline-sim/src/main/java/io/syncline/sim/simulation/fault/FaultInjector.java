@@ -1,3 +1,15 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.function.BooleanSupplier;
+import java.util.EnumMap;
+import io.syncline.sim.simulation.check.HistoryRecorder;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+
 /** Injects and ends the faults of one run. */
 public final class FaultInjector {
   private final FaultContext context;

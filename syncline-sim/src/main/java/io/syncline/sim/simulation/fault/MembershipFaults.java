@@ -1,3 +1,18 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.BitSet;
+import java.util.function.BooleanSupplier;
+import java.util.HashSet;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sim.simulation.check.History;
+import java.util.Map;
+import io.syncline.sync.security.Role;
+import java.util.Set;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.site.Site;
+import io.syncline.sim.simulation.workload.Transaction;
+
 /** New sites, revoked devices and destroyed depots. */
 final class MembershipFaults implements FaultGroup {
   private static final int MAX_JOIN_COUNT = 2;

@@ -1,3 +1,13 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.Map;
+import io.syncline.sim.simulation.runtime.NetworkSettings;
+import io.syncline.sim.simulation.runtime.SimulatedNetwork;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+
 /**
  * Partitions, resets, delays and a defective peer. A connection never duplicates a frame; lost
  * acknowledgements and failover make the nodes deliver batches more than once.

@@ -1,3 +1,12 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.function.BooleanSupplier;
+import io.syncline.sim.simulation.fleet.CrashKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+
 /** Crashes and pauses. Ending them restarts every site that is down, for whatever reason. */
 final class ProcessFaults implements FaultGroup {
   private static final int MAX_COMMITS_UNTIL_CRASH = 12;

@@ -1,3 +1,14 @@
+package io.syncline.sim.simulation.fault;
+
+import java.util.function.BooleanSupplier;
+import io.syncline.sim.simulation.workload.ItemColumn;
+import java.util.Map;
+import io.syncline.sim.simulation.workload.MigrationGenerator;
+import java.util.Optional;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+
 /** Migrations, also from a stale clone of headquarters, and pins. */
 final class SchemaFaults implements FaultGroup {
   private final FaultContext context;

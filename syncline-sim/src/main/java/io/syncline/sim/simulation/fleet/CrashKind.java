@@ -1,3 +1,5 @@
+package io.syncline.sim.simulation.fleet;
+
 /** How a process ends without warning. */
 public enum CrashKind {
   /** SIGKILL: every write survives, and peers get a connection reset. */

@@ -1,3 +1,15 @@
+package io.syncline.sim.simulation.fleet;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.CommitObserver;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop;
+import java.util.concurrent.Executor;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
+import io.syncline.sync.runtime.Transport;
+
 /**
  * A simulated environment as one site's process receives it: the clock also observes commits.
  */

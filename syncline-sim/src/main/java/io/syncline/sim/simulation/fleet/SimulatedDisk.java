@@ -1,3 +1,20 @@
+package io.syncline.sim.simulation.fleet;
+
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.files.DurableFiles;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import java.nio.file.StandardOpenOption;
+import java.io.UncheckedIOException;
+
 /**
  * A site's real directory, and the knowledge of which SQLite commits in it were not fsynced.
  *

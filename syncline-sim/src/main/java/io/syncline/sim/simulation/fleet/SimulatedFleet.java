@@ -1,3 +1,29 @@
+package io.syncline.sim.simulation.fleet;
+
+import io.syncline.sync.runtime.Address;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import io.syncline.sync.security.CredentialsFile;
+import java.time.Duration;
+import io.syncline.sync.control.EnrolmentRequest;
+import java.util.function.Function;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Headquarters;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.syncline.core.schema.Migration;
+import io.syncline.storage.schema.MigrationPlanner;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.syncline.storage.Replica;
+import io.syncline.sync.security.Role;
+import io.syncline.sim.simulation.runtime.Scheduler;
+import io.syncline.sim.simulation.runtime.SimulatedHost;
+import io.syncline.sim.simulation.runtime.SimulatedNetwork;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.protocol.SyncSettings;
+
 /**
  * A fleet of production nodes in one thread. Methods that return a result run the scheduler until
  * they have it.

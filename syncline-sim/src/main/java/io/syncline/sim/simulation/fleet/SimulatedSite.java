@@ -1,3 +1,27 @@
+package io.syncline.sim.simulation.fleet;
+
+import io.syncline.sync.runtime.Address;
+import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.runtime.Environment;
+import java.nio.file.Files;
+import java.util.function.Function;
+import io.syncline.sync.runtime.Futures;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.syncline.storage.Replica;
+import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
+import io.syncline.sim.simulation.runtime.SimulatedHost;
+import io.syncline.sync.site.Site;
+import java.util.stream.Stream;
+import io.syncline.sync.device.SyncResult;
+
 /**
  * One machine with a site's directory, an application's connection to {@code data.db}, and at most
  * one Syncline process.

@@ -1,3 +1,5 @@
+package io.syncline.sim.simulation.fleet;
+
 /** Receives what happens on the sites of a fleet, on the scheduler's thread. */
 public interface SiteListener {
   SiteListener NONE = new SiteListener() {};

@@ -1,3 +1,26 @@
+package io.syncline.sim.simulation.fleet;
+
+import io.syncline.sync.runtime.Address;
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.runtime.Environment;
+import java.nio.file.Files;
+import java.util.function.Function;
+import io.syncline.sync.site.JoinOptions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteJoiner;
+import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.protocol.SyncSettings;
+
 /**
  * One run of Syncline on a site: it joins if the directory is not a site yet, then serves as a depot
  * or syncs as a device.

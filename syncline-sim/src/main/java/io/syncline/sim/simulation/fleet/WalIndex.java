@@ -1,3 +1,12 @@
+package io.syncline.sim.simulation.fleet;
+
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Optional;
+import java.nio.file.Path;
+
 import java.nio.ByteOrder;
 
 /**

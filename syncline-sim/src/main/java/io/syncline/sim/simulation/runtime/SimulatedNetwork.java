@@ -1,5 +1,8 @@
 package io.syncline.sim.simulation.runtime;
 
+import java.util.Arrays;
+import io.syncline.sync.security.Credentials;
+
 import io.syncline.sync.runtime.Address;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
 package io.syncline.sim.simulation.workload;
 
+import java.util.StringJoiner;
+
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.model.SqlValue;
 import io.syncline.storage.sqlite.Database;
