@@ -1,19 +1,19 @@
 package io.syncline.sim.simulation;
 
-import java.util.concurrent.CompletableFuture;
+import io.syncline.sim.simulation.check.HistoryRecorder;
+import io.syncline.sim.simulation.fault.FaultInjector;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sim.simulation.workload.Observation;
+import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.depot.DepotStats;
 import java.time.Duration;
-import io.syncline.sim.simulation.fault.FaultInjector;
-import io.syncline.sim.simulation.check.HistoryRecorder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.syncline.sim.simulation.workload.Observation;
 import java.util.Optional;
-import io.syncline.storage.inspect.ReplicaStatus;
-import io.syncline.sim.simulation.fleet.SimulatedFleet;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
+import java.util.concurrent.CompletableFuture;
 
 /** Ends every fault and syncs until nothing is unsent or held, or records why that failed. */
 final class Drain {
@@ -41,7 +41,10 @@ final class Drain {
     String obstacle = "";
     for (int passIndex = 0; passIndex < MAX_PASS_COUNT; passIndex++) {
       injector.endFaults(1);
-      if (passIndex == MAX_PASS_COUNT / 2 && fleet.getDepots().stream().map(SimulatedSite::getName).anyMatch(recorder.getHistory().clockFaultHosts()::contains)) {
+      if (passIndex == MAX_PASS_COUNT / 2
+          && fleet.getDepots().stream()
+              .map(SimulatedSite::getName)
+              .anyMatch(recorder.getHistory().clockFaultHosts()::contains)) {
         fleet.skipTime(MAX_DEFERRAL);
       }
       fleet.getScheduler().runFor(PASS_DELAY_MILLIS);
@@ -50,7 +53,10 @@ final class Drain {
         return;
       }
     }
-    recorder.getHistory().failures().add("not drained after %d passes: %s".formatted(MAX_PASS_COUNT, obstacle));
+    recorder
+        .getHistory()
+        .failures()
+        .add("not drained after %d passes: %s".formatted(MAX_PASS_COUNT, obstacle));
   }
 
   /** Revoked devices sync too, as a last attempt to get in. */
@@ -78,15 +84,23 @@ final class Drain {
         return Optional.of(site + " has not started");
       }
       DepotStats stats = site.findDepot().map(DepotNode::getStats).orElse(null);
-      if (stats != null && (!stats.isReady() || stats.unappliedByteCount() > 0 || stats.problem() != null)) {
-        return Optional.of("%s has unavailableReason=%s, unappliedByteCount=%d, problem=%s".formatted(site, stats.unavailableReason(), stats.unappliedByteCount(), stats.problem()));
+      if (stats != null
+          && (!stats.isReady() || stats.unappliedByteCount() > 0 || stats.problem() != null)) {
+        return Optional.of(
+            "%s has unavailableReason=%s, unappliedByteCount=%d, problem=%s"
+                .formatted(
+                    site, stats.unavailableReason(), stats.unappliedByteCount(), stats.problem()));
       }
       ReplicaStatus status = site.getReplica().getStatus();
-      if (status.pendingEditCount() > 0 || status.quarantinedEditCount() > 0 || status.schemaVersion() < status.latestSchemaVersion()) {
+      if (status.pendingEditCount() > 0
+          || status.quarantinedEditCount() > 0
+          || status.schemaVersion() < status.latestSchemaVersion()) {
         return Optional.of(site + " has " + status);
       }
       Observation observation = recorder.observeReplica(site);
-      if (previous != null && (!previous.editIds().equals(observation.editIds()) || previous.schemaVersion() != observation.schemaVersion())) {
+      if (previous != null
+          && (!previous.editIds().equals(observation.editIds())
+              || previous.schemaVersion() != observation.schemaVersion())) {
         return Optional.of(site + " differs from " + previous.hostName());
       }
       previous = observation;

@@ -1,15 +1,15 @@
 package io.syncline.sim.simulation;
 
-import java.util.concurrent.ConcurrentHashMap;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sim.simulation.workload.MigrationGenerator;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.security.Role;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import io.syncline.sim.simulation.workload.MigrationGenerator;
-import java.nio.file.Path;
-import io.syncline.sync.security.Role;
-import io.syncline.sim.simulation.fleet.SimulatedFleet;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.sync.protocol.SyncSettings;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The directories of newly joined fleets, one for each size. A run copies one instead of issuing
@@ -32,7 +32,9 @@ final class FleetTemplates {
   void populateFleet(SimulatedFleet fleet, int depotCount, int deviceCount) {
     Path template = directory.resolve("template-" + depotCount + "-" + deviceCount);
     fleet.getScheduler().runFor(AGE_MILLIS);
-    for (String name : siteNamesByTemplate.computeIfAbsent(template, path -> buildTemplate(path, depotCount, deviceCount))) {
+    for (String name :
+        siteNamesByTemplate.computeIfAbsent(
+            template, path -> buildTemplate(path, depotCount, deviceCount))) {
       fleet.addClone(name, template.resolve(name));
     }
   }

@@ -1,9 +1,7 @@
 package io.syncline.sim.simulation;
 
 import java.util.function.Consumer;
-
 import java.util.logging.Handler;
-import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 

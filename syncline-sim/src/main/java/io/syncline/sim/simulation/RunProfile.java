@@ -1,11 +1,11 @@
 package io.syncline.sim.simulation;
 
-import java.util.ArrayList;
 import io.syncline.sim.simulation.fault.Fault;
-import java.util.List;
-import java.util.random.RandomGenerator;
-import java.util.Set;
 import io.syncline.sync.protocol.SyncSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 
 /**
  * What one seed runs. Each seed enables only some faults, which produces deeper combinations of
@@ -13,9 +13,16 @@ import io.syncline.sync.protocol.SyncSettings;
  *
  * @param commitsOnDepots false if the only depot can lose its disk, and with it its own edits
  */
-record RunProfile(int depotCount, int deviceCount, int stepCount, SyncSettings settings, List<Fault> faults, boolean commitsOnDepots) {
+record RunProfile(
+    int depotCount,
+    int deviceCount,
+    int stepCount,
+    SyncSettings settings,
+    List<Fault> faults,
+    boolean commitsOnDepots) {
   /** Each of these can remove the only other copy of an edit that a sole depot loses. */
-  private static final Set<Fault> DEVICE_LOSSES = Set.of(Fault.DEVICE_RESTORE, Fault.DEVICE_REVOCATION, Fault.LONG_ABSENCE);
+  private static final Set<Fault> DEVICE_LOSSES =
+      Set.of(Fault.DEVICE_RESTORE, Fault.DEVICE_REVOCATION, Fault.LONG_ABSENCE);
 
   static RunProfile generateProfile(RandomGenerator random) {
     int depotCount = chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5);
@@ -30,13 +37,14 @@ record RunProfile(int depotCount, int deviceCount, int stepCount, SyncSettings s
     if (losesOnlyDepot) {
       faults.removeAll(DEVICE_LOSSES);
     }
-    SyncSettings.Builder settings = SyncSettings.DEFAULT.toBuilder()
-        .setHeartbeatMillis(chooseValue(random, 1_000, 2_000))
-        .setLocalPollMillis(chooseValue(random, 500, 2_000))
-        .setStatusIntervalMillis(chooseValue(random, 10_000, 60_000))
-        .setRingCount(chooseValue(random, 1, 3))
-        .setMaxRangeBytes(chooseValue(random, 100, 1_000, SyncSettings.DEFAULT.maxRangeBytes()))
-        .setMaxDeviceCount(chooseValue(random, 1_000, 1_000, 1_000, 2));
+    SyncSettings.Builder settings =
+        SyncSettings.DEFAULT.toBuilder()
+            .setHeartbeatMillis(chooseValue(random, 1_000, 2_000))
+            .setLocalPollMillis(chooseValue(random, 500, 2_000))
+            .setStatusIntervalMillis(chooseValue(random, 10_000, 60_000))
+            .setRingCount(chooseValue(random, 1, 3))
+            .setMaxRangeBytes(chooseValue(random, 100, 1_000, SyncSettings.DEFAULT.maxRangeBytes()))
+            .setMaxDeviceCount(chooseValue(random, 1_000, 1_000, 1_000, 2));
     if (random.nextInt(3) == 0) {
       settings.setRetentionMillis(chooseValue(random, 0, 5_000, 20_000));
     }
@@ -46,7 +54,13 @@ record RunProfile(int depotCount, int deviceCount, int stepCount, SyncSettings s
     if (random.nextInt(6) == 0) {
       settings.setMinSnapshotBacklogBytes(0);
     }
-    return new RunProfile(depotCount, random.nextInt(2, 5), random.nextInt(40, 120), settings.build(), faults, !losesOnlyDepot);
+    return new RunProfile(
+        depotCount,
+        random.nextInt(2, 5),
+        random.nextInt(40, 120),
+        settings.build(),
+        faults,
+        !losesOnlyDepot);
   }
 
   private static int chooseValue(RandomGenerator random, int... values) {

@@ -1,8 +1,8 @@
 package io.syncline.sim.simulation;
 
+import io.syncline.sim.simulation.check.Violation;
 import java.util.List;
 import java.util.Map;
-import io.syncline.sim.simulation.check.Violation;
 
 /**
  * The outcome of one seed.
@@ -10,4 +10,9 @@ import io.syncline.sim.simulation.check.Violation;
  * @param traceHash covers every step, every observation and every delivered frame
  * @param counters the numbers of edits, rounds and faults by name
  */
-public record RunResult(long seed, List<Violation> violations, long traceHash, List<String> traceLines, Map<String, Long> counters) {}
+public record RunResult(
+    long seed,
+    List<Violation> violations,
+    long traceHash,
+    List<String> traceLines,
+    Map<String, Long> counters) {}

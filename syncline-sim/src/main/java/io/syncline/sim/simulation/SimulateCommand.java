@@ -1,19 +1,18 @@
 package io.syncline.sim.simulation;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collections;
-import io.syncline.sync.files.DurableFiles;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.Map;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import java.util.TreeMap;
-
 import io.syncline.cli.CommandProvider;
+import io.syncline.sync.files.DurableFiles;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,8 +21,14 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code syncline simulate}: runs a range of seeds on several threads. */
-@Command(name = "simulate", description = "Runs fleets under seeded faults and checks every promise.",
-    footer = {"%nExamples:", "  syncline simulate --seeds 1000 --threads 8", "  syncline simulate --first-seed 42 --seeds 1 --trace"})
+@Command(
+    name = "simulate",
+    description = "Runs fleets under seeded faults and checks every promise.",
+    footer = {
+      "%nExamples:",
+      "  syncline simulate --seeds 1000 --threads 8",
+      "  syncline simulate --first-seed 42 --seeds 1 --trace"
+    })
 public final class SimulateCommand implements Callable<Integer>, CommandProvider {
   private static final int SEEDS_PER_PROGRESS_LINE = 5_000;
 
@@ -49,10 +54,14 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
   private int failedSeedCount;
 
   @Override
-  public String getName() { return "simulate"; }
+  public String getName() {
+    return "simulate";
+  }
 
   @Override
-  public Object createCommand() { return new SimulateCommand(); }
+  public Object createCommand() {
+    return new SimulateCommand();
+  }
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
@@ -75,7 +84,9 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
   }
 
   private void runSeeds(Simulator simulator) {
-    for (long index = startedSeedCount.getAndIncrement(); index < seedCount; index = startedSeedCount.getAndIncrement()) {
+    for (long index = startedSeedCount.getAndIncrement();
+        index < seedCount;
+        index = startedSeedCount.getAndIncrement()) {
       recordResult(simulator.runSeed(firstSeed + index));
     }
   }
@@ -86,11 +97,14 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
       result.traceLines().forEach(output::println);
       output.printf("seed=%d traceHash=%016x%n", result.seed(), result.traceHash());
     }
-    result.violations().forEach(violation -> output.printf("seed=%d %s%n", result.seed(), violation));
+    result
+        .violations()
+        .forEach(violation -> output.printf("seed=%d %s%n", result.seed(), violation));
     result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
     failedSeedCount += result.violations().isEmpty() ? 0 : 1;
     if (++finishedSeedCount % SEEDS_PER_PROGRESS_LINE == 0) {
-      output.printf("%d of %d seeds finished, %d failed%n", finishedSeedCount, seedCount, failedSeedCount);
+      output.printf(
+          "%d of %d seeds finished, %d failed%n", finishedSeedCount, seedCount, failedSeedCount);
     }
     output.flush();
   }
@@ -98,7 +112,8 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
   private synchronized int printTotals() {
     PrintWriter output = spec.commandLine().getOut();
     totals.forEach((name, count) -> output.printf("%12d %s%n", count, name));
-    output.printf("seeds %d to %d: %d failed%n", firstSeed, firstSeed + seedCount - 1, failedSeedCount);
+    output.printf(
+        "seeds %d to %d: %d failed%n", firstSeed, firstSeed + seedCount - 1, failedSeedCount);
     output.flush();
     return failedSeedCount == 0 ? 0 : 1;
   }

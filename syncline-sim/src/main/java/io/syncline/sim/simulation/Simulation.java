@@ -1,31 +1,31 @@
 package io.syncline.sim.simulation;
 
-import java.util.concurrent.CompletableFuture;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sim.simulation.fault.Fault;
-import io.syncline.sim.simulation.fault.FaultInjector;
-import io.syncline.sync.runtime.Futures;
 import io.syncline.sim.simulation.check.History;
 import io.syncline.sim.simulation.check.HistoryRecorder;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
 import io.syncline.sim.simulation.check.Round;
+import io.syncline.sim.simulation.check.Violation;
+import io.syncline.sim.simulation.fault.Fault;
+import io.syncline.sim.simulation.fault.FaultInjector;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
-import java.util.SplittableRandom;
 import io.syncline.sim.simulation.runtime.Trace;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.runtime.Futures;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import io.syncline.sim.simulation.check.Violation;
-
+import java.util.concurrent.CompletableFuture;
 import java.util.logging.LogRecord;
+import java.util.random.RandomGenerator;
 
 /** One seed: random commits, rounds and faults, then a period without faults, then the checks. */
 final class Simulation implements SiteListener {
   private static final double FAULT_END_PROBABILITY = 0.08;
-  private static final List<Integer> MAX_STEP_DELAYS_MILLIS = List.of(5, 50, 50, 300, 300, 1_500, 6_000);
+  private static final List<Integer> MAX_STEP_DELAYS_MILLIS =
+      List.of(5, 50, 50, 300, 300, 1_500, 6_000);
 
   private final long seed;
   private final RandomGenerator random;
@@ -44,16 +44,25 @@ final class Simulation implements SiteListener {
 
   RunResult runAndCheck(FleetTemplates templates) {
     Trace trace = fleet.getScheduler().getTrace();
-    try (NodeLog log = new NodeLog(this::recordLogMessage); fleet) {
+    try (NodeLog log = new NodeLog(this::recordLogMessage);
+        fleet) {
       templates.populateFleet(fleet, profile.depotCount(), profile.deviceCount());
       trace.recordStep(profile.toString());
       runFleet();
     } catch (RuntimeException e) {
       recorder.recordFailure("the run", e);
     }
-    fleet.getNetwork().getHandlerFailures().forEach(failure -> recorder.recordIfUnexpected("a connection handler", failure));
+    fleet
+        .getNetwork()
+        .getHandlerFailures()
+        .forEach(failure -> recorder.recordIfUnexpected("a connection handler", failure));
     countTotals();
-    return new RunResult(seed, Violation.findViolations(recorder.getHistory()), trace.getHash(), trace.getLines(), counters);
+    return new RunResult(
+        seed,
+        Violation.findViolations(recorder.getHistory()),
+        trace.getHash(),
+        trace.getLines(),
+        counters);
   }
 
   @Override
@@ -68,7 +77,8 @@ final class Simulation implements SiteListener {
     fleet.getScheduler().runFor(random.nextInt(2_000));
     for (int stepIndex = 0; stepIndex < profile.stepCount(); stepIndex++) {
       runStep(injector);
-      int maxDelayMillis = MAX_STEP_DELAYS_MILLIS.get(random.nextInt(MAX_STEP_DELAYS_MILLIS.size()));
+      int maxDelayMillis =
+          MAX_STEP_DELAYS_MILLIS.get(random.nextInt(MAX_STEP_DELAYS_MILLIS.size()));
       fleet.getScheduler().runFor(random.nextInt(maxDelayMillis));
       injector.endFaults(FAULT_END_PROBABILITY);
     }
@@ -92,31 +102,34 @@ final class Simulation implements SiteListener {
 
   /** Mostly starts a round; otherwise starts watching, replays offline or exits. */
   private void runDeviceCommand() {
-    List<SimulatedSite> devices = fleet.getSites().stream().filter(site -> !site.isDepot() && site.isRunning()).toList();
+    List<SimulatedSite> devices =
+        fleet.getSites().stream().filter(site -> !site.isDepot() && site.isRunning()).toList();
     if (devices.isEmpty()) {
       return;
     }
     SimulatedSite device = devices.get(random.nextInt(devices.size()));
     SimulatedSite depot = fleet.getDepots().get(random.nextInt(fleet.getDepots().size()));
     Trace trace = fleet.getScheduler().getTrace();
-    CompletableFuture<?> command = switch (random.nextInt(20)) {
-      case 0 -> {
-        trace.recordStep(device + " watches");
-        yield device.watch();
-      }
-      case 1 -> {
-        trace.recordStep(device + " replays offline");
-        yield device.callDevice(DeviceNode::replayOffline);
-      }
-      case 2 -> {
-        trace.recordStep(device + " exits");
-        device.stop();
-        yield CompletableFuture.completedFuture(true);
-      }
-      case 3, 4, 5, 6, 7 -> recorder.startRound(device);
-      default -> recorder.startRound(device, depot);
-    };
-    Futures.handleOutcome(command, result -> {}, failure -> recorder.recordIfUnexpected(device.getName(), failure));
+    CompletableFuture<?> command =
+        switch (random.nextInt(20)) {
+          case 0 -> {
+            trace.recordStep(device + " watches");
+            yield device.watch();
+          }
+          case 1 -> {
+            trace.recordStep(device + " replays offline");
+            yield device.callDevice(DeviceNode::replayOffline);
+          }
+          case 2 -> {
+            trace.recordStep(device + " exits");
+            device.stop();
+            yield CompletableFuture.completedFuture(true);
+          }
+          case 3, 4, 5, 6, 7 -> recorder.startRound(device);
+          default -> recorder.startRound(device, depot);
+        };
+    Futures.handleOutcome(
+        command, result -> {}, failure -> recorder.recordIfUnexpected(device.getName(), failure));
   }
 
   private void recordLogMessage(LogRecord record) {
@@ -131,13 +144,20 @@ final class Simulation implements SiteListener {
     addToCounter("seeds", 1);
     addToCounter("events", fleet.getScheduler().getExecutedEventCount());
     addToCounter("transactions", history.transactions().size());
-    history.transactions().forEach(transaction -> addToCounter("edits", transaction.edits().size()));
-    addToCounter("edits with an observed clock error", history.observedErrorEditIds().cardinality());
+    history
+        .transactions()
+        .forEach(transaction -> addToCounter("edits", transaction.edits().size()));
+    addToCounter(
+        "edits with an observed clock error", history.observedErrorEditIds().cardinality());
     addToCounter("edits of unauthorized authors", history.unauthorizedEditIds().cardinality());
     addToCounter("observations", history.observations().size());
     addToCounter("checked rounds", history.rounds().size());
-    addToCounter("checked rounds that loaded a snapshot", history.rounds().stream().filter(Round::isSnapshotLoaded).count());
-    fleet.getSites().forEach(site -> addToCounter("commits undone by power loss", site.getLostCommitCount()));
+    addToCounter(
+        "checked rounds that loaded a snapshot",
+        history.rounds().stream().filter(Round::isSnapshotLoaded).count());
+    fleet
+        .getSites()
+        .forEach(site -> addToCounter("commits undone by power loss", site.getLostCommitCount()));
   }
 
   private void addToCounter(String name, long amount) {

@@ -1,8 +1,8 @@
 package io.syncline.sim.simulation;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.syncline.sync.files.DurableFiles;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs seeds in a scratch directory. Thread-safe: each seed runs on its caller's thread. */
 public final class Simulator {

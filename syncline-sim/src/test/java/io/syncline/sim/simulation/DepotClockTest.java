@@ -1,16 +1,16 @@
 package io.syncline.sim.simulation;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import java.util.List;
-import io.syncline.sync.security.Role;
-import io.syncline.sim.simulation.fleet.SimulatedFleet;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.core.SynclineException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.SynclineException;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.security.Role;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,10 +37,12 @@ class DepotClockTest extends SimulatedFleetTestBase {
     setClockOffset(wrongDepot, Duration.ofHours(offsetHours));
     commitSql(wrongDepot, "UPDATE job SET state = 'early'");
     fleet.getScheduler().runFor(30_000);
-    assertThat(wrongDepot.findDepot().orElseThrow().getStats().unavailableReason()).contains("clock");
+    assertThat(wrongDepot.findDepot().orElseThrow().getStats().unavailableReason())
+        .contains("clock");
 
     commitSql(firstLaptop, "UPDATE job SET state = 'late'");
-    assertThat(syncDevice(firstLaptop, wrongDepot, fleet.getHeadquarters()).depotName()).isEqualTo(SimulatedFleet.HEADQUARTERS_NAME);
+    assertThat(syncDevice(firstLaptop, wrongDepot, fleet.getHeadquarters()).depotName())
+        .isEqualTo(SimulatedFleet.HEADQUARTERS_NAME);
 
     setClockOffset(wrongDepot, Duration.ZERO);
     settleFleet();
@@ -59,7 +61,8 @@ class DepotClockTest extends SimulatedFleetTestBase {
     setClockOffset(wrongDepot, TWO_HOURS.negated());
     fleet.getScheduler().runFor(60_000);
 
-    assertThatThrownBy(() -> syncDevice(firstLaptop, wrongDepot)).isInstanceOf(SynclineException.class);
+    assertThatThrownBy(() -> syncDevice(firstLaptop, wrongDepot))
+        .isInstanceOf(SynclineException.class);
     setClockOffset(wrongDepot, Duration.ZERO);
     fleet.getNetwork().unblockAllLinks();
     settleFleet();

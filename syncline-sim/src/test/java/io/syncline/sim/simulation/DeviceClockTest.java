@@ -1,14 +1,14 @@
 package io.syncline.sim.simulation;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.syncline.sync.protocol.ClockSkewException;
-import java.time.Duration;
-import java.time.Instant;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.protocol.ClockSkewException;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,8 +33,11 @@ class DeviceClockTest extends SimulatedFleetTestBase {
     setClockOffset(tablet, TWO_HOURS);
     commitSql(tablet, "UPDATE job SET state = 'early'");
 
-    assertThatThrownBy(() -> syncDevice(tablet)).isInstanceOfSatisfying(ClockSkewException.class,
-        refusal -> assertThat(refusal.getOffsetMillis()).isBetween(7_199_000L, 7_201_000L)).hasMessageContaining("ahead");
+    assertThatThrownBy(() -> syncDevice(tablet))
+        .isInstanceOfSatisfying(
+            ClockSkewException.class,
+            refusal -> assertThat(refusal.getOffsetMillis()).isBetween(7_199_000L, 7_201_000L))
+        .hasMessageContaining("ahead");
     commitSql(tablet, "INSERT INTO job VALUES ('valve', 'while refused')");
     assertThat(readJobs(depot)).containsExactly("pump=new");
 
@@ -44,7 +47,8 @@ class DeviceClockTest extends SimulatedFleetTestBase {
     fleet.skipTime(Duration.ofHours(offlineHours));
     settleFleet();
 
-    assertThat(readJobs(depot)).containsExactly("pump=late", "valve=while refused", "vent=corrected");
+    assertThat(readJobs(depot))
+        .containsExactly("pump=late", "valve=while refused", "vent=corrected");
     assertThat(tablet.getReplica().getOutbox().listRestampings()).isNotEmpty();
   }
 

@@ -1,14 +1,14 @@
 package io.syncline.sim.simulation;
 
-import java.util.concurrent.CompletableFuture;
-import io.syncline.sim.simulation.fleet.CrashKind;
-import io.syncline.sim.simulation.runtime.NetworkSettings;
-import io.syncline.sim.simulation.fleet.SimulatedFleet;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.sync.device.SyncResult;
-import io.syncline.sync.protocol.SyncSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.sim.simulation.fleet.CrashKind;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sim.simulation.runtime.NetworkSettings;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.protocol.SyncSettings;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,13 +27,23 @@ class InterruptedPullTest extends SimulatedFleetTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void eachAttemptKeepsItsProgress(boolean killsDevice) {
-    SimulatedSite depot = fleet.createHeadquarters("CREATE TABLE sample(id INTEGER PRIMARY KEY, level INTEGER)");
+    SimulatedSite depot =
+        fleet.createHeadquarters("CREATE TABLE sample(id INTEGER PRIMARY KEY, level INTEGER)");
     SimulatedSite reference = addDevice("reference");
     SimulatedSite laptop = addDevice("laptop");
-    commitSql(depot, ScenarioSize.defineSeries(ROW_COUNT) + "INSERT INTO sample SELECT value, value * value * 7919 % 1000000007 FROM series");
+    commitSql(
+        depot,
+        ScenarioSize.defineSeries(ROW_COUNT)
+            + "INSERT INTO sample SELECT value, value * value * 7919 % 1000000007 FROM series");
     long transferByteCount = syncDevice(reference).receivedByteCount();
-    fleet.getNetwork().setSettings(new NetworkSettings(5_000, 5_000, transferByteCount / 10, 16 << 10));
-    fleet.getNetwork().addObserver((source, destination, frame) -> receivedByteCount += destination.equals("laptop") ? frame.length : 0);
+    fleet
+        .getNetwork()
+        .setSettings(new NetworkSettings(5_000, 5_000, transferByteCount / 10, 16 << 10));
+    fleet
+        .getNetwork()
+        .addObserver(
+            (source, destination, frame) ->
+                receivedByteCount += destination.equals("laptop") ? frame.length : 0);
 
     for (int partNumber = 1; partNumber < PART_COUNT; partNumber++) {
       long cutByteCount = transferByteCount * partNumber / PART_COUNT;
@@ -47,13 +57,16 @@ class InterruptedPullTest extends SimulatedFleetTestBase {
     }
     syncDevice(laptop);
 
-    System.out.printf("interrupted pull: %d bytes, uninterrupted: %d%n", receivedByteCount, transferByteCount);
+    System.out.printf(
+        "interrupted pull: %d bytes, uninterrupted: %d%n", receivedByteCount, transferByteCount);
     assertThat(receivedByteCount).isLessThan(transferByteCount * 5 / 4);
-    assertThat(queryStrings(laptop, "SELECT count(*) || '/' || sum(level = -1) FROM sample")).containsExactly(ROW_COUNT + "/2");
+    assertThat(queryStrings(laptop, "SELECT count(*) || '/' || sum(level = -1) FROM sample"))
+        .containsExactly(ROW_COUNT + "/2");
     settleFleet();
   }
 
-  private void interruptPull(SimulatedSite laptop, CompletableFuture<?> attempt, boolean killsDevice) {
+  private void interruptPull(
+      SimulatedSite laptop, CompletableFuture<?> attempt, boolean killsDevice) {
     if (killsDevice) {
       laptop.crash(CrashKind.KILL);
       fleet.stopSite(laptop);

@@ -1,12 +1,13 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.sync.site.Backup;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Path;
-import io.syncline.sync.security.Role;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Backup;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Sites whose identity and sync position were copied with their files. */
 class RestoredSiteTest extends SimulatedFleetTestBase {
@@ -36,7 +37,8 @@ class RestoredSiteTest extends SimulatedFleetTestBase {
     insertJob(clone, "d");
     settleFleet();
 
-    assertThat(queryStrings(laptop, "SELECT id FROM job ORDER BY id")).containsExactly("a", "b", "c", "d");
+    assertThat(queryStrings(laptop, "SELECT id FROM job ORDER BY id"))
+        .containsExactly("a", "b", "c", "d");
   }
 
   @Test
@@ -55,7 +57,8 @@ class RestoredSiteTest extends SimulatedFleetTestBase {
     insertJob(otherLaptop, "d");
     settleFleet();
 
-    assertThat(queryStrings(depot, "SELECT id FROM job ORDER BY id")).containsExactly("a", "b", "c", "d");
+    assertThat(queryStrings(depot, "SELECT id FROM job ORDER BY id"))
+        .containsExactly("a", "b", "c", "d");
   }
 
   @Test
@@ -71,7 +74,8 @@ class RestoredSiteTest extends SimulatedFleetTestBase {
     fleet.startSite(secondDepot);
     settleFleet();
 
-    assertThat(queryStrings(secondDepot, "SELECT id FROM job ORDER BY id")).containsExactly("a", "b", "c");
+    assertThat(queryStrings(secondDepot, "SELECT id FROM job ORDER BY id"))
+        .containsExactly("a", "b", "c");
   }
 
   private void insertJob(SimulatedSite site, String id) {

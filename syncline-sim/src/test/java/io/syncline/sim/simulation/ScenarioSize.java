@@ -12,6 +12,8 @@ final class ScenarioSize {
 
   /** Returns a WITH clause that defines {@code series(value)} as 1 to {@code count}. */
   static String defineSeries(int count) {
-    return "WITH RECURSIVE series(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM series LIMIT " + count + ") ";
+    return "WITH RECURSIVE series(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM series LIMIT "
+        + count
+        + ") ";
   }
 }

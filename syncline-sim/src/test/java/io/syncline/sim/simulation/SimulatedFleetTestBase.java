@@ -1,18 +1,19 @@
 package io.syncline.sim.simulation;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import io.syncline.storage.sqlite.Database;
-import java.time.Duration;
-import java.util.List;
-import java.nio.file.Path;
-import io.syncline.sync.security.Role;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.security.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A simulated fleet for each test, and the steps from which the scenarios are written. */
 abstract class SimulatedFleetTestBase {
@@ -24,9 +25,12 @@ abstract class SimulatedFleetTestBase {
 
   @BeforeEach
   void createFleet() {
-    fleet = new SimulatedFleet(directory, 1, createSettings()); }
+    fleet = new SimulatedFleet(directory, 1, createSettings());
+  }
 
-SyncSettings createSettings() { return SyncSettings.DEFAULT.toBuilder().setLocalPollMillis(200).build(); }
+  SyncSettings createSettings() {
+    return SyncSettings.DEFAULT.toBuilder().setLocalPollMillis(200).build();
+  }
 
   @AfterEach
   void closeFleet() {
@@ -68,7 +72,9 @@ SyncSettings createSettings() { return SyncSettings.DEFAULT.toBuilder().setLocal
     }
     fleet.getScheduler().runFor(10_000);
     for (SimulatedSite site : fleet.getSites()) {
-      assertThat(site.getReplica().computeDigest()).as(site.getName()).isEqualTo(fleet.getHeadquarters().getReplica().computeDigest());
+      assertThat(site.getReplica().computeDigest())
+          .as(site.getName())
+          .isEqualTo(fleet.getHeadquarters().getReplica().computeDigest());
       assertThat(site.getReplica().getStatus().pendingEditCount()).as(site.getName()).isZero();
       assertThat(site.getReplica().getStatus().quarantinedEditCount()).as(site.getName()).isZero();
     }

@@ -1,16 +1,16 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.sync.files.DurableFiles;
-import java.util.HashSet;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.sync.files.DurableFiles;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 class SimulatorTest {
   private static final int QUICK_SEED_COUNT = 40;
@@ -31,10 +31,18 @@ class SimulatorTest {
 
   @Test
   void keepsEveryPromiseOnTheQuickSeeds() {
-    List<RunResult> results = LongStream.rangeClosed(1, QUICK_SEED_COUNT).parallel().mapToObj(simulator::runSeed).toList();
+    List<RunResult> results =
+        LongStream.rangeClosed(1, QUICK_SEED_COUNT)
+            .parallel()
+            .mapToObj(simulator::runSeed)
+            .toList();
 
-    assertThat(results).allSatisfy(result -> assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty());
-    assertThat(results).as("some power loss undoes a commit").anyMatch(result -> result.counters().get("commits undone by power loss") > 0);
+    assertThat(results)
+        .allSatisfy(
+            result -> assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty());
+    assertThat(results)
+        .as("some power loss undoes a commit")
+        .anyMatch(result -> result.counters().get("commits undone by power loss") > 0);
   }
 
   @Test
@@ -43,7 +51,9 @@ class SimulatorTest {
     Set<Long> traceHashes = new HashSet<>();
     for (long seed = 1; seed <= 5; seed++) {
       long traceHash = simulator.runSeed(seed).traceHash();
-      assertThat(secondSimulator.runSeed(seed).traceHash()).as("seed=%d", seed).isEqualTo(traceHash);
+      assertThat(secondSimulator.runSeed(seed).traceHash())
+          .as("seed=%d", seed)
+          .isEqualTo(traceHash);
       traceHashes.add(traceHash);
     }
     assertThat(traceHashes).hasSize(5);

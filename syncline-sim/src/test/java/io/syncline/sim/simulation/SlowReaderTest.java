@@ -1,13 +1,14 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.core.Clock;
-import io.syncline.storage.sqlite.Database;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.Clock;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.storage.sqlite.Database;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A depot's WAL files while devices pull slowly and one stalls with its connection open. */
 class SlowReaderTest extends SimulatedFleetTestBase {
@@ -18,12 +19,19 @@ class SlowReaderTest extends SimulatedFleetTestBase {
 
   @Test
   void slowAndStalledDevicesHoldNoReadSnapshot() throws IOException {
-    SimulatedSite depot = fleet.createHeadquarters("CREATE TABLE scan(id INTEGER PRIMARY KEY, image BLOB)");
+    SimulatedSite depot =
+        fleet.createHeadquarters("CREATE TABLE scan(id INTEGER PRIMARY KEY, image BLOB)");
     SimulatedSite author = addDevice("author");
-    List<SimulatedSite> readers = List.of(addDevice("slow1"), addDevice("slow2"), addDevice("stalled"));
-    commitSql(author, ScenarioSize.defineSeries(ROW_COUNT) + "INSERT INTO scan SELECT value, randomblob(%d) FROM series".formatted(BODY_BYTES));
+    List<SimulatedSite> readers =
+        List.of(addDevice("slow1"), addDevice("slow2"), addDevice("stalled"));
+    commitSql(
+        author,
+        ScenarioSize.defineSeries(ROW_COUNT)
+            + "INSERT INTO scan SELECT value, randomblob(%d) FROM series".formatted(BODY_BYTES));
     syncDevice(author);
-    readers.forEach(reader -> fleet.getNetwork().limitBandwidth(reader.getName(), ROW_COUNT * BODY_BYTES / 100));
+    readers.forEach(
+        reader ->
+            fleet.getNetwork().limitBandwidth(reader.getName(), ROW_COUNT * BODY_BYTES / 100));
     readers.forEach(reader -> fleet.awaitResult(reader.watch()));
 
     long maxWalBytes = 0;
@@ -36,27 +44,32 @@ class SlowReaderTest extends SimulatedFleetTestBase {
       fleet.getScheduler().runFor(2_000);
       maxWalBytes = Math.max(maxWalBytes, measureWalBytes(depot));
       if (rewriteIndex % 10 == 9) {
-        assertThat(depot.findDepot().orElseThrow().getStats().deviceConnectionCount()).isGreaterThanOrEqualTo(2);
+        assertThat(depot.findDepot().orElseThrow().getStats().deviceConnectionCount())
+            .isGreaterThanOrEqualTo(2);
         assertWalsCanBeTruncated(depot);
       }
     }
 
     System.out.printf("slow readers: at most %d WAL bytes%n", maxWalBytes);
     assertThat(maxWalBytes).isLessThan(MAX_WAL_BYTES);
-    assertThat(queryStrings(depot, "SELECT hex(image) FROM scan WHERE id = 1")).isEqualTo(queryStrings(author, "SELECT hex(image) FROM scan WHERE id = 1"));
+    assertThat(queryStrings(depot, "SELECT hex(image) FROM scan WHERE id = 1"))
+        .isEqualTo(queryStrings(author, "SELECT hex(image) FROM scan WHERE id = 1"));
   }
 
   /** A truncating checkpoint succeeds only if no connection holds a read snapshot. */
   private static void assertWalsCanBeTruncated(SimulatedSite depot) throws IOException {
     for (String name : List.of("data.db", "log.db")) {
       try (Database database = Database.open(depot.getDirectory().resolve(name), Clock.SYSTEM)) {
-        assertThat(database.queryLong("PRAGMA wal_checkpoint(TRUNCATE)")).as(name + " is busy").isZero();
+        assertThat(database.queryLong("PRAGMA wal_checkpoint(TRUNCATE)"))
+            .as(name + " is busy")
+            .isZero();
       }
     }
     assertThat(measureWalBytes(depot)).isZero();
   }
 
   private static long measureWalBytes(SimulatedSite depot) throws IOException {
-    return Files.size(depot.getDirectory().resolve("data.db-wal")) + Files.size(depot.getDirectory().resolve("log.db-wal"));
+    return Files.size(depot.getDirectory().resolve("data.db-wal"))
+        + Files.size(depot.getDirectory().resolve("log.db-wal"));
   }
 }

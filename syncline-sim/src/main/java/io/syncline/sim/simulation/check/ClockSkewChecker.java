@@ -1,11 +1,10 @@
 package io.syncline.sim.simulation.check;
 
-import io.syncline.sim.simulation.workload.Observation;
-
 import io.syncline.core.Clock;
 import io.syncline.core.row.Timestamp;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.simulation.workload.ItemEdit;
+import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
 
 /**
@@ -30,7 +29,7 @@ final class ClockSkewChecker implements PromiseChecker {
       }
     }
     history.observations().forEach(observation -> checkNothingAheadMerged(history, observation));
-long maxEarlierMillis = 0;
+    long maxEarlierMillis = 0;
     for (Transaction transaction : history.transactions()) {
       for (ItemEdit edit : transaction.edits()) {
         EditTime time = history.editTimes().get(edit.id());
@@ -45,17 +44,20 @@ long maxEarlierMillis = 0;
   }
 
   private static void checkNothingAheadMerged(History history, Observation observation) {
-  if (history.clockFaultHosts().contains(observation.hostName())) { return; }
-  for (int editId : observation.editIds().stream().filter(history::hasUniqueTime).toArray()) {
-    EditTime time = history.editTimes().getOrDefault(editId, EditTime.ZERO);
-    long leadMillis = Timestamp.toEpochMillis(time.clock()) - observation.epochMillis();
-    if (leadMillis > Clock.MAX_SKEW_MILLIS + MEASUREMENT_ERROR_MILLIS) {
-      throw new ViolationException("%s shows edit %d, stamped %d ms ahead".formatted(observation, editId, leadMillis));
+    if (history.clockFaultHosts().contains(observation.hostName())) {
+      return;
+    }
+    for (int editId : observation.editIds().stream().filter(history::hasUniqueTime).toArray()) {
+      EditTime time = history.editTimes().getOrDefault(editId, EditTime.ZERO);
+      long leadMillis = Timestamp.toEpochMillis(time.clock()) - observation.epochMillis();
+      if (leadMillis > Clock.MAX_SKEW_MILLIS + MEASUREMENT_ERROR_MILLIS) {
+        throw new ViolationException(
+            "%s shows edit %d, stamped %d ms ahead".formatted(observation, editId, leadMillis));
+      }
     }
   }
-}
 
-private static void checkNotMovedBack(
+  private static void checkNotMovedBack(
       History history, Transaction transaction, long stampMillis) {
     if (!history.clockFaultHosts().contains(transaction.getAuthor())
         && stampMillis < transaction.getCommitMillis()) {

@@ -10,5 +10,6 @@ import java.util.BitSet;
  * @param unsentEditIds own edits that no other site had shown when the copy was taken
  */
 public record DiskContents(BitSet ownEditIds, BitSet replicatedEditIds, BitSet unsentEditIds) {
-  public static final DiskContents EMPTY = new DiskContents(new BitSet(), new BitSet(), new BitSet());
+  public static final DiskContents EMPTY =
+      new DiskContents(new BitSet(), new BitSet(), new BitSet());
 }

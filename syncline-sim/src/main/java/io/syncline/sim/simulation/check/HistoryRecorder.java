@@ -1,33 +1,33 @@
 package io.syncline.sim.simulation.check;
 
-import java.util.BitSet;
-import io.syncline.core.Clock;
-import io.syncline.sync.protocol.ClockSkewException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import io.syncline.sim.model.EditTime;
-import io.syncline.sync.runtime.Futures;
-import java.util.HashMap;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.syncline.sim.simulation.workload.ItemEdit;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.syncline.sim.simulation.workload.Observation;
-import java.io.PrintWriter;
-import io.syncline.storage.Replica;
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Table;
+import io.syncline.sim.model.EditTime;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.StorageException;
-import java.io.StringWriter;
-import io.syncline.sync.device.SyncResult;
-import io.syncline.core.SynclineException;
-import io.syncline.core.schema.Table;
-import io.syncline.core.row.Timestamp;
+import io.syncline.sim.simulation.workload.ItemEdit;
+import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
 import io.syncline.sim.simulation.workload.TransactionGenerator;
-import io.syncline.core.row.Value;
+import io.syncline.storage.Replica;
+import io.syncline.storage.sqlite.StorageException;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.runtime.Futures;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the application's transactions and rounds on a fleet, and records them in a history. */
 public final class HistoryRecorder {
@@ -45,17 +45,27 @@ public final class HistoryRecorder {
     generator = new TransactionGenerator(fleet.getScheduler().createRandom());
   }
 
-  public History getHistory() { return history; }
+  public History getHistory() {
+    return history;
+  }
 
   /** Reads the replica of {@code site}, and records the result if it has changed. */
   public Observation observeReplica(SimulatedSite site) {
     SiteRecord record = getRecord(site);
     Replica replica = site.getReplica();
-    Observation observation = Observation.readReplica(site.getName(), fleet.getScheduler().getEpochMillis(), replica.getSchema().getVersion(), record.ownEditIds, replica.getDatabase());
+    Observation observation =
+        Observation.readReplica(
+            site.getName(),
+            fleet.getScheduler().getEpochMillis(),
+            replica.getSchema().getVersion(),
+            record.ownEditIds,
+            replica.getDatabase());
     if (record.lastObservation == null || !record.lastObservation.hasSameContents(observation)) {
       history.observations().add(observation);
       record.lastObservation = observation;
-      recordStep("%s shows v%d %s".formatted(site, observation.schemaVersion(), observation.formatEditIds()));
+      recordStep(
+          "%s shows v%d %s"
+              .formatted(site, observation.schemaVersion(), observation.formatEditIds()));
       BitSet receivedEditIds = (BitSet) observation.editIds().clone();
       receivedEditIds.andNot(record.ownEditIds);
       replicatedEditIds.or(receivedEditIds);
@@ -73,7 +83,8 @@ public final class HistoryRecorder {
     record.ownEditIds = (BitSet) record.ownEditIds.clone();
     edits.forEach(edit -> record.ownEditIds.set(edit.id()));
     recordStep(site + " commits " + edits.stream().map(ItemEdit::toString).toList());
-    Transaction transaction = new Transaction(before, edits, observeReplica(site), site.getHost().getWallOffsetMillis());
+    Transaction transaction =
+        new Transaction(before, edits, observeReplica(site), site.getHost().getWallOffsetMillis());
     history.transactions().add(transaction);
     recordClockReading(site);
     record.editIdsSinceClockStep.or(transaction.getEditIds());
@@ -86,25 +97,31 @@ public final class HistoryRecorder {
   }
 
   /** Starts a round of {@code device}, records its outcome, and returns whether it completed. */
-public CompletableFuture<Boolean> startRound(SimulatedSite device, SimulatedSite... depots) {
+  public CompletableFuture<Boolean> startRound(SimulatedSite device, SimulatedSite... depots) {
     Map<String, SiteState> statesAtStart = new HashMap<>();
     fleet.getDepots().forEach(depot -> statesAtStart.put(depot.getName(), getState(depot)));
     SiteState deviceAtStart = getState(device);
     recordStep(device + " syncs with " + List.of(depots));
-    return device.sync(depots).handle((result, failure) -> {
-      if (failure != null) {
-        recordRoundFailure(deviceAtStart, Futures.unwrapFailure(failure));
-      } else {
-        recordRound(deviceAtStart, statesAtStart.get(result.depotName()), result);
-      }
-return failure == null;
-});
+    return device
+        .sync(depots)
+        .handle(
+            (result, failure) -> {
+              if (failure != null) {
+                recordRoundFailure(deviceAtStart, Futures.unwrapFailure(failure));
+              } else {
+                recordRound(deviceAtStart, statesAtStart.get(result.depotName()), result);
+              }
+              return failure == null;
+            });
   }
 
   /** Records an exception unless it is a refusal or a network failure that Syncline reports. */
   public void recordIfUnexpected(String source, Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      boolean isExpected = cause instanceof CompletionException || cause instanceof InvalidProtocolBufferException || (cause instanceof SynclineException && !(cause instanceof StorageException));
+      boolean isExpected =
+          cause instanceof CompletionException
+              || cause instanceof InvalidProtocolBufferException
+              || (cause instanceof SynclineException && !(cause instanceof StorageException));
       if (!isExpected) {
         recordFailure(source, failure);
         return;
@@ -135,7 +152,8 @@ return failure == null;
     SiteRecord record = getRecord(site);
     BitSet unsentEditIds = (BitSet) record.ownEditIds.clone();
     unsentEditIds.andNot(replicatedEditIds);
-    return new DiskContents(record.ownEditIds, (BitSet) record.replicatedEditIds.clone(), unsentEditIds);
+    return new DiskContents(
+        record.ownEditIds, (BitSet) record.replicatedEditIds.clone(), unsentEditIds);
   }
 
   /** Records that the disk of {@code site} was replaced by a copy that holds {@code contents}. */
@@ -156,12 +174,21 @@ return failure == null;
       if (site.hasReplica()) {
         Observation observation = observeReplica(site);
         history.finalObservations().add(observation);
-        observation.editIds().stream().forEach(editId -> history.editTimes().computeIfAbsent(editId, id -> readEditTime(site.getReplica(), id)));
+        observation.editIds().stream()
+            .forEach(
+                editId ->
+                    history
+                        .editTimes()
+                        .computeIfAbsent(editId, id -> readEditTime(site.getReplica(), id)));
       }
     }
   }
 
-  private record SiteState(SimulatedSite site, int disturbanceCount, BitSet ownEditIds, @Nullable Observation observation) {}
+  private record SiteState(
+      SimulatedSite site,
+      int disturbanceCount,
+      BitSet ownEditIds,
+      @Nullable Observation observation) {}
 
   private SiteState getState(SimulatedSite site) {
     SiteRecord record = getRecord(site);
@@ -169,7 +196,8 @@ return failure == null;
   }
 
   private boolean isUndisturbed(SiteState state) {
-    return getRecord(state.site()).disturbanceCount == state.disturbanceCount() && !state.site().isStopping();
+    return getRecord(state.site()).disturbanceCount == state.disturbanceCount()
+        && !state.site().isStopping();
   }
 
   private void recordRound(SiteState device, @Nullable SiteState depot, SyncResult result) {
@@ -180,15 +208,27 @@ return failure == null;
     recordClockReading(device.site());
     getRecord(depot.site()).replicatedEditIds.or(device.ownEditIds());
     if (depot.observation() != null) {
-      history.rounds().add(new Round(depot.observation(), observeReplica(device.site()), device.site().getReplica().getSchema().getPin().orElse(Integer.MAX_VALUE),
-          device.site().getHost().getWallOffsetMillis() - depot.site().getHost().getWallOffsetMillis(), result.pullProblem() != null, result.isSnapshotLoaded()));
+      history
+          .rounds()
+          .add(
+              new Round(
+                  depot.observation(),
+                  observeReplica(device.site()),
+                  device.site().getReplica().getSchema().getPin().orElse(Integer.MAX_VALUE),
+                  device.site().getHost().getWallOffsetMillis()
+                      - depot.site().getHost().getWallOffsetMillis(),
+                  result.pullProblem() != null,
+                  result.isSnapshotLoaded()));
     }
   }
 
   private void recordRoundFailure(SiteState device, RuntimeException failure) {
     fleet.getScheduler().getTrace().recordNote(device.site() + " fails its round: " + failure);
     recordIfUnexpected("a round of " + device.site(), failure);
-    if (failure instanceof ClockSkewException refusal && refusal.isPeerVerified() && isUndisturbed(device) && device.site().getHost().getWallOffsetMillis() > MIN_EVIDENT_ERROR_MILLIS) {
+    if (failure instanceof ClockSkewException refusal
+        && refusal.isPeerVerified()
+        && isUndisturbed(device)
+        && device.site().getHost().getWallOffsetMillis() > MIN_EVIDENT_ERROR_MILLIS) {
       SiteRecord record = getRecord(device.site());
       record.isClockRefused = true;
       history.observedErrorEditIds().or(record.editIdsSinceClockStep);
@@ -209,8 +249,13 @@ return failure == null;
   /** Returns null while the edit is unsealed. */
   private static @Nullable EditTime readEditTime(Replica replica, int editId) {
     Table table = replica.getSchema().getCatalog().findLiveTable("marker").orElseThrow();
-    Timestamp time = replica.readRowState(table.getId(), RowKey.of(table, List.of(Value.ofInteger(editId)))).insertTime();
-    return time == null || time.equals(Timestamp.ZERO) ? null : new EditTime(time.clock(), time.siteId());
+    Timestamp time =
+        replica
+            .readRowState(table.getId(), RowKey.of(table, List.of(Value.ofInteger(editId))))
+            .insertTime();
+    return time == null || time.equals(Timestamp.ZERO)
+        ? null
+        : new EditTime(time.clock(), time.siteId());
   }
 
   private SiteRecord getRecord(SimulatedSite site) {

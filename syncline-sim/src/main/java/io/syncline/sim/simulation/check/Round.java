@@ -16,7 +16,8 @@ public record Round(
     Observation deviceAtEnd,
     int maxSchemaVersion,
     long clockLeadMillis,
-    boolean hasPullProblem, boolean isSnapshotLoaded) {
+    boolean hasPullProblem,
+    boolean isSnapshotLoaded) {
   @Override
   public String toString() {
     return "the round of " + deviceAtEnd + " with " + depotAtStart;

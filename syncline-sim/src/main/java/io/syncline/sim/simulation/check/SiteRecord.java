@@ -1,11 +1,11 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.sim.simulation.workload.Observation;
+import io.syncline.sim.simulation.workload.Transaction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.syncline.sim.simulation.workload.Observation;
-import io.syncline.sim.simulation.workload.Transaction;
 
 /** What the recorder knows about one host. */
 final class SiteRecord {

@@ -1,18 +1,23 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.ArrayList;
-import io.syncline.sync.site.Backup;
 import io.syncline.sim.simulation.check.DiskContents;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.site.Backup;
+import io.syncline.sync.site.Site;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.sync.site.Site;
 
 /** Copies of sites, made with {@code syncline backup} or as images of the file system. */
 final class Backups {
-  record Copy(SimulatedSite source, Path path, boolean isArchive, DiskContents contents, boolean hadClockFault) {}
+  record Copy(
+      SimulatedSite source,
+      Path path,
+      boolean isArchive,
+      DiskContents contents,
+      boolean hadClockFault) {}
 
   private final FaultContext context;
   private final List<Copy> copies = new ArrayList<>();
@@ -31,9 +36,16 @@ final class Backups {
   Copy createCopy(SimulatedSite site, boolean prefersArchive) {
     Path path = context.fleet.getRootDirectory().resolve("backup-" + copies.size());
     context.recordStep("copy " + site + " to " + path.getFileName());
-    boolean hadClockFault = context.recorder.getHistory().clockFaultHosts().contains(site.getName());
+    boolean hadClockFault =
+        context.recorder.getHistory().clockFaultHosts().contains(site.getName());
     Optional<Site> openSite = site.findSite().filter(unused -> prefersArchive);
-    Copy copy = new Copy(site, path, openSite.isPresent(), context.recorder.getDiskContents(site), hadClockFault);
+    Copy copy =
+        new Copy(
+            site,
+            path,
+            openSite.isPresent(),
+            context.recorder.getDiskContents(site),
+            hadClockFault);
     if (openSite.isPresent()) {
       try (Site secondProcess = Site.open(site.getDirectory(), site.getHost())) {
         Backup.create(secondProcess, path);

@@ -1,11 +1,11 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.function.BooleanSupplier;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
+import java.util.function.BooleanSupplier;
 
 /** Steps of wall clocks. At most one depot is wrong at a time, and only among three or more. */
 final class ClockFaults implements FaultGroup {
@@ -22,7 +22,13 @@ final class ClockFaults implements FaultGroup {
 
   @Override
   public Map<Fault, BooleanSupplier> getInjectors() {
-    return Map.of(Fault.DEVICE_CLOCK_STEP, () -> context.applyToSite(site -> !site.isDepot() && hasRightClock(site), this::stepDeviceClock), Fault.DEPOT_CLOCK_STEP, this::stepDepotClock);
+    return Map.of(
+        Fault.DEVICE_CLOCK_STEP,
+        () ->
+            context.applyToSite(
+                site -> !site.isDepot() && hasRightClock(site), this::stepDeviceClock),
+        Fault.DEPOT_CLOCK_STEP,
+        this::stepDepotClock);
   }
 
   @Override
@@ -36,11 +42,16 @@ final class ClockFaults implements FaultGroup {
 
   private void stepDeviceClock(SimulatedSite device) {
     boolean isTolerated = context.random.nextInt(4) == 0;
-    setOffset(device, isTolerated ? context.random.nextLong(-MAX_TOLERATED_ERROR_MILLIS, MAX_TOLERATED_ERROR_MILLIS) : drawLargeOffset());
+    setOffset(
+        device,
+        isTolerated
+            ? context.random.nextLong(-MAX_TOLERATED_ERROR_MILLIS, MAX_TOLERATED_ERROR_MILLIS)
+            : drawLargeOffset());
   }
 
   private boolean stepDepotClock() {
-    List<SimulatedSite> depots = context.fleet.getDepots().stream().filter(context::isMember).toList();
+    List<SimulatedSite> depots =
+        context.fleet.getDepots().stream().filter(context::isMember).toList();
     if (depots.size() < MIN_DEPOT_COUNT || !depots.stream().allMatch(ClockFaults::hasRightClock)) {
       return false;
     }
@@ -52,7 +63,9 @@ final class ClockFaults implements FaultGroup {
   private long drawLargeOffset() {
     long nowMillis = context.fleet.getScheduler().getEpochMillis();
     long errorMillis = context.random.nextLong(HOUR_MILLIS / 6, 3 * HOUR_MILLIS);
-    boolean isYear2099Unused = context.fleet.getSites().stream().allMatch(site -> site.getHost().getEpochMillis() < YEAR_2099_MILLIS);
+    boolean isYear2099Unused =
+        context.fleet.getSites().stream()
+            .allMatch(site -> site.getHost().getEpochMillis() < YEAR_2099_MILLIS);
     return switch (context.random.nextInt(8)) {
       case 0 -> -nowMillis;
       case 1 -> isYear2099Unused ? YEAR_2099_MILLIS - nowMillis : errorMillis;

@@ -1,20 +1,26 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.BitSet;
-import java.util.function.BooleanSupplier;
 import io.syncline.sim.simulation.check.DiskContents;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.security.Role;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import io.syncline.sync.security.Role;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
 
 /** Restored, cloned and emptied disks. They are permanent; the sites restart like crashed ones. */
 final class DiskFaults implements FaultGroup {
   private static final int MAX_SITE_COUNT = 12;
-  private static final List<List<String>> LOST_FILE_SETS = List.of(List.of("data.db", "log.db", "control.db", "identity"), List.of("data.db", "log.db", "control.db"), List.of("data.db", "log.db"), List.of("data.db"), List.of("log.db"));
+  private static final List<List<String>> LOST_FILE_SETS =
+      List.of(
+          List.of("data.db", "log.db", "control.db", "identity"),
+          List.of("data.db", "log.db", "control.db"),
+          List.of("data.db", "log.db"),
+          List.of("data.db"),
+          List.of("log.db"));
 
   private final FaultContext context;
   private final Backups backups;
@@ -28,9 +34,14 @@ final class DiskFaults implements FaultGroup {
   public Map<Fault, BooleanSupplier> getInjectors() {
     return Map.of(
         Fault.DEVICE_RESTORE, () -> restoreSite(this::isDevice),
-        Fault.DEPOT_RESTORE, () -> context.canLoseDepot() && restoreSite(DiskFaults::isOrdinaryDepot),
-        Fault.HEADQUARTERS_RESTORE, () -> context.canLoseDepot() && restoreSite(context.fleet.getHeadquarters()::equals),
-        Fault.EMPTIED_DEPOT, () -> context.canLoseDepot() && context.applyToSite(DiskFaults::isOrdinaryDepot, this::emptyDepot),
+        Fault.DEPOT_RESTORE,
+            () -> context.canLoseDepot() && restoreSite(DiskFaults::isOrdinaryDepot),
+        Fault.HEADQUARTERS_RESTORE,
+            () -> context.canLoseDepot() && restoreSite(context.fleet.getHeadquarters()::equals),
+        Fault.EMPTIED_DEPOT,
+            () ->
+                context.canLoseDepot()
+                    && context.applyToSite(DiskFaults::isOrdinaryDepot, this::emptyDepot),
         Fault.DEVICE_CLONE, () -> cloneDevice().isPresent(),
         Fault.IMPERSONATION, this::addImpersonator);
   }
@@ -65,17 +76,33 @@ final class DiskFaults implements FaultGroup {
       DurableFiles.deleteRecursively(depot.getDirectory());
     }
     for (String name : lostFiles) {
-      List.of("", "-wal", "-shm").forEach(suffix -> DurableFiles.deleteRecursively(depot.getDirectory().resolve(name + suffix)));
+      List.of("", "-wal", "-shm")
+          .forEach(
+              suffix ->
+                  DurableFiles.deleteRecursively(depot.getDirectory().resolve(name + suffix)));
     }
     depot.forgetUnsyncedWrites();
-    BitSet ownEditIds = lostFiles.contains("data.db") ? new BitSet() : context.recorder.getDiskContents(depot).ownEditIds();
-    context.recorder.recordDiskReplacement(depot, new DiskContents(ownEditIds, new BitSet(), new BitSet()));
+    BitSet ownEditIds =
+        lostFiles.contains("data.db")
+            ? new BitSet()
+            : context.recorder.getDiskContents(depot).ownEditIds();
+    context.recorder.recordDiskReplacement(
+        depot, new DiskContents(ownEditIds, new BitSet(), new BitSet()));
     context.recordDepotLoss(depot);
   }
 
   private Optional<SimulatedSite> cloneDevice() {
-    return context.chooseSite(site -> isDevice(site) && site.hasReplica() && context.fleet.getSites().size() < MAX_SITE_COUNT)
-        .map(device -> backups.chooseCopy(device).orElseGet(() -> backups.createCopy(device, context.random.nextBoolean())))
+    return context
+        .chooseSite(
+            site ->
+                isDevice(site)
+                    && site.hasReplica()
+                    && context.fleet.getSites().size() < MAX_SITE_COUNT)
+        .map(
+            device ->
+                backups
+                    .chooseCopy(device)
+                    .orElseGet(() -> backups.createCopy(device, context.random.nextBoolean())))
         .map(backups::addClone);
   }
 
@@ -85,13 +112,21 @@ final class DiskFaults implements FaultGroup {
       return false;
     }
     SimulatedSite clone = cloneDevice().orElse(null);
-    return clone != null && context.applyToSite(
-        site -> isDevice(site) && !site.getCredentials().getIdentity().equals(clone.getCredentials().getIdentity()),
-        other -> {
-          context.recordStep(clone + " connects as " + other);
-          context.impersonators.add(clone);
-          context.fleet.getNetwork().substituteCredentials(clone.getName(), other.getCredentials().credentials());
-        });
+    return clone != null
+        && context.applyToSite(
+            site ->
+                isDevice(site)
+                    && !site.getCredentials()
+                        .getIdentity()
+                        .equals(clone.getCredentials().getIdentity()),
+            other -> {
+              context.recordStep(clone + " connects as " + other);
+              context.impersonators.add(clone);
+              context
+                  .fleet
+                  .getNetwork()
+                  .substituteCredentials(clone.getName(), other.getCredentials().credentials());
+            });
   }
 
   private boolean isDevice(SimulatedSite site) {

@@ -1,19 +1,19 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.syncline.sim.simulation.fleet.CrashKind;
-import io.syncline.sync.runtime.Futures;
-import java.util.HashSet;
 import io.syncline.sim.simulation.check.HistoryRecorder;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
-import java.util.Set;
+import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.runtime.Futures;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 
 /** What the fault groups share: the fleet, the sites that have left it, and the loss budget. */
 final class FaultContext {
@@ -54,9 +54,13 @@ final class FaultContext {
     return revokedSiteNames.contains(site.getCredentials().getIdentity().name());
   }
 
-  boolean canLoseDepot() { return depotLossCount < toleratedLossCount; }
+  boolean canLoseDepot() {
+    return depotLossCount < toleratedLossCount;
+  }
 
-  int getDepotLossCount() { return depotLossCount; }
+  int getDepotLossCount() {
+    return depotLossCount;
+  }
 
   void recordDepotLoss(SimulatedSite depot) {
     depotLossCount++;
@@ -69,7 +73,10 @@ final class FaultContext {
   }
 
   Optional<SimulatedSite> chooseSite(Predicate<SimulatedSite> filter) {
-    List<SimulatedSite> sites = fleet.getSites().stream().filter(site -> !destroyedSites.contains(site) && filter.test(site)).toList();
+    List<SimulatedSite> sites =
+        fleet.getSites().stream()
+            .filter(site -> !destroyedSites.contains(site) && filter.test(site))
+            .toList();
     return sites.isEmpty() ? Optional.empty() : Optional.of(chooseElement(sites));
   }
 
@@ -97,10 +104,13 @@ final class FaultContext {
   /** Records the outcome of an operation that is allowed to fail with a clear error. */
   void observeOperation(String description, CompletableFuture<?> operation) {
     recordStep(description);
-    Futures.handleOutcome(operation, result -> recordStep(description + ": done"), failure -> {
-      fleet.getScheduler().getTrace().recordNote(description + ": " + failure);
-      recorder.recordIfUnexpected(description, failure);
-    });
+    Futures.handleOutcome(
+        operation,
+        result -> recordStep(description + ": done"),
+        failure -> {
+          fleet.getScheduler().getTrace().recordNote(description + ": " + failure);
+          recorder.recordIfUnexpected(description, failure);
+        });
   }
 
   void recordStep(String description) {

@@ -1,7 +1,7 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.function.BooleanSupplier;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Related faults, and the state that undoing them needs. */
 interface FaultGroup {

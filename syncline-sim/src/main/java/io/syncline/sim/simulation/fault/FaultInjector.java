@@ -1,14 +1,14 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.function.BooleanSupplier;
-import java.util.EnumMap;
 import io.syncline.sim.simulation.check.HistoryRecorder;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import io.syncline.sim.simulation.fleet.SimulatedFleet;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
 
 /** Injects and ends the faults of one run. */
 public final class FaultInjector {
@@ -21,7 +21,14 @@ public final class FaultInjector {
     context = new FaultContext(fleet, recorder);
     Backups backups = new Backups(context);
     membership = new MembershipFaults(context);
-    groups = List.of(new NetworkFaults(context), new ProcessFaults(context), new ClockFaults(context), new DiskFaults(context, backups), new SchemaFaults(context, backups), membership);
+    groups =
+        List.of(
+            new NetworkFaults(context),
+            new ProcessFaults(context),
+            new ClockFaults(context),
+            new DiskFaults(context, backups),
+            new SchemaFaults(context, backups),
+            membership);
     groups.forEach(group -> injectors.putAll(group.getInjectors()));
   }
 
@@ -39,10 +46,14 @@ public final class FaultInjector {
 
   /** Commits a transaction on a random site that passes {@code filter}. */
   public void commitTransaction(Predicate<SimulatedSite> filter) {
-    context.applyToSite(filter.and(site -> site.hasReplica() && !site.getHost().isPaused()), site -> membership.classifyTransaction(site, context.recorder.commitTransaction(site)));
+    context.applyToSite(
+        filter.and(site -> site.hasReplica() && !site.getHost().isPaused()),
+        site -> membership.classifyTransaction(site, context.recorder.commitTransaction(site)));
   }
 
-  /** Returns the sites that must converge: those that are not revoked, destroyed or impersonating. */
+  /**
+   * Returns the sites that must converge: those that are not revoked, destroyed or impersonating.
+   */
   public List<SimulatedSite> getMembers() {
     return context.fleet.getSites().stream().filter(context::isMember).toList();
   }

@@ -1,17 +1,17 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.BitSet;
-import java.util.function.BooleanSupplier;
-import java.util.HashSet;
-import io.syncline.sync.site.Headquarters;
 import io.syncline.sim.simulation.check.History;
-import java.util.Map;
-import io.syncline.sync.security.Role;
-import java.util.Set;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.sync.site.Site;
 import io.syncline.sim.simulation.workload.Transaction;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.Site;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** New sites, revoked devices and destroyed depots. */
 final class MembershipFaults implements FaultGroup {
@@ -36,8 +36,18 @@ final class MembershipFaults implements FaultGroup {
   public Map<Fault, BooleanSupplier> getInjectors() {
     return Map.of(
         Fault.JOIN, this::enrollSite,
-        Fault.DEVICE_REVOCATION, () -> context.revokedSiteNames.isEmpty() && fleet.getHeadquarters().isRunning() && context.applyToSite(site -> !site.isDepot(), this::revokeSite),
-        Fault.DESTROYED_DEPOT, () -> context.canLoseDepot() && fleet.getHeadquarters().isRunning() && context.applyToSite(site -> site.getCredentials().getIdentity().role() == Role.DEPOT, this::destroyDepot));
+        Fault.DEVICE_REVOCATION,
+            () ->
+                context.revokedSiteNames.isEmpty()
+                    && fleet.getHeadquarters().isRunning()
+                    && context.applyToSite(site -> !site.isDepot(), this::revokeSite),
+        Fault.DESTROYED_DEPOT,
+            () ->
+                context.canLoseDepot()
+                    && fleet.getHeadquarters().isRunning()
+                    && context.applyToSite(
+                        site -> site.getCredentials().getIdentity().role() == Role.DEPOT,
+                        this::destroyDepot));
   }
 
   /** An operator repeats a revocation that failed or that a restore has undone. */
@@ -45,7 +55,10 @@ final class MembershipFaults implements FaultGroup {
   public void endFaults(double probability) {
     Site headquarters = fleet.getHeadquarters().findSite().orElse(null);
     for (SimulatedSite site : fleet.getSites()) {
-      if (headquarters != null && context.isRevoked(site) && !knowsRevocation(headquarters, site) && context.drawOutcome(probability)) {
+      if (headquarters != null
+          && context.isRevoked(site)
+          && !knowsRevocation(headquarters, site)
+          && context.drawOutcome(probability)) {
         revokeSite(site);
       }
     }
@@ -66,7 +79,10 @@ final class MembershipFaults implements FaultGroup {
         revokedEditIds.or(transaction.getEditIds());
         history.unauthorizedEditIds().or(transaction.getEditIds());
       } else {
-        history.confidentialEditIds().computeIfAbsent(site.getName(), name -> new BitSet()).or(transaction.getEditIds());
+        history
+            .confidentialEditIds()
+            .computeIfAbsent(site.getName(), name -> new BitSet())
+            .or(transaction.getEditIds());
       }
     }
   }
@@ -82,23 +98,36 @@ final class MembershipFaults implements FaultGroup {
   }
 
   private boolean isRevocationEnforced(SimulatedSite site) {
-    if (context.isRevoked(site) && fleet.getDepots().stream().filter(context::isMember).allMatch(depot -> depot.findSite().filter(open -> knowsRevocation(open, site)).isPresent())) {
+    if (context.isRevoked(site)
+        && fleet.getDepots().stream()
+            .filter(context::isMember)
+            .allMatch(
+                depot ->
+                    depot.findSite().filter(open -> knowsRevocation(open, site)).isPresent())) {
       enforcedSiteNames.add(site.getName());
     }
     return enforcedSiteNames.contains(site.getName());
   }
 
   private static boolean knowsRevocation(Site observer, SimulatedSite site) {
-    return observer.getControlStore().getView().isRevoked(site.getCredentials().getIdentity().siteId());
+    return observer
+        .getControlStore()
+        .getView()
+        .isRevoked(site.getCredentials().getIdentity().siteId());
   }
 
   private boolean enrollSite() {
-    if (joinCount == MAX_JOIN_COUNT || !fleet.getHeadquarters().isRunning() || !context.canPublish()) {
+    if (joinCount == MAX_JOIN_COUNT
+        || !fleet.getHeadquarters().isRunning()
+        || !context.canPublish()) {
       return false;
     }
-    Role role = context.random.nextInt(3) == 0 && fleet.getDepots().size() > 1 ? Role.DEPOT : Role.DEVICE;
+    Role role =
+        context.random.nextInt(3) == 0 && fleet.getDepots().size() > 1 ? Role.DEPOT : Role.DEVICE;
     String name = "new-" + role + ++joinCount;
-    context.observeOperation("enrol " + name, fleet.enrollSite(name, role).thenAccept(credentials -> fleet.addHost(name, credentials)));
+    context.observeOperation(
+        "enrol " + name,
+        fleet.enrollSite(name, role).thenAccept(credentials -> fleet.addHost(name, credentials)));
     return true;
   }
 
@@ -113,6 +142,10 @@ final class MembershipFaults implements FaultGroup {
   private void revokeSite(SimulatedSite site) {
     String name = site.getCredentials().getIdentity().name();
     context.revokedSiteNames.add(name);
-    context.observeOperation("revoke " + name, fleet.getHeadquarters().callSite((environment, open) -> new Headquarters(environment, open).revokeSite(name)));
+    context.observeOperation(
+        "revoke " + name,
+        fleet
+            .getHeadquarters()
+            .callSite((environment, open) -> new Headquarters(environment, open).revokeSite(name)));
   }
 }

@@ -1,22 +1,23 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.List;
-import java.util.Map;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.NetworkSettings;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Partitions, resets, delays and a defective peer. A connection never duplicates a frame; lost
  * acknowledgements and failover make the nodes deliver batches more than once.
  */
 final class NetworkFaults implements FaultGroup {
-  private static final List<NetworkSettings> SLOW_NETWORKS = List.of(
-      new NetworkSettings(100_000, 600_000, 1_000_000, 64 << 10),
-      new NetworkSettings(1_000, 300_000, 50_000, 256),
-      new NetworkSettings(100, 1_000, 200_000, 64));
+  private static final List<NetworkSettings> SLOW_NETWORKS =
+      List.of(
+          new NetworkSettings(100_000, 600_000, 1_000_000, 64 << 10),
+          new NetworkSettings(1_000, 300_000, 50_000, 256),
+          new NetworkSettings(100, 1_000, 200_000, 64));
 
   private final FaultContext context;
   private final SimulatedNetwork network;
@@ -32,9 +33,11 @@ final class NetworkFaults implements FaultGroup {
     return Map.of(
         Fault.PARTITION, () -> partitionSites(false),
         Fault.ONE_WAY_PARTITION, () -> partitionSites(true),
-        Fault.CONNECTION_RESET, () -> context.applyToSite(SimulatedSite::isRunning, this::resetConnections),
+        Fault.CONNECTION_RESET,
+            () -> context.applyToSite(SimulatedSite::isRunning, this::resetConnections),
         Fault.NETWORK_DELAY, this::slowNetwork,
-        Fault.MALFORMED_FRAMES, () -> context.applyToSite(site -> !site.isDepot(), this::corruptFrames));
+        Fault.MALFORMED_FRAMES,
+            () -> context.applyToSite(site -> !site.isDepot(), this::corruptFrames));
   }
 
   @Override
@@ -51,7 +54,10 @@ final class NetworkFaults implements FaultGroup {
   private boolean partitionSites(boolean isOneWay) {
     List<SimulatedSite> sources = new ArrayList<>();
     List<SimulatedSite> destinations = new ArrayList<>();
-    context.fleet.getSites().forEach(site -> (context.random.nextBoolean() ? sources : destinations).add(site));
+    context
+        .fleet
+        .getSites()
+        .forEach(site -> (context.random.nextBoolean() ? sources : destinations).add(site));
     context.recordStep("partition " + sources + (isOneWay ? " -> " : " <-> ") + destinations);
     for (SimulatedSite source : sources) {
       for (SimulatedSite destination : destinations) {

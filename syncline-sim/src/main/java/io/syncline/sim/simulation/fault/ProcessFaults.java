@@ -1,17 +1,18 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.function.BooleanSupplier;
 import io.syncline.sim.simulation.fleet.CrashKind;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
+import java.util.function.BooleanSupplier;
 
 /** Crashes and pauses. Ending them restarts every site that is down, for whatever reason. */
 final class ProcessFaults implements FaultGroup {
   private static final int MAX_COMMITS_UNTIL_CRASH = 12;
   private static final int MAX_ABSENCE_COUNT = 2;
-  private static final List<Duration> ABSENCES = List.of(Duration.ofMinutes(10), Duration.ofHours(3), Duration.ofDays(1), Duration.ofDays(36));
+  private static final List<Duration> ABSENCES =
+      List.of(Duration.ofMinutes(10), Duration.ofHours(3), Duration.ofDays(1), Duration.ofDays(36));
 
   private final FaultContext context;
   private int absenceCount;
@@ -23,9 +24,16 @@ final class ProcessFaults implements FaultGroup {
   @Override
   public Map<Fault, BooleanSupplier> getInjectors() {
     return Map.of(
-        Fault.KILL, () -> context.applyToSite(SimulatedSite::isRunning, site -> crashSite(site, CrashKind.KILL)),
-        Fault.POWER_LOSS, () -> context.applyToSite(SimulatedSite::isRunning, site -> crashSite(site, CrashKind.POWER_LOSS)),
-        Fault.CRASH_BETWEEN_COMMITS, () -> context.applyToSite(SimulatedSite::isRunning, this::armCrash),
+        Fault.KILL,
+            () ->
+                context.applyToSite(
+                    SimulatedSite::isRunning, site -> crashSite(site, CrashKind.KILL)),
+        Fault.POWER_LOSS,
+            () ->
+                context.applyToSite(
+                    SimulatedSite::isRunning, site -> crashSite(site, CrashKind.POWER_LOSS)),
+        Fault.CRASH_BETWEEN_COMMITS,
+            () -> context.applyToSite(SimulatedSite::isRunning, this::armCrash),
         Fault.PAUSE, () -> context.applyToSite(SimulatedSite::isRunning, this::pauseSite),
         Fault.LONG_ABSENCE, this::pauseFleet);
   }
@@ -39,7 +47,9 @@ final class ProcessFaults implements FaultGroup {
       if (site.getHost().isPaused() && context.drawOutcome(2 * probability)) {
         resumeSite(site);
       }
-      if (site.isDown() && !context.destroyedSites.contains(site) && context.drawOutcome(3 * probability)) {
+      if (site.isDown()
+          && !context.destroyedSites.contains(site)
+          && context.drawOutcome(3 * probability)) {
         context.observeOperation(site + " starts", site.start());
       }
     }
@@ -71,7 +81,6 @@ final class ProcessFaults implements FaultGroup {
     }
   }
 
-  
   private boolean pauseFleet() {
     if (++absenceCount > MAX_ABSENCE_COUNT) {
       return false;

@@ -1,20 +1,20 @@
 package io.syncline.sim.simulation.fault;
 
-import java.util.function.BooleanSupplier;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.ItemColumn;
-import java.util.Map;
 import io.syncline.sim.simulation.workload.MigrationGenerator;
-import java.util.Optional;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.sim.simulation.fleet.SimulatedSite;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Migrations, also from a stale clone of headquarters, and pins. */
 final class SchemaFaults implements FaultGroup {
   private final FaultContext context;
   private final Backups backups;
   private final MigrationGenerator generator;
-  
+
   private boolean isHeadquartersCloned;
 
   SchemaFaults(FaultContext context, Backups backups) {
@@ -28,18 +28,22 @@ final class SchemaFaults implements FaultGroup {
     return Map.of(
         Fault.MIGRATION, this::publishFromHeadquarters,
         Fault.HEADQUARTERS_CLONE, this::publishFromClone,
-        Fault.PIN, () -> context.applyToSite(site -> !site.isDepot() && site.hasReplica(), this::pinDevice));
+        Fault.PIN,
+            () ->
+                context.applyToSite(site -> !site.isDepot() && site.hasReplica(), this::pinDevice));
   }
 
-  
   @Override
   public void endFaults(double probability) {
-    for (SimulatedSite device : context.fleet.getSites()) { if (!device.isDepot() && context.drawOutcome(probability) && device.hasReplica() && device.getReplica().getSchema().getPin().isPresent()) {
+    for (SimulatedSite device : context.fleet.getSites()) {
+      if (!device.isDepot()
+          && context.drawOutcome(probability)
+          && device.hasReplica()
+          && device.getReplica().getSchema().getPin().isPresent()) {
         context.recordStep("unpin " + device);
         Replica replica = device.getReplica();
         replica.getDatabase().runInTransaction(replica.getSchema()::clearPin);
         context.recorder.recordDisturbance(device);
-        
       }
     }
   }
@@ -50,7 +54,6 @@ final class SchemaFaults implements FaultGroup {
     context.recordStep("pin " + device + " to version " + version);
     schema.setPin(version);
     context.recorder.recordDisturbance(device);
-    
   }
 
   private boolean publishFromHeadquarters() {
@@ -58,14 +61,19 @@ final class SchemaFaults implements FaultGroup {
     if (!context.canPublish() || !headquarters.isRunning()) {
       return false;
     }
-    context.observeOperation("publish a migration", context.fleet.publishMigration(headquarters, this::generateMigration));
+    context.observeOperation(
+        "publish a migration",
+        context.fleet.publishMigration(headquarters, this::generateMigration));
     return true;
   }
 
   /** The clone does not serve; it only runs the command, concurrently with the original. */
   private boolean publishFromClone() {
     SimulatedSite headquarters = context.fleet.getHeadquarters();
-    if (isHeadquartersCloned || context.getDepotLossCount() > 0 || context.fleet.getDepots().size() < 2 || !headquarters.hasReplica()) {
+    if (isHeadquartersCloned
+        || context.getDepotLossCount() > 0
+        || context.fleet.getDepots().size() < 2
+        || !headquarters.hasReplica()) {
       return false;
     }
     Optional<Backups.Copy> copy = backups.chooseCopy(headquarters);
@@ -78,7 +86,9 @@ final class SchemaFaults implements FaultGroup {
     SimulatedSite clone = backups.addClone(copy.get());
     context.destroyedSites.add(clone);
     context.observeOperation(clone + " starts", clone.startWithoutServing());
-    context.observeOperation("publish a migration from " + clone, context.fleet.publishMigration(clone, this::generateMigration));
+    context.observeOperation(
+        "publish a migration from " + clone,
+        context.fleet.publishMigration(clone, this::generateMigration));
     return publishFromHeadquarters();
   }
 

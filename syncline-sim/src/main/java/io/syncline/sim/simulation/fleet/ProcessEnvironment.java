@@ -1,32 +1,55 @@
 package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.Clock;
+import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.storage.sqlite.CommitObserver;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
-import java.util.concurrent.Executor;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
-import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sync.runtime.Transport;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 
-/**
- * A simulated environment as one site's process receives it: the clock also observes commits.
- */
-record ProcessEnvironment(SimulatedEnvironment delegate, CommitObserver observer) implements Environment, Clock, CommitObserver {
-  @Override public Clock getClock() { return this; }
+/** A simulated environment as one site's process receives it: the clock also observes commits. */
+record ProcessEnvironment(SimulatedEnvironment delegate, CommitObserver observer)
+    implements Environment, Clock, CommitObserver {
+  @Override
+  public Clock getClock() {
+    return this;
+  }
 
-  @Override public RandomGenerator getRandom() { return delegate.getRandom(); }
+  @Override
+  public RandomGenerator getRandom() {
+    return delegate.getRandom();
+  }
 
-  @Override public EventLoop getEventLoop() { return delegate.getEventLoop(); }
+  @Override
+  public EventLoop getEventLoop() {
+    return delegate.getEventLoop();
+  }
 
-  @Override public Transport getTransport() { return delegate.getTransport(); }
+  @Override
+  public Transport getTransport() {
+    return delegate.getTransport();
+  }
 
-  @Override public Executor createSerialExecutor(String name) { return delegate.createSerialExecutor(name); }
+  @Override
+  public Executor createSerialExecutor(String name) {
+    return delegate.createSerialExecutor(name);
+  }
 
-  @Override public long getEpochMillis() { return delegate.getClock().getEpochMillis(); }
+  @Override
+  public long getEpochMillis() {
+    return delegate.getClock().getEpochMillis();
+  }
 
-  @Override public long getMonotonicNanos() { return delegate.getClock().getMonotonicNanos(); }
+  @Override
+  public long getMonotonicNanos() {
+    return delegate.getClock().getMonotonicNanos();
+  }
 
-  @Override public void onCommit(Path file, boolean isDurable) { observer.onCommit(file, isDurable); }
+  @Override
+  public void onCommit(Path file, boolean isDurable) {
+    observer.onCommit(file, isDurable);
+  }
 }

@@ -2,18 +2,18 @@ package io.syncline.sim.simulation.fleet;
 
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
 import java.util.Set;
-import java.nio.file.StandardOpenOption;
-import java.io.UncheckedIOException;
+import java.util.random.RandomGenerator;
 
 /**
  * A site's real directory, and the knowledge of which SQLite commits in it were not fsynced.
@@ -48,25 +48,30 @@ final class SimulatedDisk {
   /** A transaction that changed nothing wrote no frame, and neither fsyncs nor can be lost. */
   void recordCommit(Path databaseFile, boolean isDurable) {
     try {
-      WalIndex.readIndex(databaseFile).ifPresent(index -> {
-        CommitFrame commit = new CommitFrame(databaseFile, index.salt(), index.frameCount());
-        if (commit.equals(lastCommits.put(databaseFile, commit))) {
-          return;
-        }
-        if (isDurable) {
-          unsyncedCommits.removeIf(earlier -> earlier.databaseFile().equals(databaseFile));
-        } else {
-          unsyncedCommits.add(commit);
-        }
-      });
+      WalIndex.readIndex(databaseFile)
+          .ifPresent(
+              index -> {
+                CommitFrame commit =
+                    new CommitFrame(databaseFile, index.salt(), index.frameCount());
+                if (commit.equals(lastCommits.put(databaseFile, commit))) {
+                  return;
+                }
+                if (isDurable) {
+                  unsyncedCommits.removeIf(earlier -> earlier.databaseFile().equals(databaseFile));
+                } else {
+                  unsyncedCommits.add(commit);
+                }
+              });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  void forgetUnsyncedWrites() { unsyncedCommits.clear(); }
+  void forgetUnsyncedWrites() {
+    unsyncedCommits.clear();
+  }
 
-/** Copies the files as a crash at this instant would leave them. */
+  /** Copies the files as a crash at this instant would leave them. */
   void writeImage(Path imageDirectory, boolean losesUnsyncedWrites) {
     try {
       copyDirectory(directory, imageDirectory);
@@ -116,14 +121,19 @@ final class SimulatedDisk {
     if (index == null || !Files.exists(walCopy)) {
       return;
     }
-    try (FileChannel wal = FileChannel.open(walCopy, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+    try (FileChannel wal =
+        FileChannel.open(walCopy, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       int syncedFrameCount = index.frameCount();
       while (syncedFrameCount > index.checkpointedFrameCount()
-          && (!index.isCommitFrame(wal, syncedFrameCount) || unsyncedCommits.contains(new CommitFrame(databaseFile, index.salt(), syncedFrameCount)))) {
+          && (!index.isCommitFrame(wal, syncedFrameCount)
+              || unsyncedCommits.contains(
+                  new CommitFrame(databaseFile, index.salt(), syncedFrameCount)))) {
         syncedFrameCount--;
       }
-      double keptFraction = Math.max(0, random.nextDouble(-1, 1)); // Half the time, nothing is kept.
-      int keptFrameCount = syncedFrameCount + (int) (keptFraction * (index.frameCount() - syncedFrameCount + 1));
+      double keptFraction =
+          Math.max(0, random.nextDouble(-1, 1)); // Half the time, nothing is kept.
+      int keptFrameCount =
+          syncedFrameCount + (int) (keptFraction * (index.frameCount() - syncedFrameCount + 1));
       for (int frameNumber = keptFrameCount + 1; frameNumber <= index.frameCount(); frameNumber++) {
         lostCommitCount += index.isCommitFrame(wal, frameNumber) ? 1 : 0;
       }
@@ -132,7 +142,9 @@ final class SimulatedDisk {
   }
 
   private static List<Path> listFilesExceptMarker(Path directory) throws IOException {
-    return DurableFiles.listDirectory(directory).stream().filter(file -> !file.endsWith(ControlStore.MARKER_FILE_NAME)).toList();
+    return DurableFiles.listDirectory(directory).stream()
+        .filter(file -> !file.endsWith(ControlStore.MARKER_FILE_NAME))
+        .toList();
   }
 
   /** Omits WAL indexes, which SQLite rebuilds. */

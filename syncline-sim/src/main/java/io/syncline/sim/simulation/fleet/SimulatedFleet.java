@@ -1,28 +1,28 @@
 package io.syncline.sim.simulation.fleet;
 
-import io.syncline.sync.runtime.Address;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import io.syncline.sync.security.CredentialsFile;
-import java.time.Duration;
-import io.syncline.sync.control.EnrolmentRequest;
-import java.util.function.Function;
-import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.site.Headquarters;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import io.syncline.core.schema.Migration;
-import io.syncline.storage.schema.MigrationPlanner;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.syncline.storage.Replica;
-import io.syncline.sync.security.Role;
 import io.syncline.sim.simulation.runtime.Scheduler;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
-import io.syncline.sync.site.Site;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.sync.control.EnrolmentRequest;
 import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.Site;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * A fleet of production nodes in one thread. Methods that return a result run the scheduler until
@@ -40,6 +40,7 @@ import io.syncline.sync.protocol.SyncSettings;
 public final class SimulatedFleet implements AutoCloseable {
   /** 2027-01-04T08:00:00Z. */
   public static final long START_EPOCH_MILLIS = 1_799_049_600_000L;
+
   public static final String HEADQUARTERS_NAME = "headquarters";
   private static final long TIMEOUT_MILLIS = Duration.ofMinutes(20).toMillis();
 
@@ -57,19 +58,35 @@ public final class SimulatedFleet implements AutoCloseable {
     network = new SimulatedNetwork(scheduler);
   }
 
-  public Path getRootDirectory() { return rootDirectory; }
+  public Path getRootDirectory() {
+    return rootDirectory;
+  }
 
-  public Scheduler getScheduler() { return scheduler; }
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
 
-  public SimulatedNetwork getNetwork() { return network; }
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
 
-  public void setListener(SiteListener listener) { this.listener = listener; }
+  public void setListener(SiteListener listener) {
+    this.listener = listener;
+  }
 
   /** Returns every site in the order of addition. */
-  public List<SimulatedSite> getSites() { return List.copyOf(sites.values()); }
+  public List<SimulatedSite> getSites() {
+    return List.copyOf(sites.values());
+  }
 
   /** Returns the depots, headquarters included, without their clones. */
-public List<SimulatedSite> getDepots() { return sites.values().stream().filter(site -> site.isDepot() && site.getName().equals(site.getCredentials().getIdentity().name())).toList(); }
+  public List<SimulatedSite> getDepots() {
+    return sites.values().stream()
+        .filter(
+            site ->
+                site.isDepot() && site.getName().equals(site.getCredentials().getIdentity().name()))
+        .toList();
+  }
 
   public SimulatedSite getHeadquarters() {
     return Objects.requireNonNull(sites.get(HEADQUARTERS_NAME), "the fleet has no headquarters");
@@ -78,7 +95,13 @@ public List<SimulatedSite> getDepots() { return sites.values().stream().filter(s
   /** Creates and starts headquarters, and publishes {@code schemaSql} as version 1. */
   public SimulatedSite createHeadquarters(String schemaSql) {
     Path directory = rootDirectory.resolve(HEADQUARTERS_NAME);
-    Headquarters.init(directory, HEADQUARTERS_NAME, null, new SimulatedHost(HEADQUARTERS_NAME, scheduler), scheduler.createRandom()).close();
+    Headquarters.init(
+            directory,
+            HEADQUARTERS_NAME,
+            null,
+            new SimulatedHost(HEADQUARTERS_NAME, scheduler),
+            scheduler.createRandom())
+        .close();
     SimulatedSite headquarters = addHost(HEADQUARTERS_NAME, readCredentials(directory));
     startSite(headquarters);
     awaitResult(publishMigration(headquarters, replica -> schemaSql));
@@ -94,7 +117,8 @@ public List<SimulatedSite> getDepots() { return sites.values().stream().filter(s
 
   /** Adds a machine with an empty directory. It joins when it is started. */
   public SimulatedSite addHost(String hostName, CredentialsFile credentials) {
-    SimulatedSite site = new SimulatedSite(this, hostName, rootDirectory.resolve(hostName), credentials);
+    SimulatedSite site =
+        new SimulatedSite(this, hostName, rootDirectory.resolve(hostName), credentials);
     sites.put(hostName, site);
     return site;
   }
@@ -109,7 +133,9 @@ public List<SimulatedSite> getDepots() { return sites.values().stream().filter(s
   /** Starts a site and, for a depot, waits until it serves. */
   public void startSite(SimulatedSite site) {
     awaitResult(site.start());
-    waitUntil(site + " serves", () -> site.findDepot().map(depot -> depot.getStats().isReady()).orElse(true));
+    waitUntil(
+        site + " serves",
+        () -> site.findDepot().map(depot -> depot.getStats().isReady()).orElse(true));
   }
 
   /** Stops a site in order, unless it has crashed, and waits until it is down. */
@@ -121,7 +147,12 @@ public List<SimulatedSite> getDepots() { return sites.values().stream().filter(s
 
   public CompletableFuture<CredentialsFile> enrollSite(String name, Role role) {
     List<Address> addresses = getDepots().stream().map(SimulatedSite::getAddress).toList();
-    return getHeadquarters().callSite((environment, site) -> new Headquarters(environment, site).enroll(List.of(new EnrolmentRequest(name, role)), addresses).thenApply(files -> files.get(0)));
+    return getHeadquarters()
+        .callSite(
+            (environment, site) ->
+                new Headquarters(environment, site)
+                    .enroll(List.of(new EnrolmentRequest(name, role)), addresses)
+                    .thenApply(files -> files.get(0)));
   }
 
   /**
@@ -129,23 +160,29 @@ public List<SimulatedSite> getDepots() { return sites.values().stream().filter(s
    *
    * @param sqlFactory returns the DDL, given a replica at the newest known version
    */
-  public CompletableFuture<Void> publishMigration(SimulatedSite headquarters, Function<Replica, String> sqlFactory) {
-    return headquarters.callSite((environment, site) -> {
-      Headquarters authority = new Headquarters(environment, site);
-      return authority.exchangeRecords()
-          .thenCompose(depotCount -> authority.publishMigration(planMigration(site, sqlFactory)))
-          .thenRun(() -> openMigratedReplica(site).close());
-    });
+  public CompletableFuture<Void> publishMigration(
+      SimulatedSite headquarters, Function<Replica, String> sqlFactory) {
+    return headquarters.callSite(
+        (environment, site) -> {
+          Headquarters authority = new Headquarters(environment, site);
+          return authority
+              .exchangeRecords()
+              .thenCompose(
+                  depotCount -> authority.publishMigration(planMigration(site, sqlFactory)))
+              .thenRun(() -> openMigratedReplica(site).close());
+        });
   }
 
-  /** Lets {@code duration} pass with every host paused, so that no heartbeat has to be simulated. */
-public void skipTime(Duration duration) {
-  sites.values().forEach(site -> site.getHost().pause());
-  scheduler.runFor(duration.toMillis());
-  getSites().forEach(site -> site.getHost().resume());
-}
+  /**
+   * Lets {@code duration} pass with every host paused, so that no heartbeat has to be simulated.
+   */
+  public void skipTime(Duration duration) {
+    sites.values().forEach(site -> site.getHost().pause());
+    scheduler.runFor(duration.toMillis());
+    getSites().forEach(site -> site.getHost().resume());
+  }
 
-public <T> T awaitResult(CompletableFuture<T> future) {
+  public <T> T awaitResult(CompletableFuture<T> future) {
     waitUntil("an operation ends", future::isDone);
     return Futures.awaitResult(future);
   }
@@ -165,9 +202,13 @@ public <T> T awaitResult(CompletableFuture<T> future) {
     getSites().forEach(this::stopSite);
   }
 
-  SyncSettings getSettings() { return settings; }
+  SyncSettings getSettings() {
+    return settings;
+  }
 
-  SiteListener getListener() { return listener; }
+  SiteListener getListener() {
+    return listener;
+  }
 
   private static CredentialsFile readCredentials(Path directory) {
     return CredentialsFile.read(directory.resolve(SimulatedSite.IDENTITY_FILE_NAME));
@@ -175,7 +216,9 @@ public <T> T awaitResult(CompletableFuture<T> future) {
 
   private static Migration planMigration(Site site, Function<Replica, String> sqlFactory) {
     try (Replica replica = openMigratedReplica(site)) {
-      return MigrationPlanner.planNext(replica.getSchema().getMigrations(), sqlFactory.apply(replica), site.getClock()).migration();
+      return MigrationPlanner.planNext(
+              replica.getSchema().getMigrations(), sqlFactory.apply(replica), site.getClock())
+          .migration();
     }
   }
 

@@ -1,26 +1,26 @@
 package io.syncline.sim.simulation.fleet;
 
-import io.syncline.sync.runtime.Address;
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import io.syncline.sync.security.CredentialsFile;
-import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.runtime.Environment;
-import java.nio.file.Files;
-import java.util.function.Function;
-import io.syncline.sync.runtime.Futures;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.syncline.storage.Replica;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
-import io.syncline.sync.site.Site;
-import java.util.stream.Stream;
+import io.syncline.storage.Replica;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.site.Site;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One machine with a site's directory, an application's connection to {@code data.db}, and at most
@@ -38,14 +38,15 @@ public final class SimulatedSite {
   private final SimulatedHost host;
   private final SimulatedDisk disk;
   private final CredentialsFile credentials;
-  
+
   private @Nullable SiteProcess process;
   private @Nullable Replica replica;
   private boolean isStopping;
   private CrashKind armedCrashKind = CrashKind.KILL;
   private int commitsUntilCrash;
 
-  SimulatedSite(SimulatedFleet fleet, String hostName, Path directory, CredentialsFile credentials) {
+  SimulatedSite(
+      SimulatedFleet fleet, String hostName, Path directory, CredentialsFile credentials) {
     this.fleet = fleet;
     this.credentials = credentials;
     host = new SimulatedHost(hostName, fleet.getScheduler());
@@ -53,32 +54,53 @@ public final class SimulatedSite {
   }
 
   /** Returns the host's name, which is the site's name unless this is a clone. */
-  public String getName() { return host.getName(); }
+  public String getName() {
+    return host.getName();
+  }
 
-  public SimulatedHost getHost() { return host; }
+  public SimulatedHost getHost() {
+    return host;
+  }
 
-  public CredentialsFile getCredentials() { return credentials; }
+  public CredentialsFile getCredentials() {
+    return credentials;
+  }
 
-  public boolean isDepot() { return credentials.getIdentity().role().isDepot(); }
+  public boolean isDepot() {
+    return credentials.getIdentity().role().isDepot();
+  }
 
-  public Address getAddress() { return new Address(getName(), DEPOT_PORT); }
+  public Address getAddress() {
+    return new Address(getName(), DEPOT_PORT);
+  }
 
-  public Path getDirectory() { return disk.getDirectory(); }
+  public Path getDirectory() {
+    return disk.getDirectory();
+  }
 
-  public int getLostCommitCount() { return disk.getLostCommitCount(); }
+  public int getLostCommitCount() {
+    return disk.getLostCommitCount();
+  }
 
-  
+  public boolean isRunning() {
+    return process != null;
+  }
 
-  public boolean isRunning() { return process != null; }
+  public boolean isStopping() {
+    return isStopping;
+  }
 
-  public boolean isStopping() { return isStopping; }
-
-/** Returns whether no process runs or is still releasing its files. */
-  public boolean isDown() { return process == null && !isStopping; }
+  /** Returns whether no process runs or is still releasing its files. */
+  public boolean isDown() {
+    return process == null && !isStopping;
+  }
 
   /** Returns whether an application can open the database. */
   public boolean hasReplica() {
-    return !isStopping && (replica != null || (Files.exists(getDirectory().resolve(IDENTITY_FILE_NAME)) && Files.exists(getDirectory().resolve(DATABASE_FILE_NAME))));
+    return !isStopping
+        && (replica != null
+            || (Files.exists(getDirectory().resolve(IDENTITY_FILE_NAME))
+                && Files.exists(getDirectory().resolve(DATABASE_FILE_NAME))));
   }
 
   /** Returns the application's connection. A crash or a stop closes it. */
@@ -89,49 +111,68 @@ public final class SimulatedSite {
     return replica;
   }
 
-  public Optional<Site> findSite() { return Optional.ofNullable(process).flatMap(SiteProcess::findSite); }
+  public Optional<Site> findSite() {
+    return Optional.ofNullable(process).flatMap(SiteProcess::findSite);
+  }
 
-  public Optional<DepotNode> findDepot() { return Optional.ofNullable(process).flatMap(SiteProcess::findDepot); }
+  public Optional<DepotNode> findDepot() {
+    return Optional.ofNullable(process).flatMap(SiteProcess::findDepot);
+  }
 
   /** Starts a process, which joins first if the directory is not a site. It stops if that fails. */
-public CompletableFuture<?> start() { return startProcess(getAddress()); }
+  public CompletableFuture<?> start() {
+    return startProcess(getAddress());
+  }
 
-/** Starts a process that runs commands and, even on a depot, does not serve. */
-public CompletableFuture<?> startWithoutServing() { return startProcess(null); }
+  /** Starts a process that runs commands and, even on a depot, does not serve. */
+  public CompletableFuture<?> startWithoutServing() {
+    return startProcess(null);
+  }
 
-private CompletableFuture<?> startProcess(@Nullable Address listenAddress) {
+  private CompletableFuture<?> startProcess(@Nullable Address listenAddress) {
     if (!isDown()) {
       throw new IllegalStateException(getName() + " is not down");
     }
     SimulatedEnvironment simulated = new SimulatedEnvironment(host, fleet.getNetwork());
     ProcessEnvironment environment = new ProcessEnvironment(simulated, this::handleCommit);
-    SiteProcess started = new SiteProcess(environment, getDirectory(), credentials, fleet.getSettings(), listenAddress);
+    SiteProcess started =
+        new SiteProcess(
+            environment, getDirectory(), credentials, fleet.getSettings(), listenAddress);
     process = started;
-    Futures.handleOutcome(started.getStartup(), node -> {}, failure -> {
-      if (started.equals(process)) {
-        
-        stop();
-      }
-    });
+    Futures.handleOutcome(
+        started.getStartup(),
+        node -> {},
+        failure -> {
+          if (started.equals(process)) {
+
+            stop();
+          }
+        });
     return started.getStartup();
   }
 
   /** Runs one round with the first of {@code depots} that answers; without any, with any depot. */
   public CompletableFuture<SyncResult> sync(SimulatedSite... depots) {
-    return callDevice(device -> device.syncOnce(Stream.of(depots).map(SimulatedSite::getAddress).toList()));
+    return callDevice(
+        device -> device.syncOnce(Stream.of(depots).map(SimulatedSite::getAddress).toList()));
   }
 
   /** Stays connected to any depot until the process ends. */
-public CompletableFuture<?> watch() {
-  return callDevice(device -> { device.watch(List.of()); return CompletableFuture.completedFuture(true); });
-}
+  public CompletableFuture<?> watch() {
+    return callDevice(
+        device -> {
+          device.watch(List.of());
+          return CompletableFuture.completedFuture(true);
+        });
+  }
 
-public <T> CompletableFuture<T> callDevice(Function<DeviceNode, CompletableFuture<T>> operation) {
+  public <T> CompletableFuture<T> callDevice(Function<DeviceNode, CompletableFuture<T>> operation) {
     return requireProcess().callDevice(operation);
   }
 
   /** Runs {@code operation} inside the site's process. */
-  public <T> CompletableFuture<T> callSite(BiFunction<Environment, Site, CompletableFuture<T>> operation) {
+  public <T> CompletableFuture<T> callSite(
+      BiFunction<Environment, Site, CompletableFuture<T>> operation) {
     return requireProcess().callSite(operation);
   }
 
@@ -168,9 +209,11 @@ public <T> CompletableFuture<T> callDevice(Function<DeviceNode, CompletableFutur
   }
 
   /** Call after deleting or replacing files, whose successors could reuse a WAL position. */
-public void forgetUnsyncedWrites() { disk.forgetUnsyncedWrites(); }
+  public void forgetUnsyncedWrites() {
+    disk.forgetUnsyncedWrites();
+  }
 
-/** Closes the application's connection, so that the files can be replaced. */
+  /** Closes the application's connection, so that the files can be replaced. */
   public void closeReplica() {
     if (replica != null) {
       replica.close();
@@ -179,7 +222,9 @@ public void forgetUnsyncedWrites() { disk.forgetUnsyncedWrites(); }
   }
 
   @Override
-  public String toString() { return getName(); }
+  public String toString() {
+    return getName();
+  }
 
   private SiteProcess requireProcess() {
     return Objects.requireNonNull(process, () -> getName() + " is not running");
@@ -194,14 +239,28 @@ public void forgetUnsyncedWrites() { disk.forgetUnsyncedWrites(); }
     isStopping = true;
     commitsUntilCrash = 0;
     // A crash can come from inside the node's own task, so the stop is a separate event.
-    fleet.getScheduler().scheduleAfterMillis(0, () -> {
-      host.resume();
-      Futures.handleOutcome(stopped.stop(), unused -> {
-        closeReplica();
-        afterClose.run();
-        isStopping = false;
-      }, failure -> fleet.getScheduler().scheduleAfterMillis(0, () -> { throw failure; }));
-    });
+    fleet
+        .getScheduler()
+        .scheduleAfterMillis(
+            0,
+            () -> {
+              host.resume();
+              Futures.handleOutcome(
+                  stopped.stop(),
+                  unused -> {
+                    closeReplica();
+                    afterClose.run();
+                    isStopping = false;
+                  },
+                  failure ->
+                      fleet
+                          .getScheduler()
+                          .scheduleAfterMillis(
+                              0,
+                              () -> {
+                                throw failure;
+                              }));
+            });
   }
 
   private void handleCommit(Path file, boolean isDurable) {
@@ -213,7 +272,10 @@ public void forgetUnsyncedWrites() { disk.forgetUnsyncedWrites(); }
       fleet.getListener().onReplicaCommit(this);
     }
     if (commitsUntilCrash > 0 && --commitsUntilCrash == 0) {
-      fleet.getScheduler().getTrace().recordStep(getName() + " crashes after a commit to " + file.getFileName());
+      fleet
+          .getScheduler()
+          .getTrace()
+          .recordStep(getName() + " crashes after a commit to " + file.getFileName());
       crash(armedCrashKind);
     }
   }

@@ -6,6 +6,4 @@ public interface SiteListener {
 
   /** Called after each transaction that Syncline commits to the site's {@code data.db}. */
   default void onReplicaCommit(SimulatedSite site) {}
-
-  
 }

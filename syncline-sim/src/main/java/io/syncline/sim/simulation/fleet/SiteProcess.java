@@ -1,29 +1,29 @@
 package io.syncline.sim.simulation.fleet;
 
-import io.syncline.sync.runtime.Address;
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.runtime.Environment;
-import java.nio.file.Files;
-import java.util.function.Function;
-import io.syncline.sync.site.JoinOptions;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.syncline.sync.site.Site;
-import io.syncline.sync.site.SiteJoiner;
 import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.site.JoinOptions;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteJoiner;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One run of Syncline on a site: it joins if the directory is not a site yet, then serves as a depot
- * or syncs as a device.
+ * One run of Syncline on a site: it joins if the directory is not a site yet, then serves as a
+ * depot or syncs as a device.
  */
 final class SiteProcess {
   private final ProcessEnvironment environment;
@@ -38,7 +38,13 @@ final class SiteProcess {
     }
   }
 
-  SiteProcess(ProcessEnvironment environment, Path directory, CredentialsFile credentials, SyncSettings settings, @Nullable Address address) { this.environment = environment;
+  SiteProcess(
+      ProcessEnvironment environment,
+      Path directory,
+      CredentialsFile credentials,
+      SyncSettings settings,
+      @Nullable Address address) {
+    this.environment = environment;
     site = environment.getEventLoop().startOperation(() -> openSite(directory, credentials));
     node = site.thenCompose(openSite -> startNode(openSite, settings, address));
   }
@@ -57,7 +63,9 @@ final class SiteProcess {
   }
 
   <T> CompletableFuture<T> callDevice(Function<DeviceNode, CompletableFuture<T>> operation) {
-    return trackOperation(node.thenCompose(started -> operation.apply(Objects.requireNonNull(started.device(), "not a device"))));
+    return trackOperation(
+        node.thenCompose(
+            started -> operation.apply(Objects.requireNonNull(started.device(), "not a device"))));
   }
 
   <T> CompletableFuture<T> callSite(BiFunction<Environment, Site, CompletableFuture<T>> operation) {
@@ -72,11 +80,13 @@ final class SiteProcess {
   CompletableFuture<Void> stop() {
     operations.add(node.thenCompose(Node::stop));
     return CompletableFuture.allOf(operations.toArray(CompletableFuture<?>[]::new))
-        .handleAsync((unused, failure) -> {
-          findSite().ifPresent(Site::close);
-          environment.delegate().terminate();
-          return null;
-        }, environment.getEventLoop());
+        .handleAsync(
+            (unused, failure) -> {
+              findSite().ifPresent(Site::close);
+              environment.delegate().terminate();
+              return null;
+            },
+            environment.getEventLoop());
   }
 
   private <T> CompletableFuture<T> trackOperation(CompletableFuture<T> operation) {
@@ -91,13 +101,19 @@ final class SiteProcess {
         : SiteJoiner.join(environment, directory, credentials, JoinOptions.DEFAULT);
   }
 
-  private CompletableFuture<Node> startNode(Site openSite, SyncSettings settings, @Nullable Address address) { if (address != null && openSite.getIdentity().role().isDepot()) {
-      return DepotNode.start(environment, openSite, settings, address, address).thenApply(depot -> new Node(null, depot));
+  private CompletableFuture<Node> startNode(
+      Site openSite, SyncSettings settings, @Nullable Address address) {
+    if (address != null && openSite.getIdentity().role().isDepot()) {
+      return DepotNode.start(environment, openSite, settings, address, address)
+          .thenApply(depot -> new Node(null, depot));
     }
-    return CompletableFuture.completedFuture(new Node(new DeviceNode(environment, openSite, settings, SyncListener.NONE), null));
+    return CompletableFuture.completedFuture(
+        new Node(new DeviceNode(environment, openSite, settings, SyncListener.NONE), null));
   }
 
   private static <T> Optional<T> findResult(CompletableFuture<T> future) {
-    return future.isDone() && !future.isCompletedExceptionally() ? Optional.of(future.join()) : Optional.empty();
+    return future.isDone() && !future.isCompletedExceptionally()
+        ? Optional.of(future.join())
+        : Optional.empty();
   }
 }

@@ -1,13 +1,12 @@
 package io.syncline.sim.simulation.fleet;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Optional;
 import java.nio.file.Path;
-
-import java.nio.ByteOrder;
+import java.util.Optional;
 
 /**
  * The header of a SQLite WAL index (the {@code -shm} file), in native byte order.
@@ -30,12 +29,19 @@ record WalIndex(int pageBytes, long salt, int frameCount, int checkpointedFrameC
     if (!Files.exists(indexFile)) {
       return Optional.empty();
     }
-    ByteBuffer header = ByteBuffer.allocate(CHECKPOINTED_FRAME_COUNT_OFFSET + Integer.BYTES).order(ByteOrder.nativeOrder());
+    ByteBuffer header =
+        ByteBuffer.allocate(CHECKPOINTED_FRAME_COUNT_OFFSET + Integer.BYTES)
+            .order(ByteOrder.nativeOrder());
     try (FileChannel channel = FileChannel.open(indexFile)) {
       channel.read(header);
     }
     int encodedPageBytes = header.getChar(PAGE_BYTES_OFFSET);
-    return Optional.of(new WalIndex(encodedPageBytes == 1 ? 1 << 16 : encodedPageBytes, header.getLong(SALT_OFFSET), header.getInt(FRAME_COUNT_OFFSET), header.getInt(CHECKPOINTED_FRAME_COUNT_OFFSET)));
+    return Optional.of(
+        new WalIndex(
+            encodedPageBytes == 1 ? 1 << 16 : encodedPageBytes,
+            header.getLong(SALT_OFFSET),
+            header.getInt(FRAME_COUNT_OFFSET),
+            header.getInt(CHECKPOINTED_FRAME_COUNT_OFFSET)));
   }
 
   /** Returns the length of a WAL that ends with the 1-based frame {@code frameNumber}. */

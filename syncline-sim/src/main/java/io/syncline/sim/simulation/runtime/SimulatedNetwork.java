@@ -1,10 +1,9 @@
 package io.syncline.sim.simulation.runtime;
 
-import java.util.Arrays;
-import io.syncline.sync.security.Credentials;
-
 import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.Credentials;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,7 +17,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedNetwork {
   private static final int FRAMES_PER_CORRUPTION = 6;
 
- private record Link(String sourceHost, String destinationHost) {}
+  private record Link(String sourceHost, String destinationHost) {}
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -30,7 +29,7 @@ public final class SimulatedNetwork {
   private final Set<String> corruptingHosts = new HashSet<>();
   private final Map<String, Credentials> substituteCredentials = new HashMap<>();
   private final Map<String, Long> bandwidthLimits = new HashMap<>();
-private NetworkSettings settings = NetworkSettings.DEFAULT;
+  private NetworkSettings settings = NetworkSettings.DEFAULT;
 
   public SimulatedNetwork(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -50,11 +49,15 @@ private NetworkSettings settings = NetworkSettings.DEFAULT;
   }
 
   /** Sets the bandwidth of each connection towards {@code destinationHost}. */
-public void limitBandwidth(String destinationHost, long bytesPerSecond) { bandwidthLimits.put(destinationHost, bytesPerSecond); }
+  public void limitBandwidth(String destinationHost, long bytesPerSecond) {
+    bandwidthLimits.put(destinationHost, bytesPerSecond);
+  }
 
-long getBytesPerSecond(String destinationHost) { return bandwidthLimits.getOrDefault(destinationHost, settings.bytesPerSecond()); }
+  long getBytesPerSecond(String destinationHost) {
+    return bandwidthLimits.getOrDefault(destinationHost, settings.bytesPerSecond());
+  }
 
-public void addObserver(FrameObserver observer) {
+  public void addObserver(FrameObserver observer) {
     observers.add(observer);
   }
 
@@ -84,14 +87,22 @@ public void addObserver(FrameObserver observer) {
   }
 
   /** Makes {@code host} a defective peer, which truncates or overwrites some of its frames. */
-  public void startCorruptingFrames(String host) { corruptingHosts.add(host); }
+  public void startCorruptingFrames(String host) {
+    corruptingHosts.add(host);
+  }
 
-  public void stopCorruptingFrames() { corruptingHosts.clear(); }
+  public void stopCorruptingFrames() {
+    corruptingHosts.clear();
+  }
 
   /** Makes {@code host} connect with {@code credentials} instead of those that its node passes. */
-  public void substituteCredentials(String host, Credentials credentials) { substituteCredentials.put(host, credentials); }
+  public void substituteCredentials(String host, Credentials credentials) {
+    substituteCredentials.put(host, credentials);
+  }
 
-  Credentials resolveCredentials(String host, Credentials ownCredentials) { return substituteCredentials.getOrDefault(host, ownCredentials); }
+  Credentials resolveCredentials(String host, Credentials ownCredentials) {
+    return substituteCredentials.getOrDefault(host, ownCredentials);
+  }
 
   /** Returns the receiver's copy of a frame that {@code sourceHost} sends. */
   byte[] copyFrame(String sourceHost, byte[] frame) {

@@ -44,7 +44,11 @@ final class SimulatedTransport implements Transport {
     long handshakeMicros = network.drawLatencyMicros() * 3;
     network
         .getScheduler()
-        .scheduleAfterMicros(handshakeMicros, () -> completeHandshake(client, network.resolveCredentials(client.getHostName(), credentials)));
+        .scheduleAfterMicros(
+            handshakeMicros,
+            () ->
+                completeHandshake(
+                    client, network.resolveCredentials(client.getHostName(), credentials)));
     client.scheduleConnectTimeout(CONNECT_TIMEOUT_MILLIS);
     return client;
   }

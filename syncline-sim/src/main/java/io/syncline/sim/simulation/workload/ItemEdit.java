@@ -20,9 +20,12 @@ public record ItemEdit(int id, Edit.Kind kind, RowId rowId, Map<Integer, SqlValu
     return RowId.of(TABLE_ID, SqlValue.of(key));
   }
 
-  @Override public String toString() { return "e" + id + " " + kind + " " + rowId.key() + " " + values.keySet(); }
+  @Override
+  public String toString() {
+    return "e" + id + " " + kind + " " + rowId.key() + " " + values.keySet();
+  }
 
-public Edit toModelEdit(EditTime time) {
+  public Edit toModelEdit(EditTime time) {
     return new Edit(kind, rowId, time, values);
   }
 }

@@ -1,7 +1,5 @@
 package io.syncline.sim.simulation.workload;
 
-import java.util.StringJoiner;
-
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.model.SqlValue;
 import io.syncline.storage.sqlite.Database;
@@ -10,6 +8,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /**
@@ -58,21 +57,25 @@ public record Observation(
   }
 
   public boolean hasSameContents(Observation other) {
- return schemaVersion == other.schemaVersion && editIds.equals(other.editIds) && ownEditIds.equals(other.ownEditIds) && rows.equals(other.rows);
-}
-
-/** Returns the visible edits as ranges, such as {@code 1-4,7}. */
-public String formatEditIds() {
-  StringJoiner ranges = new StringJoiner(",");
-  for (int first = editIds.nextSetBit(0); first >= 0; ) {
-    int last = editIds.nextClearBit(first) - 1;
-    ranges.add(first == last ? String.valueOf(first) : first + "-" + last);
-    first = editIds.nextSetBit(last + 1);
+    return schemaVersion == other.schemaVersion
+        && editIds.equals(other.editIds)
+        && ownEditIds.equals(other.ownEditIds)
+        && rows.equals(other.rows);
   }
-  return ranges.toString();
-}
 
-@Override public String toString() {
+  /** Returns the visible edits as ranges, such as {@code 1-4,7}. */
+  public String formatEditIds() {
+    StringJoiner ranges = new StringJoiner(",");
+    for (int first = editIds.nextSetBit(0); first >= 0; ) {
+      int last = editIds.nextClearBit(first) - 1;
+      ranges.add(first == last ? String.valueOf(first) : first + "-" + last);
+      first = editIds.nextSetBit(last + 1);
+    }
+    return ranges.toString();
+  }
+
+  @Override
+  public String toString() {
     return hostName + " at " + Instant.ofEpochMilli(epochMillis);
   }
 }
