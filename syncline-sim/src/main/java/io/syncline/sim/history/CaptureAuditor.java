@@ -51,8 +51,7 @@ final class CaptureAuditor {
     }
     GeneratedStatement statement = effect.statement();
     edits.forEach(edit -> checkOnlyChangesAreWritten(edit, effect));
-    // REPLACE substitutes a default for NULL after the triggers ran, which also needs the repair.
-    if (!statement.sql().startsWith("UPDATE OR REPLACE")) {
+    if (!mayNeedRepair(effect)) {
       checkReplay(effect.before(), edits, effect.after());
     }
     long insertCount = edits.stream().filter(edit -> edit.kind() == Edit.Kind.INSERT).count();
@@ -63,6 +62,18 @@ final class CaptureAuditor {
           "wrong insert count: %s inserted %d rows, but captured %s"
               .formatted(statement.sql(), effect.changeCount(), edits));
     }
+  }
+
+  /**
+   * Triggers cannot see what REPLACE does after they ran (a default for NULL, a row with the same
+   * hidden rowid), nor a key that changes between 0.0 and -0.0.
+   */
+  private static boolean mayNeedRepair(StatementEffect effect) {
+    String sql = effect.statement().sql();
+    return sql.startsWith("UPDATE OR REPLACE")
+        || (sql.startsWith("UPDATE")
+            && effect.before().rows().keySet().stream()
+                .anyMatch(rowId -> rowId.key().contains(SqlValue.of(0))));
   }
 
   /** A multi-row INSERT can write one row twice, so only UPDATE and DELETE are checked. */

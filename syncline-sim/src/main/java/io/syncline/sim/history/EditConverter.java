@@ -68,7 +68,7 @@ final class EditConverter {
         : keyValue;
   }
 
-  private static EditTime convertTime(Timestamp timestamp) {
+  static EditTime convertTime(Timestamp timestamp) {
     return new EditTime(timestamp.clock(), timestamp.siteId());
   }
 }

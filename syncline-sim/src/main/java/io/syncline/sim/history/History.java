@@ -11,8 +11,10 @@ import java.util.List;
  * @param siteCount the number of sites at the start; clones and joins add more
  */
 record History(long seed, int siteCount, List<Step> steps) {
-  /** Consecutive seeds share a schema, because planning its migrations is the costliest part. */
-  static final int SEEDS_PER_SCHEMA = 4;
+  /**
+   * Consecutive seeds share a schema, which saves planning it and joining its first sites again.
+   */
+  static final int SEEDS_PER_SCHEMA = 10;
 
   private static final List<Step.Kind> WEIGHTED_KINDS =
       Arrays.stream(Step.Kind.values())
@@ -23,7 +25,7 @@ record History(long seed, int siteCount, List<Step> steps) {
     RandomSource random = new RandomSource(seed);
     int siteCount = random.nextBoolean(70) ? 2 : 3;
     List<Step> steps = new ArrayList<>();
-    for (int remaining = random.nextInt(15, 50); remaining > 0; remaining--) {
+    for (int remaining = random.nextInt(10, 40); remaining > 0; remaining--) {
       steps.add(
           new Step(
               random.chooseElement(WEIGHTED_KINDS),

@@ -44,7 +44,7 @@ final class HistoryRunner {
     try {
       RandomSource random = new RandomSource(~history.seed());
       for (int index = 0; index < history.siteCount(); index++) {
-        runner.joinSite(schema.getInitialSnapshot(), random);
+        runner.addInitialSite(random);
       }
       history.steps().forEach(runner::runStep);
       runner.convergeSites(random);
@@ -174,27 +174,40 @@ final class HistoryRunner {
 
   private void joinFromSite(ModeledSite source, RandomSource random) {
     if (sites.size() < MAX_SITE_COUNT && !hasFastClock(source)) {
-      ModeledSite site = joinSite(writeSnapshot(source), random);
+      ReplicaDriver driver =
+          ReplicaDriver.joinFromSnapshot(
+              writeSnapshot(source), allocateFile(), getNextSiteId(), createClock(random));
+      ModeledSite site = addSite(driver, random);
       site.inheritState(source);
       compareSite(site);
     }
   }
 
-  private ModeledSite joinSite(Path snapshotFile, RandomSource random) {
-    SiteClock clock = new SiteClock(elapsedMillis::get, random.chooseElement(SKEWS_MILLIS));
-    int siteId = FleetOrigin.HEADQUARTERS_SITE_ID + 1 + sites.size();
+  private void addInitialSite(RandomSource random) {
+    Path file = allocateFile();
+    Directories.copyFile(schema.getInitialDatabase(getNextSiteId()), file);
+    addSite(ReplicaDriver.openReplica(file, createClock(random)), random);
+  }
+
+  private ModeledSite addSite(ReplicaDriver driver, RandomSource random) {
     String pragmas =
         "PRAGMA foreign_keys = %b; PRAGMA recursive_triggers = %b"
             .formatted(random.nextBoolean(70), random.nextBoolean(25));
-    ReplicaDriver driver =
-        ReplicaDriver.joinFromSnapshot(snapshotFile, allocateFile(), siteId, clock);
     ModeledSite site = new ModeledSite(driver, pragmas, schema, log);
     sites.add(site);
     traceAction(
         site,
         "join with siteId=%d, skewMillis=%d; %s"
-            .formatted(siteId, clock.getErrorMillis(), pragmas));
+            .formatted(site.getReplica().getSiteId(), site.getClock().getErrorMillis(), pragmas));
     return site;
+  }
+
+  private int getNextSiteId() {
+    return FleetOrigin.HEADQUARTERS_SITE_ID + 1 + sites.size();
+  }
+
+  private SiteClock createClock(RandomSource random) {
+    return new SiteClock(elapsedMillis::get, random.chooseElement(SKEWS_MILLIS));
   }
 
   private Path writeSnapshot(ModeledSite source) {
@@ -229,10 +242,11 @@ final class HistoryRunner {
       }
       sealEdits(site);
     }
+    int version = sites.stream().mapToInt(ModeledSite::getLatestVersion).max().orElseThrow();
     for (ModeledSite site : sites) {
       deliverBatches(site, allBatches.getBatches(), random);
       site.setPin(ModeledSite.NOT_PINNED);
-      migrateSite(site, schema.getLatestVersion());
+      migrateSite(site, version);
       compareSite(site);
     }
     List<?> digests = sites.stream().map(site -> site.getReplica().computeDigest()).toList();

@@ -23,6 +23,7 @@ final class ModeledSite implements AutoCloseable {
   private final HistoryLog log;
   private final String connectionPragmas;
   private final ReceivedBatches received = new ReceivedBatches();
+  private final DroppedValueChecker droppedValueChecker;
   private ReplicaDriver driver;
   private UnsealedEdits unsealed;
   private int version = 1;
@@ -37,6 +38,7 @@ final class ModeledSite implements AutoCloseable {
     this.connectionPragmas = connectionPragmas;
     this.schema = schema;
     this.log = log;
+    droppedValueChecker = new DroppedValueChecker(schema);
     unsealed = new UnsealedEdits(schema);
     driver.getApplicationConnection().executeScript(connectionPragmas);
   }
@@ -51,6 +53,10 @@ final class ModeledSite implements AutoCloseable {
 
   int getVersion() {
     return version;
+  }
+
+  int getLatestVersion() {
+    return latestVersion;
   }
 
   List<SealedBatch> getReceivedBatches() {
@@ -86,6 +92,7 @@ final class ModeledSite implements AutoCloseable {
     }
     unsealed.clear();
     hadClockError = false;
+    droppedValueChecker.excludeBatches(batches);
     received.addBatches(batches);
     appliedClock = Math.max(appliedClock, SealedBatch.findMaxClock(batches));
     return batches;
@@ -98,6 +105,9 @@ final class ModeledSite implements AutoCloseable {
     for (SealedBatch sealedBatch : batches) {
       int distance = Math.abs(sealedBatch.batch().header().schemaVersion() - version);
       log.addCountIf(Counter.BATCHES_TEN_VERSIONS_APART, distance >= 10);
+      if (!received.containsBatch(sealedBatch)) {
+        droppedValueChecker.recordArrival(sealedBatch, version);
+      }
     }
     received.addBatches(batches);
   }
@@ -105,6 +115,7 @@ final class ModeledSite implements AutoCloseable {
   /** Merges a snapshot of {@code source}, whose version must not exceed this site's. */
   void mergeSnapshot(Path snapshotFile, ModeledSite source) {
     runAfterAudit(() -> getReplica().mergeSnapshot(snapshotFile));
+    droppedValueChecker.excludeBatches(source.getReceivedBatches());
     received.addBatches(source.getReceivedBatches());
   }
 
@@ -165,6 +176,9 @@ final class ModeledSite implements AutoCloseable {
     List<SealedBatch> appliedBatches = received.findApplicableBatches(version);
     appliedClock = SealedBatch.findMaxClock(appliedBatches);
     compareTables(appliedBatches);
+    log.addCount(
+        Counter.DROPPED_VALUES,
+        droppedValueChecker.checkDroppedValues(getReplica(), appliedBatches));
     long heldEditCount = getReplica().getStatus().quarantinedEditCount();
     if (heldEditCount != received.countHeldEdits(version)) {
       throw new PropertyViolationException(

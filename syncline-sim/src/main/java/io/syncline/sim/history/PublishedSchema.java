@@ -3,9 +3,11 @@ package io.syncline.sim.history;
 import io.syncline.core.schema.Migration;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
+import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,8 +56,14 @@ final class PublishedSchema {
     return adoptedEdits;
   }
 
-  Path getInitialSnapshot() {
-    return origin.snapshotFile();
+  /** Returns the closed database of the newly joined site {@code siteId}, for copying. */
+  Path getInitialDatabase(int siteId) {
+    Path file = origin.snapshotFile().resolveSibling("site" + siteId + ".db");
+    if (!Files.exists(file)) {
+      Directories.copyFile(origin.snapshotFile(), file);
+      Replica.createFromSnapshot(file, siteId, FleetOrigin.CLOCK).close();
+    }
+    return file;
   }
 
   private void populateDatabase(Database plain, RandomSource random) {

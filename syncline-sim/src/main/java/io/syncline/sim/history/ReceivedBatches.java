@@ -20,6 +20,10 @@ final class ReceivedBatches {
         sealedBatch -> batchesByHash.putIfAbsent(sealedBatch.batch().hash(), sealedBatch));
   }
 
+  boolean containsBatch(SealedBatch batch) {
+    return batchesByHash.containsKey(batch.batch().hash());
+  }
+
   List<SealedBatch> getBatches() {
     return List.copyOf(batchesByHash.values());
   }

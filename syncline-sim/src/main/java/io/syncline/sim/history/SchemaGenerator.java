@@ -2,7 +2,9 @@ package io.syncline.sim.history;
 
 import io.syncline.sim.history.TableGenerator.DeclaredColumn;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Generates an initial schema and a sequence of valid migrations. */
@@ -12,6 +14,9 @@ final class SchemaGenerator {
   private final RandomSource random;
   private final SchemaDraft draft;
   private final TriggerGenerator triggerGenerator;
+
+  /** The statement that drops the latest index or trigger of a table, by table id. */
+  private final Map<Integer, String> dropStatements = new HashMap<>();
 
   private SchemaGenerator(RandomSource random) {
     this.random = random;
@@ -34,7 +39,7 @@ final class SchemaGenerator {
     for (int remaining = random.nextInt(1, MAX_TABLE_COUNT); remaining > 0; remaining--) {
       createTable(draft.allocateName("t"));
     }
-    random.chooseSubset(draft.getTables(), 30).forEach(triggerGenerator::generateTrigger);
+    random.chooseSubset(draft.getTables(), 30).forEach(this::createTrigger);
     random.chooseSubset(draft.getTables(), 10).forEach(this::createIndex);
     return draft.completeVersion();
   }
@@ -48,7 +53,7 @@ final class SchemaGenerator {
 
   /** Adds the statements of one change, or none if the chosen change does not fit the table. */
   private void generateChange(TableDefinition table) {
-    switch (random.nextInt(0, 13)) {
+    switch (random.nextInt(0, 14)) {
       case 0, 1, 2 -> addColumn(table, draft.allocateName("c"));
       case 3 -> chooseDroppableColumn(table).ifPresent(column -> dropColumn(table, column));
       case 4, 5 ->
@@ -61,7 +66,8 @@ final class SchemaGenerator {
       case 10 -> swapTableNames(table, random.chooseElement(draft.getTables()));
       case 11 -> createOrDropTable(table);
       case 12 -> createIndex(table);
-      default -> triggerGenerator.generateTrigger(table);
+      case 13 -> dropIndexOrTrigger(table);
+      default -> createTrigger(table);
     }
   }
 
@@ -133,16 +139,33 @@ final class SchemaGenerator {
     }
   }
 
+  private void createTrigger(TableDefinition table) {
+    triggerGenerator
+        .generateDefinition(table)
+        .ifPresent(
+            definition -> {
+              String name = SqlText.quoteIdentifier(draft.allocateName("r"));
+              draft.addStatement("CREATE TRIGGER " + name + " " + definition);
+              dropStatements.put(table.id(), "DROP TRIGGER " + name);
+            });
+  }
+
+  private void dropIndexOrTrigger(TableDefinition table) {
+    Optional.ofNullable(dropStatements.remove(table.id())).ifPresent(draft::addStatement);
+  }
+
   private void createIndex(TableDefinition table) {
     if (table.valueColumns().isEmpty()) {
       return;
     }
     String column = draft.referenceColumn(random.chooseElement(table.valueColumns()));
+    String name = SqlText.quoteIdentifier(draft.allocateName("i"));
+    dropStatements.put(table.id(), "DROP INDEX " + name);
     draft.addStatement(
         "CREATE %sINDEX %s ON %s(%s)%s"
             .formatted(
                 random.chooseOrOmit(60, "UNIQUE "),
-                SqlText.quoteIdentifier(draft.allocateName("i")),
+                name,
                 table.quoteName(),
                 random.chooseString(column, column, column + " COLLATE NOCASE", column + " > 1"),
                 random.chooseOrOmit(25, " WHERE " + column + " IS NOT 1")));

@@ -28,6 +28,9 @@ final class StatementGenerator {
   static GeneratedStatement generateStatement(RandomSource random, SchemaVersion schema) {
     StatementGenerator generator =
         new StatementGenerator(random, random.chooseElement(schema.tables()), 2);
+    if (!schema.hasIndirectWrites() && random.nextBoolean(1)) {
+      return generator.createStatement(generator.generateBulkInsert(), true);
+    }
     return switch (random.nextInt(0, 9)) {
       case 0, 1, 2 -> generator.createStatement(generator.generateInsert(), true);
       case 3 -> generator.createStatement(generator.generateUpsert(), false);
@@ -48,6 +51,21 @@ final class StatementGenerator {
 
   private String generateInsert() {
     return formatInsert(chooseConflictClause(), chooseInsertColumns());
+  }
+
+  /** Inserts enough rows to fill several blocks of row clocks. Triggers would make it quadratic. */
+  private String generateBulkInsert() {
+    return ("INSERT OR REPLACE INTO %s(%s) WITH series(value) AS"
+            + " (SELECT %d UNION ALL SELECT value + %d FROM series LIMIT %d) SELECT %s FROM series")
+        .formatted(
+            table.quoteName(),
+            SqlText.formatNames(table.keyColumns()),
+            random.nextInt(-20, 100),
+            random.nextInt(1, 3),
+            random.nextInt(40, 120),
+            SqlText.formatList(
+                table.keyColumns(),
+                column -> column.type() == ColumnType.BLOB ? "CAST(value AS BLOB)" : "value"));
   }
 
   private String generateUpsert() {
@@ -88,11 +106,12 @@ final class StatementGenerator {
   private String generateKeyUpdate() {
     ColumnDefinition keyColumn = random.chooseElement(table.keyColumns());
     String target =
-        table.assignsKeys() && random.nextBoolean(30)
+        table.rowid() != TableDefinition.Rowid.ABSENT && random.nextBoolean(25)
             ? random.chooseString("rowid", "_rowid_", "oid")
             : keyColumn.quoteName();
     List<String> assignments = new ArrayList<>();
-    assignments.add(target + " = " + generateLiteral(keyColumn));
+    boolean isRowid = !target.equals(keyColumn.quoteName());
+    assignments.add(target + " = " + (isRowid ? random.nextInt(1, 4) : generateLiteral(keyColumn)));
     random.chooseSubset(table.valueColumns(), 20).stream()
         .map(this::generateAssignment)
         .forEach(assignments::add);
@@ -136,8 +155,8 @@ final class StatementGenerator {
                 table.quoteName(),
                 key,
                 random.chooseOrOmit(30, " DESC"),
-                random.nextBoolean(80) ? 1 : 2,
-                random.nextBoolean(70) ? 0 : 1));
+                random.chooseElement(List.of(1, 1, 1, 1, 1, 2, 40)),
+                random.nextBoolean(4) ? 50 : random.chooseElement(List.of(0, 0, 1))));
   }
 
   private String chooseConflictClause() {

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  *
  * @param id the generator's permanent id, which is unrelated to the id that a replica assigns
  * @param keyColumns the primary-key columns in key order, parallel to {@code keyCollations}
- * @param assignsKeys whether the key is an alias of the rowid
  */
 record TableDefinition(
     int id,
@@ -25,7 +24,18 @@ record TableDefinition(
     List<KeyCollation> keyCollations,
     List<ColumnDefinition> valueColumns,
     boolean isStrict,
-    boolean assignsKeys) {
+    Rowid rowid) {
+
+  /** The table's rowid: its primary key, a hidden column, or absent (WITHOUT ROWID). */
+  enum Rowid {
+    KEY,
+    HIDDEN,
+    ABSENT
+  }
+
+  boolean assignsKeys() {
+    return rowid == Rowid.KEY;
+  }
 
   String quoteName() {
     return SqlText.quoteIdentifier(name);
@@ -56,12 +66,12 @@ record TableDefinition(
 
   TableDefinition withName(String newName) {
     return new TableDefinition(
-        id, newName, keyColumns, keyCollations, valueColumns, isStrict, assignsKeys);
+        id, newName, keyColumns, keyCollations, valueColumns, isStrict, rowid);
   }
 
   TableDefinition withValueColumns(List<ColumnDefinition> newValueColumns) {
     return new TableDefinition(
-        id, name, keyColumns, keyCollations, List.copyOf(newValueColumns), isStrict, assignsKeys);
+        id, name, keyColumns, keyCollations, List.copyOf(newValueColumns), isStrict, rowid);
   }
 
   TableDefinition withColumnName(int columnId, String newName) {
@@ -74,6 +84,6 @@ record TableDefinition(
         keyCollations,
         valueColumns.stream().map(rename).toList(),
         isStrict,
-        assignsKeys);
+        rowid);
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.sim.history.TableDefinition.Rowid;
 import io.syncline.sim.model.KeyCollation;
 import io.syncline.sim.model.SqlValue;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ final class TableGenerator {
   private final RandomSource random;
   private final SchemaDraft draft;
   private final boolean isStrict;
+  private final Rowid rowid;
   private final List<ColumnDefinition> keyColumns = new ArrayList<>();
   private final List<KeyCollation> keyCollations = new ArrayList<>();
   private final List<ColumnDefinition> valueColumns = new ArrayList<>();
@@ -24,6 +26,7 @@ final class TableGenerator {
     this.random = random;
     this.draft = draft;
     isStrict = random.nextBoolean(20);
+    rowid = random.chooseElement(List.of(Rowid.values()));
   }
 
   /** Generates a column that {@code ADD COLUMN} accepts whatever rows the table has. */
@@ -44,38 +47,36 @@ final class TableGenerator {
 
   void generateTable(String name) {
     int tableId = draft.allocateId();
-    boolean assignsKeys = random.nextBoolean(30);
-    boolean hasRowid = assignsKeys || random.nextBoolean(60);
-    if (assignsKeys) {
+    if (rowid == Rowid.KEY) {
       addRowidKey();
     } else {
-      addDeclaredKey(hasRowid);
+      addDeclaredKey();
     }
     for (int remaining = random.nextInt(0, 4); remaining > 0; remaining--) {
       addValueColumn();
     }
-    addConstraints(assignsKeys);
+    addConstraints();
     if (random.nextBoolean(35)) {
-      addForeignKey(createDefinition(tableId, name, assignsKeys));
+      addForeignKey(createDefinition(tableId, name));
     }
-    TableDefinition table = createDefinition(tableId, name, assignsKeys);
+    TableDefinition table = createDefinition(tableId, name);
     draft.putTable(table);
-    draft.addStatement(formatStatement(table, hasRowid));
+    draft.addStatement(formatStatement(table));
   }
 
-  private TableDefinition createDefinition(int tableId, String name, boolean assignsKeys) {
+  private TableDefinition createDefinition(int tableId, String name) {
     return new TableDefinition(
-        tableId, name, keyColumns, keyCollations, List.copyOf(valueColumns), isStrict, assignsKeys);
+        tableId, name, keyColumns, keyCollations, List.copyOf(valueColumns), isStrict, rowid);
   }
 
-  private String formatStatement(TableDefinition table, boolean hasRowid) {
+  private String formatStatement(TableDefinition table) {
     List<String> clauses = random.shuffleElements(columnClauses);
     clauses.addAll(constraintClauses);
     List<String> options = new ArrayList<>();
     if (isStrict) {
       options.add(" STRICT");
     }
-    if (!hasRowid) {
+    if (rowid == Rowid.ABSENT) {
       options.add(" WITHOUT ROWID");
     }
     return "CREATE TABLE %s(%s)%s"
@@ -90,7 +91,7 @@ final class TableGenerator {
         column.quoteName() + " INTEGER PRIMARY KEY" + random.chooseOrOmit(30, " AUTOINCREMENT"));
   }
 
-  private void addDeclaredKey(boolean hasRowid) {
+  private void addDeclaredKey() {
     int columnCount = random.nextBoolean(70) ? 1 : random.nextInt(2, 3);
     List<String> keyTerms = new ArrayList<>();
     for (int index = 0; index < columnCount; index++) {
@@ -104,7 +105,7 @@ final class TableGenerator {
       keyCollations.add(collation);
       // INT instead of INTEGER keeps the column from becoming an alias of the rowid.
       String declaration =
-          type == ColumnType.INTEGER && hasRowid
+          type == ColumnType.INTEGER && rowid == Rowid.HIDDEN
               ? column.quoteName() + " INT"
               : formatNameAndType(column, isStrict);
       columnClauses.add(
@@ -132,7 +133,7 @@ final class TableGenerator {
     columnClauses.add(clause);
   }
 
-  private void addConstraints(boolean assignsKeys) {
+  private void addConstraints() {
     if (valueColumns.isEmpty()) {
       return;
     }
@@ -143,7 +144,7 @@ final class TableGenerator {
     if (random.nextBoolean(15)) {
       // Two valid edits to different columns can violate this constraint once they are merged.
       String otherColumn =
-          valueColumns.size() >= 2 || assignsKeys
+          valueColumns.size() >= 2 || rowid == Rowid.KEY
               ? referenceValueColumn(valueColumns.size() - 1)
               : keyColumns.get(0).quoteName();
       constraintClauses.add(

@@ -8,6 +8,7 @@ import io.syncline.storage.sqlite.StorageException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.sqlite.SQLiteErrorCode;
 
 /** Runs one generated transaction on an application's connection. An instance is used once. */
@@ -22,6 +23,7 @@ final class TransactionRunner {
   private final List<StatementEffect> effects = new ArrayList<>();
   private final TableContents initialContents;
   private int savepointEffectCount = NO_SAVEPOINT;
+  private boolean hasTemporaryTrigger;
 
   TransactionRunner(ReplicaDriver driver, SchemaVersion schema, HistoryLog log) {
     this.driver = driver;
@@ -36,6 +38,7 @@ final class TransactionRunner {
   List<StatementEffect> runTransaction(RandomSource random, int statementCount) {
     boolean rollsBack = random.nextBoolean(8);
     boolean isExplicit = rollsBack || statementCount > 1;
+    hasTemporaryTrigger = random.nextBoolean(8) && createTemporaryTrigger(random);
     if (isExplicit) {
       executeSql("BEGIN IMMEDIATE");
     }
@@ -48,7 +51,21 @@ final class TransactionRunner {
     if (isExplicit) {
       executeSql(rollsBack ? "ROLLBACK" : "COMMIT");
     }
+    if (hasTemporaryTrigger) {
+      executeSql("DROP TRIGGER temp.local_temporary");
+    }
     return rollsBack ? List.of() : effects;
+  }
+
+  /** A TEMP trigger fires before the capture triggers, and can keep them from firing. */
+  private boolean createTemporaryTrigger(RandomSource random) {
+    SchemaDraft draft = new SchemaDraft(random);
+    schema.tables().forEach(draft::putTable);
+    Optional<String> definition =
+        new TriggerGenerator(random, draft)
+            .generateDefinition(random.chooseElement(schema.tables()));
+    definition.ifPresent(text -> executeSql("CREATE TEMP TRIGGER local_temporary " + text));
+    return definition.isPresent();
   }
 
   private void toggleSavepoint() {
@@ -81,7 +98,7 @@ final class TransactionRunner {
         new StatementEffect(
             statement,
             changeCount,
-            schema.hasIndirectWrites(),
+            schema.hasIndirectWrites() || hasTemporaryTrigger,
             before,
             TableContents.readTables(connection, schema),
             outbox.getLastSequence(),

@@ -18,18 +18,16 @@ final class TriggerGenerator {
     this.draft = draft;
   }
 
-  /** Adds a trigger on {@code table}, unless the schema lacks what the chosen kind needs. */
-  void generateTrigger(TableDefinition table) {
-    Optional<String> definition =
-        switch (random.nextInt(0, 4)) {
-          case 0, 1 -> generateSelfUpdate(table);
-          case 2, 3 -> generateWriteToOtherTable(table);
-          default -> generateRaise(table);
-        };
-    definition.ifPresent(
-        text ->
-            draft.addStatement(
-                "CREATE TRIGGER " + SqlText.quoteIdentifier(draft.allocateName("r")) + " " + text));
+  /**
+   * Returns what follows the name in CREATE TRIGGER, or empty if the schema lacks what the chosen
+   * kind of trigger needs.
+   */
+  Optional<String> generateDefinition(TableDefinition table) {
+    return switch (random.nextInt(0, 4)) {
+      case 0, 1 -> generateSelfUpdate(table);
+      case 2, 3 -> generateWriteToOtherTable(table);
+      default -> generateRaise(table);
+    };
   }
 
   /** The {@code last_update} idiom: the trigger rewrites the row that fired it. */
@@ -52,7 +50,8 @@ final class TriggerGenerator {
 
   private Optional<String> generateWriteToOtherTable(TableDefinition table) {
     return random
-        .chooseIfPresent(draft.getTables().stream().filter(t -> t.id() < table.id()).toList())
+        .chooseIfPresent(
+            draft.getTables().stream().filter(other -> other.id() < table.id()).toList())
         .map(
             target ->
                 "%s %s ON %s BEGIN %s; END"
