@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.syncline.core.codec.Hash;
@@ -52,7 +53,9 @@ final class DroppedValueChecker {
           batch.edits().stream()
               .filter(edit -> isLatestWrite(edit, columnId, editsByRow))
               .forEach(
-                  edit -> expectedWrites.add(new Write(edit.time(), edit.values().get(columnId))));
+                  edit ->
+                      expectedWrites.add(
+                          new Write(edit.time(), requireNonNull(edit.values().get(columnId)))));
         }
       }
     }

@@ -148,7 +148,7 @@ final class StatementGenerator {
     String key = SqlText.formatNames(table.keyColumns());
     return random.chooseOrOmit(
         85,
-        " WHERE (%s) IN (SELECT %s FROM %s ORDER BY %s%s LIMIT %d OFFSET %d)"
+        " WHERE (%s) IN (SELECT %s FROM %s ORDER BY %s%s LIMIT %s OFFSET %s)"
             .formatted(
                 key,
                 key,
