@@ -15,6 +15,11 @@ public record VerifyingKey(ByteString encoded) {
     }
   }
 
+  /** Does ahead of time what the first signature or verification of a process would do. */
+  public static void precomputeTables() {
+    Ed25519.precompute();
+  }
+
   /** Returns whether {@code signature} is {@link Signer#sign}'s result for these arguments. */
   public boolean verifySignature(String purpose, byte[] message, byte[] signature) {
     return verifyRawSignature(Signer.prefixPurpose(purpose, message), signature);

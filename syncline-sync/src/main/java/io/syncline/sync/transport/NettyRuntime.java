@@ -8,11 +8,13 @@ import io.syncline.core.Clock;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Transport;
+import io.syncline.sync.security.VerifyingKey;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,6 +24,8 @@ import java.util.random.RandomGenerator;
 public final class NettyRuntime implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 30;
 
+  private static final AtomicBoolean IS_PRELOADING = new AtomicBoolean();
+
   private final EventLoopGroup group;
   private final ExecutorService workerPool =
       Executors.newCachedThreadPool(new DefaultThreadFactory("syncline-worker", true));
@@ -29,10 +33,27 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Creates a runtime whose nodes are spread over {@code threadCount} event loop threads. */
   public NettyRuntime(int threadCount) {
-    workerPool.execute(TlsContexts::loadProvider); // Overlaps with the node's own start.
+    startPreloading();
     group =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("syncline-io", true), NioIoHandler.newFactory());
+  }
+
+  /**
+   * Starts loading the TLS library and the signature tables on other threads. A short-lived process
+   * calls it first, so that they overlap with opening the site.
+   */
+  public static void startPreloading() {
+    if (!IS_PRELOADING.getAndSet(true)) {
+      startDaemon(TlsContexts::loadProvider);
+      startDaemon(VerifyingKey::precomputeTables);
+    }
+  }
+
+  private static void startDaemon(Runnable task) {
+    Thread thread = new Thread(task, "syncline-preload");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   /** Returns the environment of one node. Its connections run on its event loop. */

@@ -54,12 +54,13 @@ final class TlsContexts {
         (X509Certificate)
             CertificateFactory.getInstance("X.509")
                 .generateCertificate(credentials.certificate().encoded().newInput());
+    SiteKeyManager keyManager = new SiteKeyManager(key, certificate);
     // A peer is identified by its site id, so host names are not checked.
     SslContextBuilder builder =
         isServer
-            ? SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE)
+            ? SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE)
             : SslContextBuilder.forClient()
-                .keyManager(key, certificate)
+                .keyManager(keyManager)
                 .endpointIdentificationAlgorithm(null);
     return builder
         .sslProvider(provider)
