@@ -3,10 +3,17 @@ package io.syncline.cli;
 import io.syncline.cli.command.CommandCatalog;
 import io.syncline.cli.command.ErrorReporter;
 import io.syncline.cli.command.RootCommand;
+import io.syncline.cli.input.EnrolmentRow;
 import io.syncline.cli.output.Logging;
 import io.syncline.cli.process.ProcessContext;
+import io.syncline.core.SynclineException;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.Role;
 import java.util.ServiceLoader;
+import java.util.function.Function;
 import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
 
 /** The entry point of the {@code syncline} command. */
 public final class Main {
@@ -26,6 +33,8 @@ public final class Main {
       return commandLine
           .setOut(context.standardOutput())
           .setErr(context.standardError())
+          .registerConverter(Address.class, convertWith(Address::parse))
+          .registerConverter(Role.class, convertWith(EnrolmentRow::parseRole))
           .setExpandAtFiles(false)
           .setCaseInsensitiveEnumValuesAllowed(true)
           .setParameterExceptionHandler(errorReporter)
@@ -37,6 +46,17 @@ public final class Main {
       context.standardOutput().flush();
       context.standardError().flush();
     }
+  }
+
+  /** Makes a parser's failure a usage error. */
+  private static <T> ITypeConverter<T> convertWith(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (SynclineException exception) {
+        throw new TypeConversionException(exception.getMessage());
+      }
+    };
   }
 
   /**

@@ -8,10 +8,12 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.syncline.cli.output.JsonFormat;
 import io.syncline.core.SynclineException;
+import io.syncline.sync.runtime.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -28,7 +30,7 @@ public final class AdminServer implements AutoCloseable {
   private static final String PLAIN_TEXT = "text/plain";
 
   private final HttpServer server;
-  private final AdminSource source;
+  private final String host;
   private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
 
   private record Response(int statusCode, String contentType, String body) {}
@@ -37,22 +39,25 @@ public final class AdminServer implements AutoCloseable {
     Response createResponse(String path) throws IOException;
   }
 
-  /** Starts serving on {@code address}. */
-  public AdminServer(InetSocketAddress address, String token, AdminSource source) {
-    this.server = bindServer(address);
-    this.source = source;
-    boolean isBoundToLoopback = address.getAddress().isLoopbackAddress();
-    server
-        .createContext("/", exchange -> handleRequest(exchange, this::routeAuthenticatedRequest))
+  /** Binds {@code address}. Requests wait until {@link #startServing}. */
+  public AdminServer(Address address) {
+    this.host = address.host();
+    this.server = bindServer(new InetSocketAddress(host, address.port()));
+  }
+
+  /** Answers requests from {@code source} until this server is closed. */
+  public void startServing(String token, AdminSource source) {
+    boolean isBoundToLoopback = server.getAddress().getAddress().isLoopbackAddress();
+    addRoute("/", path -> routeAuthenticatedRequest(path, source))
         .setAuthenticator(new AdminAuthenticator(token, isBoundToLoopback));
-    server.createContext("/healthz", exchange -> handleRequest(exchange, path -> checkHealth()));
-    server.createContext("/readyz", exchange -> handleRequest(exchange, path -> checkReadiness()));
+    addRoute("/healthz", path -> new Response(HTTP_OK, PLAIN_TEXT, "ok\n"));
+    addRoute("/readyz", path -> checkReadiness(source));
     server.setExecutor(executor);
     server.start();
   }
 
-  public int getPort() {
-    return server.getAddress().getPort();
+  public Address getAddress() {
+    return new Address(host, server.getAddress().getPort());
   }
 
   @Override
@@ -75,19 +80,18 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
-  /** Reading the readiness state proves that the depot responds. */
-  private Response checkHealth() {
-    source.findUnreadyReason();
-    return new Response(HTTP_OK, PLAIN_TEXT, "ok\n");
+  private HttpContext addRoute(String pathPrefix, Route route) {
+    return server.createContext(pathPrefix, exchange -> handleRequest(exchange, route));
   }
 
-  private Response checkReadiness() {
-    return source.findUnreadyReason().isEmpty()
+  private static Response checkReadiness(AdminSource source) {
+    return source.isReady()
         ? new Response(HTTP_OK, PLAIN_TEXT, "ready\n")
         : new Response(HTTP_UNAVAILABLE, PLAIN_TEXT, "not ready; the page and log say why\n");
   }
 
-  private Response routeAuthenticatedRequest(String path) throws IOException {
+  private static Response routeAuthenticatedRequest(String path, AdminSource source)
+      throws IOException {
     return switch (path) {
       case "/" -> loadAsset("index.html", "text/html");
       case "/admin.css" -> loadAsset("admin.css", "text/css");

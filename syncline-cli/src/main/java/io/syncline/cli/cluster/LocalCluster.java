@@ -154,7 +154,8 @@ public final class LocalCluster {
     ClusterState.writeNodes(root, listNodes());
   }
 
-  private List<String> listArguments(String command, String name, String... arguments) {
+  /** Returns the arguments {@code COMMAND ROOT/NAME ARGUMENTS}. */
+  public List<String> listArguments(String command, String name, String... arguments) {
     List<String> allArguments = new ArrayList<>(List.of(command, getDirectory(name).toString()));
     allArguments.addAll(List.of(arguments));
     return allArguments;

@@ -2,6 +2,9 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Logging;
 import io.syncline.core.SynclineException;
+import io.syncline.sync.device.DepotUnreachableException;
+import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.runtime.TransportException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -48,7 +51,14 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
     if (Logging.isDebugEnabled()) {
       failure.printStackTrace(standardError);
     }
-    return ExitCode.FAILED;
+    if (cause instanceof ClockSkewException) {
+      return ExitCode.CLOCK_SKEW;
+    }
+    boolean isUnreachable =
+        cause instanceof DepotUnreachableException
+            || (cause instanceof TransportException transport
+                && transport.getReason() == TransportException.Reason.UNREACHABLE);
+    return isUnreachable ? ExitCode.NO_DEPOT_REACHABLE : ExitCode.FAILED;
   }
 
   private static Throwable unwrapFailure(Throwable failure) {

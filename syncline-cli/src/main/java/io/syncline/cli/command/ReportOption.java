@@ -2,7 +2,15 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.JsonFormat;
 import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ProcessContext;
+import io.syncline.cli.report.StatusReport;
+import io.syncline.storage.Replica;
+import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.site.Site;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The {@code --json} option of every command that reports. */
@@ -18,6 +26,31 @@ final class ReportOption {
       report.printText(context.standardOutput());
     }
     context.standardOutput().flush();
+  }
+
+  void printWrittenFile(ProcessContext context, Path file) throws IOException {
+    long byteCount = Files.size(file);
+    printOutcome(
+        context,
+        new Report().addField("file", file).addField("byte_count", byteCount),
+        "Wrote " + file + " (" + TextFormat.formatBytes(byteCount) + ").");
+  }
+
+  void printCreatedSite(ProcessContext context, Site site) {
+    try (Replica replica = site.openReplica()) {
+      SiteIdentity identity = site.getIdentity();
+      printOutcome(
+          context,
+          StatusReport.createReport(site, replica),
+          "Created %s at schema version %d. Its database is %s.%nNext: syncline %s"
+              .formatted(
+                  identity.name(),
+                  replica.getSchema().getVersion(),
+                  site.getDatabaseFile(),
+                  identity.role().isDepot()
+                      ? "serve " + site.getDirectory() + " --listen HOST:PORT"
+                      : "sync " + site.getDirectory()));
+    }
   }
 
   /** Prints {@code report} as JSON, or else {@code summary}. */

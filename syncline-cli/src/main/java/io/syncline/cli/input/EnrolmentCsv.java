@@ -5,9 +5,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
 import java.io.IOException;
-import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -22,7 +20,6 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.io.IOUtils;
 
 /**
  * Reads the sites of a bulk enrolment. The header is the first row with a cell {@code name}; the
@@ -68,12 +65,9 @@ public final class EnrolmentCsv {
       throw new SynclineException(
           "%s is larger than %d bytes; split it".formatted(file, MAX_FILE_BYTES));
     }
-    try (Reader reader = TextInput.openReader(Files.newInputStream(file))) {
-      // NFKC also turns a spreadsheet's non-breaking spaces into spaces.
-      return Normalizer.normalize(IOUtils.toString(reader), Normalizer.Form.NFKC);
-    } catch (CharacterCodingException exception) {
-      throw new SynclineException(file + " is not UTF-8 text; save it as CSV UTF-8", exception);
-    }
+    String text = TextInput.readText(Files.newInputStream(file), file.toString());
+    // NFKC also turns a spreadsheet's non-breaking spaces into spaces.
+    return Normalizer.normalize(text, Normalizer.Form.NFKC);
   }
 
   private static List<List<String>> splitRecords(String text, String delimiter) throws IOException {

@@ -2,17 +2,30 @@ package io.syncline.cli.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.syncline.core.SynclineException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** Decodes text that users supply. */
 public final class TextInput {
   private TextInput() {}
+
+  /** Reads all of {@code input}, which error messages call {@code sourceName}. */
+  public static String readText(InputStream input, String sourceName) throws IOException {
+    try (Reader reader = openReader(input)) {
+      return IOUtils.toString(reader);
+    } catch (CharacterCodingException exception) {
+      throw new SynclineException(sourceName + " is not UTF-8 text; save it as UTF-8", exception);
+    }
+  }
 
   /**
    * Returns a reader in the encoding of the byte order mark, or else UTF-8. Reading invalid bytes

@@ -2,6 +2,7 @@ package io.syncline.cli.output;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.syncline.core.row.Value;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -31,6 +32,8 @@ public final class JsonFormat {
       throws IOException {
     if (value == null) {
       generator.writeNull();
+    } else if (value instanceof Value stored) {
+      writeValue(generator, stored.toObject());
     } else if (value instanceof Boolean flag) {
       generator.writeBoolean(flag);
     } else if (value instanceof Double real && real.isInfinite()) {

@@ -38,8 +38,11 @@ public final class Logging {
     addHandler(new ConsoleHandler());
   }
 
-  /** Enables informational messages and copies the log to rotating files {@code name.N.log}. */
-  public static void addRotatingFiles(Path logDirectory, String name) {
+  /**
+   * Enables informational messages and copies the log to rotating files {@code logs/name.N.log}.
+   */
+  public static void addRotatingFiles(Path siteDirectory, String name) {
+    Path logDirectory = siteDirectory.resolve("logs");
     SYNCLINE_LOGGER.setLevel(isDebugEnabled() ? Level.FINE : Level.INFO);
     String pattern = logDirectory.resolve(name).toString().replace("%", "%%") + ".%g.log";
     try {

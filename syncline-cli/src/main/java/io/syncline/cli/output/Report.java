@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class Report {
   private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 
-  /** Appends a field. {@code name} is the JSON name, in snake case. */
+  /** Appends a field. {@code name} is the JSON name, in snake case, as is a constant. */
   public Report addField(String name, @Nullable Object value) {
-    fields.put(name, value);
+    boolean isConstant = value instanceof Enum<?>;
+    fields.put(name, isConstant ? String.valueOf(value).toLowerCase(Locale.ROOT) : value);
     return this;
   }
 

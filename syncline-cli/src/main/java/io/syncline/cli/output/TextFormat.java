@@ -40,6 +40,12 @@ public final class TextFormat {
     return String.format(Locale.ROOT, "%.1f s", duration.toMillis() / 1000.0);
   }
 
+  /** Describes a clock whose time minus the true time is {@code offsetMillis}. */
+  public static String formatClockOffset(long offsetMillis) {
+    return formatDuration(Duration.ofMillis(offsetMillis).abs())
+        + (offsetMillis > 0 ? " fast" : " slow");
+  }
+
   /** Escapes control characters, so that replicated text cannot send commands to a terminal. */
   public static String escapeControlCharacters(String text) {
     StringBuilder escaped = new StringBuilder(text.length());

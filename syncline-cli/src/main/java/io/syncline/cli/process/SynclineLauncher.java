@@ -54,7 +54,8 @@ public final class SynclineLauncher {
     }
   }
 
-  static ProcessBuilder createJavaProcessBuilder(
+  /** Returns a builder for {@code mainClass} with the options of {@code conf/PROFILE.options}. */
+  public static ProcessBuilder createJavaProcessBuilder(
       String profile, List<String> jvmOptions, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

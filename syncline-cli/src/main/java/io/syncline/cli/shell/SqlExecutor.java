@@ -3,10 +3,7 @@ package io.syncline.cli.shell;
 import io.syncline.cli.output.RowFormat;
 import io.syncline.cli.output.RowWriter;
 import io.syncline.core.SynclineException;
-import io.syncline.core.sql.SqlScript;
-import io.syncline.core.sql.SqlStatement;
-import java.io.BufferedReader;
-import java.io.IOException;
+import io.syncline.core.sql.StatementKind;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -19,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs SQL scripts on one connection and prints their rows. Stops at the first error. */
 public final class SqlExecutor {
-  private static final int MAX_QUOTED_LENGTH = 60;
 
   private final Connection connection;
   private final PrintWriter output;
@@ -32,49 +28,35 @@ public final class SqlExecutor {
     this.format = format;
   }
 
-  /** Runs the statements of {@code script}. */
-  public void executeScript(String script) {
-    executeScript(script, 0);
+  /**
+   * Runs {@code script} in one transaction, so that a failure changes nothing. A script that
+   * controls transactions itself runs as written. After a failure the caller closes the connection.
+   */
+  public void executeAtomically(String script) throws SQLException {
+    List<ScriptStatement> statements = ScriptStatement.splitScript(script);
+    int pragmaCount =
+        (int)
+            statements.stream()
+                .takeWhile(statement -> statement.kind() == StatementKind.PRAGMA)
+                .count();
+    statements.subList(0, pragmaCount).forEach(this::executeStatement);
+    List<ScriptStatement> body = statements.subList(pragmaCount, statements.size());
+    boolean needsTransaction =
+        body.size() > 1
+            && body.stream().anyMatch(statement -> statement.kind() != StatementKind.QUERY)
+            && body.stream().noneMatch(ScriptStatement::conflictsWithTransaction);
+    if (needsTransaction) {
+      executeSql("BEGIN IMMEDIATE");
+    }
+    body.forEach(this::executeStatement);
+    if (needsTransaction) {
+      executeSql("COMMIT");
+    }
   }
 
-  private void executeScript(String script, int precedingLineCount) {
-    for (SqlStatement statement : SqlScript.split(script)) {
-      try {
-        executeStatement(statement.getSql());
-      } catch (SQLException exception) {
-        throw new SynclineException(
-            "%s; in the statement at line %d: %s"
-                .formatted(
-                    exception.getMessage(),
-                    precedingLineCount + statement.getLine(),
-                    abbreviateSql(statement.getSql())),
-            exception);
-      }
-    }
-    output.flush();
-  }
-
-  /** Runs each statement of {@code reader} as soon as its last line has arrived. */
-  public void executeStream(BufferedReader reader) throws IOException {
-    StringBuilder script = new StringBuilder();
-    int executedLineCount = 0;
-    int lineCount = 0;
-    boolean hasSemicolon = false;
-    // Lines are not read with readLine, which would drop a carriage return inside a literal.
-    for (int character = reader.read(); character >= 0; character = reader.read()) {
-      script.append((char) character);
-      hasSemicolon |= character == ';';
-      if (character == '\n') {
-        lineCount++;
-        if (hasSemicolon && SqlScript.isComplete(script.toString())) {
-          executeScript(script.toString(), executedLineCount);
-          script.setLength(0);
-          executedLineCount = lineCount;
-        }
-        hasSemicolon = false;
-      }
-    }
-    executeScript(script.toString(), executedLineCount);
+  /** Runs the statements of {@code script} one by one, as the shell does. */
+  void executeScript(String script) {
+    ScriptStatement.splitScript(script).forEach(this::executeStatement);
   }
 
   /** Rolls back a transaction that the statements left open, and returns whether there was one. */
@@ -117,7 +99,16 @@ public final class SqlExecutor {
     }
   }
 
-  private void executeStatement(String sql) throws SQLException {
+  private void executeStatement(ScriptStatement statement) {
+    try {
+      executeSql(statement.sql());
+    } catch (SQLException exception) {
+      throw new SynclineException(
+          exception.getMessage() + "; " + statement.describeLocation(), exception);
+    }
+  }
+
+  private void executeSql(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       runningStatement = statement;
       if (statement.execute(sql)) {
@@ -143,10 +134,5 @@ public final class SqlExecutor {
       writer.writeRow(values);
     }
     writer.finishRows();
-  }
-
-  private static String abbreviateSql(String sql) {
-    String line = sql.replaceAll("\\s+", " ");
-    return line.length() <= MAX_QUOTED_LENGTH ? line : line.substring(0, MAX_QUOTED_LENGTH) + "...";
   }
 }

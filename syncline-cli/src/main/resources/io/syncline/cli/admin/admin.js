@@ -19,6 +19,7 @@ let pageIndex = 0;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count?.toLocaleString("en-US") ?? "-";
+const formatValue = (value) => value?.hex === undefined ? String(value ?? "NULL") : `x'${value.hex}'`;
 const listDevices = () => report.sites.filter((site) => site.role === "device");
 
 // Ages use the depot's time, because the browser's clock may be wrong.
@@ -180,17 +181,17 @@ function renderQuarantineAndViolations() {
     ["Reason", (group) => group.reason],
     ["Author", (group) => group.author],
     ["Version", (group) => group.schema_version, "number"],
-    ["Edits", (group) => formatCount(group.edit_count), "number"],
+    ["Count", (group) => formatCount(group.count), "number"],
   ]);
   getElement("violation-summary").textContent = report.violation_check_time === null
     ? "the first check is running"
-    : `checked ${formatAge(report.violation_check_time)}`
-      + (report.has_more_violations ? `, first ${report.violations.length} shown` : "");
+    : `${formatCount(report.violation_count)} found, checked ${formatAge(report.violation_check_time)}`;
   renderTable("violations", report.violations, [
     ["Kind", (violation) => violation.kind],
     ["Table", (violation) => violation.table],
     ["Constraint", (violation) => violation.constraint],
-    ["Rows", (violation) => violation.rows],
+    ["Key", (violation) => violation.key.map(formatValue).join(", ")],
+    ["Values", (violation) => violation.values.map(formatValue).join(", ")],
   ]);
 }
 
@@ -226,12 +227,17 @@ function showPage(index) {
   if (report !== null) renderDevices();
 }
 
+// Assigned keys exceed 2^53, which a JavaScript number would round.
+function preserveLargeInteger(key, value, context) {
+  return Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
+}
+
 async function refreshReport() {
   try {
     // location.origin omits credentials in the page's URL, which fetch rejects.
     const response = await fetch(new URL("fleet.json", location.origin + location.pathname));
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    report = await response.json();
+    report = JSON.parse(await response.text(), preserveLargeInteger);
     [renderHeader, renderTotals, renderSyncChart, renderVersions, renderDepots, renderClockRefusals,
       renderQuarantineAndViolations, renderDevices].forEach((render) => render());
   } catch (error) {

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.cli.output.RowFormat;
-import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -67,7 +65,7 @@ class SqlExecutorTest {
   }
 
   @Test
-  void streamsMultiLineStatementsAndNamesTheFailedLine() {
+  void splitsMultiLineStatementsAndNamesTheFailedLine() {
     String script =
         """
         CREATE TABLE t(v); -- comment
@@ -78,8 +76,8 @@ class SqlExecutorTest {
         SELECT missing FROM t;
         SELECT 'unreached';
         """;
-    BufferedReader reader = new BufferedReader(new StringReader(script));
-    assertThatThrownBy(() -> createExecutor(RowFormat.CSV).executeStream(reader))
+
+    assertThatThrownBy(() -> createExecutor(RowFormat.CSV).executeAtomically(script))
         .hasMessageContainingAll("no such column: missing", "line 7");
     assertThat(output.toString().lines()).containsExactly("h", "613B0D0A62");
   }

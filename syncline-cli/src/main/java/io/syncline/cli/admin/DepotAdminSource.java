@@ -1,0 +1,64 @@
+package io.syncline.cli.admin;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.FleetMember;
+import io.syncline.cli.report.QuarantineReports;
+import io.syncline.cli.report.ViolationReport;
+import io.syncline.core.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.sync.depot.DepotStats;
+import io.syncline.sync.site.Site;
+import java.time.Instant;
+import java.util.function.Supplier;
+
+/** Observes a running depot when a request arrives. It holds no connection between requests. */
+public final class DepotAdminSource implements AdminSource {
+  private static final int MAX_VIOLATION_COUNT = 200;
+
+  private final Site site;
+  private final Supplier<DepotStats> statsSupplier;
+  private final Clock clock;
+  private final ViolationMonitor violationMonitor;
+  private final DepotMetrics metrics;
+
+  public DepotAdminSource(Site site, Supplier<DepotStats> statsSupplier) {
+    this.site = site;
+    this.statsSupplier = statsSupplier;
+    this.clock = site.getClock();
+    this.violationMonitor = new ViolationMonitor(this::scanViolations, clock);
+    this.metrics = new DepotMetrics(site.getDirectory(), observeDepot());
+  }
+
+  @Override
+  public boolean isReady() {
+    return statsSupplier.get().isReady();
+  }
+
+  @Override
+  public String scrapeMetrics() {
+    return metrics.scrapeMetrics(observeDepot());
+  }
+
+  @Override
+  public Report createFleetReport() {
+    return violationMonitor.addViolations(observeDepot().createReport());
+  }
+
+  private DepotObservation observeDepot() {
+    try (Replica replica = site.openReplica()) {
+      return new DepotObservation(
+          site.getIdentity().name(),
+          Instant.ofEpochMilli(clock.getEpochMillis()),
+          statsSupplier.get(),
+          replica.getStatus(),
+          new QuarantineReports(site, replica).listGroups(),
+          FleetMember.readMembers(site));
+    }
+  }
+
+  private ViolationReport scanViolations() {
+    try (Replica replica = site.openReplica()) {
+      return ViolationReport.scanReplica(replica, MAX_VIOLATION_COUNT);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.syncline.cli.admin;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.FleetMember;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sync.depot.DepotStats;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The state of a depot and its fleet at one time. */
+record DepotObservation(
+    String siteName,
+    Instant time,
+    DepotStats stats,
+    ReplicaStatus replica,
+    List<Report> quarantineGroups,
+    List<FleetMember> members) {
+  private static final Duration STALE_AGE = Duration.ofDays(1);
+
+  /** Returns the conditions that need an operator. */
+  List<String> listProblems() {
+    return Stream.concat(Stream.ofNullable(stats.problem()), replica.drift().stream()).toList();
+  }
+
+  Map<String, Number> countDevicesByVersion() {
+    return new TreeMap<>(
+        streamDevices()
+            .map(FleetMember::lastSync)
+            .map(sync -> sync == null ? "unknown" : String.valueOf(sync.schemaVersion()))
+            .collect(Collectors.groupingBy(version -> version, Collectors.counting())));
+  }
+
+  long countClockRefusedSites() {
+    return members.stream()
+        .filter(member -> !member.isRevoked() && member.isClockRefused())
+        .count();
+  }
+
+  long countStaleDevices() {
+    return streamDevices().filter(device -> device.isUnsyncedSince(time.minus(STALE_AGE))).count();
+  }
+
+  /** Returns the fields that {@code admin.js} reads, except for the violations. */
+  Report createReport() {
+    return new Report()
+        .addField("site", siteName)
+        .addField("time", time)
+        .addField("unready_reason", stats.unavailableReason())
+        .addField("is_isolated", stats.isIsolated())
+        .addField("problems", listProblems())
+        .addField("schema_version", replica.schemaVersion())
+        .addField("device_connection_count", stats.deviceConnectionCount())
+        .addField("unapplied_byte_count", stats.unappliedByteCount())
+        .addField("dropped_value_count", replica.droppedValueCount())
+        .addField("quarantine", quarantineGroups)
+        .addField("depots", stats.peers().stream().map(DepotObservation::describePeer).toList())
+        .addField(
+            "sync_rounds",
+            stats.recentRounds().stream().map(DepotObservation::describeRound).toList())
+        .addField("sites", members.stream().map(FleetMember::createReport).toList());
+  }
+
+  private Stream<FleetMember> streamDevices() {
+    return members.stream()
+        .filter(member -> !member.isRevoked() && !member.identity().role().isDepot());
+  }
+
+  private static Report describePeer(DepotStats.Peer peer) {
+    return new Report()
+        .addField("name", peer.name())
+        .addField("address", peer.address())
+        .addField("is_connected", peer.isConnected())
+        .addField("lag_entry_count", peer.isConnected() ? peer.lagEntryCount() : null);
+  }
+
+  private static Report describeRound(DepotStats.Round round) {
+    return new Report()
+        .addField("end_time", Instant.ofEpochMilli(round.endMillis()))
+        .addField("duration_millis", round.durationMillis());
+  }
+}

@@ -1,0 +1,66 @@
+package io.syncline.cli.admin;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.ViolationReport;
+import io.syncline.core.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the result of the latest violation scan. A scan reads whole tables, so it runs in the
+ * background, only while the page is open, and for at most a tenth of the time. Thread-safe.
+ */
+final class ViolationMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViolationMonitor.class);
+  private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int PAUSE_PER_SCAN_TIME = 9;
+  private static final long FIRST_RESULT_TIMEOUT_MILLIS = 500;
+
+  private final Supplier<ViolationReport> scanner;
+  private final Clock clock;
+  private CompletableFuture<Void> scan = CompletableFuture.completedFuture(null);
+  private volatile long nextScanNanos;
+  private volatile @Nullable Result result;
+
+  private record Result(Instant time, ViolationReport report) {}
+
+  ViolationMonitor(Supplier<ViolationReport> scanner, Clock clock) {
+    this.scanner = scanner;
+    this.clock = clock;
+    this.nextScanNanos = clock.getMonotonicNanos();
+  }
+
+  /** Adds the latest result to {@code report}, and starts a scan if one is due. */
+  synchronized Report addViolations(Report report) {
+    if (scan.isDone() && clock.getMonotonicNanos() - nextScanNanos >= 0) {
+      scan = CompletableFuture.runAsync(this::scanViolations);
+      scan.copy()
+          .completeOnTimeout(null, FIRST_RESULT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+    }
+    Result latest = result;
+    return report
+        .addField("violation_check_time", latest == null ? null : latest.time())
+        .addField("violation_count", latest == null ? null : latest.report().totalCount())
+        .addField("violations", latest == null ? List.of() : latest.report().violations());
+  }
+
+  private void scanViolations() {
+    long startNanos = clock.getMonotonicNanos();
+    try {
+      result = new Result(Instant.ofEpochMilli(clock.getEpochMillis()), scanner.get());
+    } catch (RuntimeException exception) {
+      LOGGER.warn("the violation scan failed", exception);
+    }
+    long endNanos = clock.getMonotonicNanos();
+    nextScanNanos =
+        endNanos + Math.max(MIN_PAUSE_NANOS, PAUSE_PER_SCAN_TIME * (endNanos - startNanos));
+  }
+}

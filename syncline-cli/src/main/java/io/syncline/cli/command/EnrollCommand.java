@@ -1,0 +1,141 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.input.EnrolmentCsv;
+import io.syncline.cli.input.EnrolmentRow;
+import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
+import io.syncline.core.SynclineException;
+import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.Site;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "Enrol sites, at headquarters, and write their credentials files.",
+    footer = {
+      "%nExamples:",
+      "  syncline enroll hq --name laptop-17 --role device --depot depot1:7400 \\",
+      "      --output laptop-17.credentials",
+      "  syncline enroll hq --csv laptops.csv --depot depot1:7400 --output credentials"
+    })
+final class EnrollCommand extends SiteCommand {
+  @Option(names = "--name", paramLabel = "NAME", description = "The new site's unique name.")
+  @Nullable String name;
+
+  @Option(
+      names = "--csv",
+      paramLabel = "FILE",
+      description = "Enrol every row of a file with the columns name and, optionally, role, depot.")
+  @Nullable Path csvFile;
+
+  @Option(names = "--role", paramLabel = "device|depot", description = "Default: device.")
+  Role role = Role.DEVICE;
+
+  @Option(
+      names = "--depot",
+      arity = "1..*",
+      paramLabel = "HOST:PORT",
+      description = "The running depots that the site joins from and tries first.")
+  List<Address> depots = new ArrayList<>();
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "The credentials file; with --csv, the directory for NAME.credentials.")
+  Path output;
+
+  @Mixin ReportOption reportOption;
+
+  @Override
+  void validateArguments() {
+    checkUsage((name == null) != (csvFile == null), "pass either --name or --csv");
+    checkUsage(csvFile != null || !depots.isEmpty(), "--name needs --depot HOST:PORT");
+  }
+
+  @Override
+  int runOnSite(Site site) throws IOException {
+    List<EnrolmentRow> rows =
+        csvFile == null
+            ? List.of(new EnrolmentRow(Objects.requireNonNull(name), role, depots))
+            : new EnrolmentCsv(role, depots).readRows(csvFile);
+    prepareOutput(rows);
+    List<CredentialsFile> files = enrollSites(site, rows);
+    List<Report> reports = new ArrayList<>();
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      EnrolmentRow row = rows.get(index);
+      writeCredentials(files.get(index), row);
+      reports.add(describeEnrolment(row));
+      lines.add(formatJoinCommand(row));
+    }
+    reportOption.printOutcome(
+        getContext(),
+        csvFile == null ? reports.get(0) : new Report().addField("sites", reports),
+        "Enrolled %s. Copy each credentials file privately to its machine, and run there:%n%s"
+            .formatted(TextFormat.formatCount(rows.size(), "site"), String.join("\n", lines)));
+    return ExitCode.DONE;
+  }
+
+  /** A name can be enrolled once, so every file must be writable before anything is enrolled. */
+  private void prepareOutput(List<EnrolmentRow> rows) throws IOException {
+    for (EnrolmentRow row : rows) {
+      if (Files.exists(getOutputFile(row))) {
+        throw new SynclineException(getOutputFile(row) + " exists; choose another --output");
+      }
+    }
+    Path outputDirectory = DurableFiles.getParentDirectory(getOutputFile(rows.get(0)));
+    if (!Files.isDirectory(outputDirectory)) {
+      Files.createDirectories(outputDirectory);
+    }
+    Files.delete(Files.createTempFile(outputDirectory, "enroll", ".tmp"));
+  }
+
+  private List<CredentialsFile> enrollSites(Site site, List<EnrolmentRow> rows) {
+    List<EnrolmentRequest> requests =
+        rows.stream().map(row -> new EnrolmentRequest(row.name(), row.role())).toList();
+    try (NodeRuntime runtime = new NodeRuntime(getContext())) {
+      Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
+      return Futures.awaitResult(headquarters.enroll(requests, rows.get(0).depots()));
+    }
+  }
+
+  private void writeCredentials(CredentialsFile file, EnrolmentRow row) {
+    new CredentialsFile(file.credentials(), file.enrolmentRecord(), row.depots(), null)
+        .write(getOutputFile(row));
+  }
+
+  private Report describeEnrolment(EnrolmentRow row) {
+    return new Report()
+        .addField("name", row.name())
+        .addField("role", row.role())
+        .addField("depots", row.depots())
+        .addField("credentials", getOutputFile(row))
+        .addField("join_command", formatJoinCommand(row));
+  }
+
+  private String formatJoinCommand(EnrolmentRow row) {
+    String file = getOutputFile(row).toString();
+    boolean needsQuotes = !file.matches("[\\p{L}\\p{N}_@./:\\\\-]+");
+    return "syncline join %s --credentials %s"
+        .formatted(row.name(), needsQuotes ? "'" + file.replace("'", "'\\''") + "'" : file);
+  }
+
+  private Path getOutputFile(EnrolmentRow row) {
+    return csvFile == null ? output : output.resolve(row.name() + ".credentials");
+  }
+}

@@ -1,0 +1,63 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.input.TimeArgument;
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.FleetMember;
+import io.syncline.sync.site.Site;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "On a depot: show every site's last sync, version, pin, quarantine and clock.",
+    footer = {
+      "%nExamples:",
+      "  syncline fleet hq",
+      "  syncline fleet hq --not-synced-since 7d",
+      "  syncline fleet hq --not-synced-since 2027-01-31T17:00 --json"
+    })
+final class FleetCommand extends SiteCommand {
+  @Option(
+      names = "--not-synced-since",
+      paramLabel = "TIME",
+      description =
+          "List only unrevoked sites whose last sync precedes TIME: an age (30m, 12h, 7d) or an"
+              + " ISO 8601 date or time, local unless it has an offset.")
+  @Nullable String cutoffText;
+
+  @Mixin ReportOption reportOption;
+
+  private @Nullable Instant cutoff;
+
+  @Override
+  void validateArguments() {
+    if (cutoffText != null) {
+      Instant now = Instant.ofEpochMilli(getContext().clock().getEpochMillis());
+      cutoff = TimeArgument.parseTime(cutoffText, now, ZoneId.systemDefault()).orElse(null);
+      checkUsage(
+          cutoff != null,
+          "invalid time '" + cutoffText + "'; use a form such as 7d, 2027-01-31, 2027-01-31T17:00");
+    }
+  }
+
+  @Override
+  int runOnSite(Site site) {
+    checkDepot(site);
+    List<Report> sites =
+        FleetMember.readMembers(site).stream()
+            .filter(member -> cutoff == null || member.isUnsyncedSince(cutoff))
+            .map(member -> reportOption.isJson ? member.createReport() : member.createSummary())
+            .toList();
+    reportOption.printReport(
+        getContext(),
+        new Report()
+            .addField("not_synced_since", cutoff)
+            .addField("site_count", sites.size())
+            .addField("sites", sites));
+    return ExitCode.DONE;
+  }
+}

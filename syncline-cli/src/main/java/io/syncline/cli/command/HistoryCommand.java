@@ -1,0 +1,56 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.input.KeyArgument;
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.WriteReports;
+import io.syncline.core.SynclineException;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.Replica;
+import io.syncline.sync.site.Site;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "On a depot: list the retained writes to a row, and what became of each.",
+    footer = {
+      "%nExamples:",
+      "  syncline history hq work_order 4711",
+      "  syncline history hq stock van-3 \"x'00ff'\" --json"
+    })
+final class HistoryCommand extends ReplicaCommand {
+  @Parameters(index = "1", paramLabel = "TABLE", description = "The table's current name.")
+  String tableName;
+
+  @Parameters(
+      index = "2..*",
+      arity = "1..*",
+      paramLabel = "KEY",
+      description = "One value per primary-key column. x'00ff' is a blob; '7' is text.")
+  List<String> keyWords;
+
+  @Override
+  int runOnReplica(Site site, Replica replica) {
+    checkDepot(site);
+    Table table =
+        replica
+            .getSchema()
+            .getCatalog()
+            .findLiveTable(tableName)
+            .orElseThrow(
+                () ->
+                    new SynclineException(
+                        "no replicated table is named '" + tableName + "'; 'digest' lists them"));
+    RowKey key = KeyArgument.parseKey(table, keyWords);
+    List<Report> writes = new WriteReports(site, replica).listRowWrites(table, key);
+    reportOption.printReport(
+        getContext(),
+        new Report()
+            .addField("table", table.getName())
+            .addField("key", key.getValues())
+            .addField("write_count", writes.size())
+            .addField("writes", writes));
+    return ExitCode.DONE;
+  }
+}

@@ -1,0 +1,92 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.cluster.LocalCluster;
+import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
+import io.syncline.cli.report.StatusReport;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.schema.Adoption;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.Site;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Create a fleet with DIR as its headquarters.",
+    footer = {
+      "%nExamples:",
+      "  syncline init hq",
+      "  syncline init hq --from app.db --check",
+      "  syncline init hq --from app.db --schema-version 41"
+    })
+final class InitCommand extends BaseCommand {
+  @Parameters(paramLabel = "DIR", description = "A missing or empty directory.")
+  Path directory;
+
+  @Option(
+      names = "--from",
+      paramLabel = "FILE.db",
+      description = "Adopt a copy of this SQLite file: its schema and its rows.")
+  @Nullable Path adoptedFile;
+
+  @Option(
+      names = "--check",
+      description = "Only list every obstacle to adopting the file; exit with 1 if there is one.")
+  boolean isChecking;
+
+  @Option(
+      names = "--schema-version",
+      paramLabel = "N",
+      description = "The file's version, to continue existing migration numbers. Default: 1.")
+  int baselineVersion = 1;
+
+  @Mixin ReportOption reportOption;
+
+  @Override
+  public Integer call() {
+    checkUsage(
+        adoptedFile != null || (!isChecking && baselineVersion == 1),
+        "--check and --schema-version need --from FILE.db");
+    checkUsage(baselineVersion >= 1, "--schema-version must be at least 1");
+    if (adoptedFile != null && isChecking) {
+      return listObstacles(adoptedFile);
+    }
+    try (Site site =
+        Headquarters.init(
+            directory,
+            LocalCluster.HEADQUARTERS,
+            adoptedFile,
+            baselineVersion,
+            getContext().clock(),
+            new SecureRandom())) {
+      reportOption.printCreatedSite(getContext(), site);
+    }
+    return ExitCode.DONE;
+  }
+
+  private int listObstacles(Path file) {
+    List<Obstacle> obstacles = Adoption.findObstacles(file);
+    reportOption.printOutcome(
+        getContext(),
+        new Report()
+            .addField("obstacle_count", obstacles.size())
+            .addField("obstacles", obstacles.stream().map(StatusReport::describeObstacle).toList()),
+        obstacles.isEmpty()
+            ? file + " can be adopted as it is."
+            : "%s has %s:%n%s"
+                .formatted(
+                    file,
+                    TextFormat.formatCount(obstacles.size(), "obstacle"),
+                    obstacles.stream()
+                        .map(obstacle -> "- " + obstacle)
+                        .collect(Collectors.joining("\n"))));
+    return obstacles.isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
+  }
+}

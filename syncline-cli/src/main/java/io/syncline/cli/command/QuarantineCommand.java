@@ -1,0 +1,88 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.QuarantineReports;
+import io.syncline.storage.Replica;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Site;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "Show held edits and dropped values; replay, retry or purge them.",
+    footer = {
+      "%nExamples:",
+      "  syncline quarantine laptop",
+      "  syncline quarantine laptop --page 2 --limit 500 --json",
+      "  syncline quarantine laptop --replay",
+      "  syncline quarantine hq --purge"
+    })
+final class QuarantineCommand extends ReplicaCommand {
+  @Option(names = "--page", paramLabel = "N", description = "The page of both lists. Default: 1.")
+  int pageNumber = 1;
+
+  @Mixin LimitOption limitOption;
+
+  @Option(names = "--replay", description = "Migrate and apply what can apply, without a network.")
+  boolean isReplaying;
+
+  @Option(names = "--retry", description = "Replay, including batches held with apply_error.")
+  boolean isRetrying;
+
+  @Option(names = "--purge", description = "Delete this site's dropped values, permanently.")
+  boolean isPurging;
+
+  @Override
+  void validateArguments() {
+    checkUsage(pageNumber >= 1, "--page must be at least 1");
+  }
+
+  @Override
+  int runOnReplica(Site site, Replica replica) {
+    Report report = new Report();
+    if (isPurging) {
+      long purgedCount = replica.getQuarantine().purgeDroppedValues(Long.MAX_VALUE);
+      report.addField("purged_value_count", purgedCount);
+    }
+    if (isRetrying) {
+      report.addField("retried_batch_count", replica.getQuarantine().retryFailedBatches());
+    }
+    if (isRetrying || isReplaying) {
+      replayOffline(site);
+    }
+    addContents(report, site, replica);
+    reportOption.printReport(getContext(), report);
+    return ExitCode.DONE;
+  }
+
+  private void replayOffline(Site site) {
+    try (NodeRuntime runtime = new NodeRuntime(getContext());
+        SyncProgressBar progress = new SyncProgressBar(getContext());
+        DeviceNode device = runtime.createDevice(site, progress)) {
+      Futures.awaitResult(device.replayOffline());
+    }
+  }
+
+  private void addContents(Report report, Site site, Replica replica) {
+    ReplicaStatus status = replica.getStatus();
+    QuarantineReports reports = new QuarantineReports(site, replica);
+    int limit = limitOption.getLimit();
+    long offset = (pageNumber - 1L) * limit;
+    List<Report> heldEdits = reports.listHeldEdits(offset, limit + 1);
+    List<Report> droppedValues = reports.listDroppedValues(offset, limit + 1);
+    boolean hasNextPage = Math.max(heldEdits.size(), droppedValues.size()) > limit;
+    report
+        .addField("schema_version", status.schemaVersion())
+        .addField("quarantined_edit_count", status.quarantinedEditCount())
+        .addField("dropped_value_count", status.droppedValueCount())
+        .addField("next_page", hasNextPage ? pageNumber + 1 : null)
+        .addField("groups", reports.listGroups())
+        .addField("missing_predecessors", reports.listMissingPredecessors())
+        .addField("held_edits", heldEdits.stream().limit(limit).toList())
+        .addField("dropped_values", droppedValues.stream().limit(limit).toList());
+  }
+}

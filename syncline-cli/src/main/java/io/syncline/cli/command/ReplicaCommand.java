@@ -1,0 +1,20 @@
+package io.syncline.cli.command;
+
+import io.syncline.storage.Replica;
+import io.syncline.sync.site.Site;
+import picocli.CommandLine.Mixin;
+
+/** A command that reports on a site's replica . */
+abstract class ReplicaCommand extends SiteCommand {
+  @Mixin ReportOption reportOption;
+
+  @Override
+  final int runOnSite(Site site) {
+    try (Replica replica = site.openReplica()) {
+      return runOnReplica(site, replica);
+    }
+  }
+
+  /** Returns an {@link ExitCode}. */
+  abstract int runOnReplica(Site site, Replica replica);
+}

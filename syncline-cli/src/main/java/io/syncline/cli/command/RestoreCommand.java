@@ -1,0 +1,33 @@
+package io.syncline.cli.command;
+
+import io.syncline.sync.site.Backup;
+import io.syncline.sync.site.Site;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Recreate a site from a backup. It gets newer changes from the fleet.",
+    footer = {"%nExample:", "  syncline restore hq /backup/hq-monday.backup"})
+final class RestoreCommand extends BaseCommand {
+  @Parameters(
+      index = "0",
+      paramLabel = "DIR",
+      description = "A missing or empty directory, or a stopped copy of the same site.")
+  Path directory;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "A file that 'backup' wrote.")
+  Path file;
+
+  @Mixin ReportOption reportOption;
+
+  @Override
+  public Integer call() {
+    Backup.restore(directory, file, getContext().clock());
+    try (Site site = Site.open(directory, getContext().clock())) {
+      reportOption.printCreatedSite(getContext(), site);
+    }
+    return ExitCode.DONE;
+  }
+}

@@ -1,0 +1,38 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.Site;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Revoke a site, at headquarters. Depots disconnect and refuse it.",
+    footer = {"%nExample:", "  syncline revoke hq laptop-17"})
+final class RevokeCommand extends SiteCommand {
+  @Parameters(index = "1", paramLabel = "NAME", description = "The site to revoke, permanently.")
+  String name;
+
+  @Mixin ReportOption reportOption;
+
+  @Override
+  int runOnSite(Site site) {
+    int depotCount;
+    try (NodeRuntime runtime = new NodeRuntime(getContext())) {
+      depotCount =
+          Futures.awaitResult(new Headquarters(runtime.getEnvironment(), site).revokeSite(name));
+    }
+    reportOption.printOutcome(
+        getContext(),
+        new Report().addField("revoked_site", name).addField("notified_depot_count", depotCount),
+        "Revoked %s. %s confirmed it; the others learn it by gossip."
+            .formatted(name, TextFormat.formatCount(depotCount, "depot")));
+    if (depotCount == 0) {
+      printWarning("no depot knows of the revocation yet; run 'serve' on headquarters");
+    }
+    return ExitCode.DONE;
+  }
+}

@@ -1,0 +1,89 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.admin.AdminServer;
+import io.syncline.cli.admin.AdminToken;
+import io.syncline.cli.admin.DepotAdminSource;
+import io.syncline.cli.output.Logging;
+import io.syncline.cli.process.ShutdownSignal;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Site;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "Run a depot or headquarters until stopped.",
+    footer = {
+      "%nExamples:",
+      "  syncline serve hq --listen 127.0.0.1:7400",
+      "  syncline serve depot --listen 0.0.0.0:7400 --advertise depot1:7400 \\",
+      "      --admin 127.0.0.1:7401"
+    })
+final class ServeCommand extends SiteCommand {
+  @Option(
+      names = "--listen",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "The address to bind. Port 0 selects a free port.")
+  Address listenAddress;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "The address that other sites connect to. Default: the bound address.")
+  @Nullable Address advertisedAddress;
+
+  @Option(
+      names = "--admin",
+      paramLabel = "HOST:PORT",
+      description =
+          "Serve the admin page, /metrics, /healthz and /readyz over HTTP. Unless HOST is a"
+              + " loopback address, the page and the metrics need the password in DIR/admin-token.")
+  @Nullable Address adminAddress;
+
+  @Option(
+      names = "--retention-days",
+      paramLabel = "DAYS",
+      description = "How long the log keeps what every depot holds. Default: ${DEFAULT-VALUE}.")
+  long retentionDays = Duration.ofMillis(SyncSettings.DEFAULT.retentionMillis()).toDays();
+
+  @Override
+  void validateArguments() {
+    checkUsage(
+        retentionDays >= 1 && retentionDays <= 36_500, "--retention-days must be from 1 to 36500");
+  }
+
+  @Override
+  int runOnSite(Site site) throws IOException, InterruptedException {
+    checkDepot(site);
+    Logging.addRotatingFiles(directory, "serve");
+    SyncSettings settings =
+        SyncSettings.DEFAULT.toBuilder()
+            .setRetentionMillis(Duration.ofDays(retentionDays).toMillis())
+            .build();
+    try (ShutdownSignal shutdown = new ShutdownSignal();
+        AdminServer adminServer = adminAddress == null ? null : new AdminServer(adminAddress);
+        NodeRuntime runtime = new NodeRuntime(getContext());
+        DepotNode depot = startDepot(runtime, site, settings)) {
+      if (adminServer != null) {
+        adminServer.startServing(
+            AdminToken.loadOrCreate(directory), new DepotAdminSource(site, depot::getStats));
+        printLine("The admin page is at http://" + adminServer.getAddress() + "/");
+      }
+      printLine(site.getIdentity().name() + " is listening on " + depot.getAddress());
+      shutdown.awaitRequest();
+    }
+    return ExitCode.DONE;
+  }
+
+  private DepotNode startDepot(NodeRuntime runtime, Site site, SyncSettings settings) {
+    return Futures.awaitResult(
+        DepotNode.start(
+            runtime.getEnvironment(), site, settings, listenAddress, advertisedAddress));
+  }
+}

@@ -1,0 +1,35 @@
+package io.syncline.cli.command;
+
+import io.syncline.core.SynclineException;
+import io.syncline.sync.site.Site;
+import java.nio.file.Path;
+import picocli.CommandLine.Parameters;
+
+/** A command on an existing site, whose directory is the first parameter. */
+abstract class SiteCommand extends BaseCommand {
+  @Parameters(index = "0", paramLabel = "DIR", description = "The site's directory.")
+  Path directory;
+
+  @Override
+  public final Integer call() throws Exception {
+    validateArguments();
+    try (Site site = Site.open(directory, getContext().clock())) {
+      return runOnSite(site);
+    }
+  }
+
+  /** Reports usage errors before the site is opened. */
+  void validateArguments() {}
+
+  /** Refuses a device, which has neither the fleet's log nor its status. */
+  final void checkDepot(Site site) {
+    if (!site.getIdentity().role().isDepot()) {
+      throw new SynclineException(
+          "%s is the device %s; run '%s' on a depot or headquarters"
+              .formatted(directory, site.getIdentity().name(), specification.name()));
+    }
+  }
+
+  /** Returns an {@link ExitCode}. */
+  abstract int runOnSite(Site site) throws Exception;
+}

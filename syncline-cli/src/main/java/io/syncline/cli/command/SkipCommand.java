@@ -1,0 +1,54 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.SiteNames;
+import io.syncline.core.codec.Hash;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.Site;
+import java.util.HexFormat;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = {
+      "Declare a batch lost, at headquarters, so that its held successors apply.",
+      "Use it only if every disk that held the batch is gone."
+    },
+    footer = {"%nExample:", "  syncline skip hq --site laptop-17 --batch HASH"})
+final class SkipCommand extends SiteCommand {
+  @Option(names = "--site", required = true, paramLabel = "NAME", description = "The author.")
+  String authorName;
+
+  @Option(
+      names = "--batch",
+      required = true,
+      paramLabel = "HASH",
+      description = "The missing predecessor that 'quarantine' shows.")
+  String batchHash;
+
+  @Mixin ReportOption reportOption;
+
+  @Override
+  void validateArguments() {
+    checkUsage(
+        batchHash.matches("\\p{XDigit}{" + 2 * Hash.BYTE_COUNT + "}"),
+        "--batch must be %d hexadecimal digits".formatted(2 * Hash.BYTE_COUNT));
+  }
+
+  @Override
+  int runOnSite(Site site) {
+    int authorId = new SiteNames(site).getSiteId(authorName);
+    Hash hash = Hash.fromBytes(HexFormat.of().parseHex(batchHash));
+    try (NodeRuntime runtime = new NodeRuntime(getContext())) {
+      Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
+      Futures.awaitResult(headquarters.skipPredecessor(authorId, hash));
+    }
+    reportOption.printOutcome(
+        getContext(),
+        new Report().addField("site", authorName).addField("skipped_batch", hash),
+        "Skipped batch %s of %s. Each site replays at its next sync.".formatted(hash, authorName));
+    return ExitCode.DONE;
+  }
+}

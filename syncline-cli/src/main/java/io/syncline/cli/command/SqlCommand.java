@@ -1,0 +1,77 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.input.TextInput;
+import io.syncline.cli.output.RowFormat;
+import io.syncline.cli.process.ProcessContext;
+import io.syncline.cli.shell.SqlExecutor;
+import io.syncline.cli.shell.SqlShell;
+import io.syncline.core.SynclineException;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.site.Site;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = {
+      "Run SQL from the argument or standard input, or open a shell.",
+      "A script is one transaction unless it controls transactions itself. DDL on replicated tables is refused; use 'migrate'."
+    },
+    footer = {
+      "%nExamples:",
+      "  syncline sql laptop",
+      "  syncline sql laptop \"SELECT * FROM job WHERE state = 'open'\" --json",
+      "  syncline sql laptop < edits.sql"
+    })
+final class SqlCommand extends SiteCommand {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "SQL", description = "The statements.")
+  @Nullable String sql;
+
+  @Option(names = "--json", description = "Print each result as a JSON array of objects.")
+  boolean isJson;
+
+  @Option(names = "--csv", description = "Print each result as CSV with a header.")
+  boolean isCsv;
+
+  @Override
+  void validateArguments() {
+    checkUsage(!(isJson && isCsv), "pass either --json or --csv");
+    checkUsage(
+        sql == null || sql.indexOf(REPLACEMENT_CHARACTER) < 0,
+        "SQL has characters that the locale cannot decode; pass it as UTF-8 on standard input");
+  }
+
+  @Override
+  int runOnSite(Site site) throws IOException, SQLException {
+    RowFormat format = isJson ? RowFormat.JSON : isCsv ? RowFormat.CSV : RowFormat.TABLE;
+    try (Connection connection =
+        Database.open(site.getDatabaseFile(), site.getClock()).getConnection()) {
+      SqlExecutor executor = new SqlExecutor(connection, getContext().standardOutput(), format);
+      executeInput(site, executor);
+      if (executor.rollBackOpenTransaction()) {
+        throw new SynclineException("the open transaction was rolled back; end it with COMMIT");
+      }
+    }
+    return ExitCode.DONE;
+  }
+
+  private void executeInput(Site site, SqlExecutor executor) throws IOException, SQLException {
+    ProcessContext context = getContext();
+    if (sql != null) {
+      executor.executeAtomically(sql);
+    } else if (context.isTerminal()) {
+      Path historyFile = directory.resolve("sql-history");
+      SqlShell.runOnSystemTerminal(
+          executor, context.standardOutput(), historyFile, site.getIdentity().name());
+    } else {
+      executor.executeAtomically(TextInput.readText(context.standardInput(), "standard input"));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.ViolationReport;
+import io.syncline.storage.Replica;
+import io.syncline.sync.site.Site;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "List the merged rows that break a UNIQUE, FOREIGN KEY or CHECK constraint.",
+    footer = {"%nExamples:", "  syncline violations hq", "  syncline violations hq --check --json"})
+final class ViolationsCommand extends ReplicaCommand {
+  @Option(names = "--check", description = "Exit with code 1 if there is a violation.")
+  boolean isChecking;
+
+  @Mixin LimitOption limitOption;
+
+  @Override
+  int runOnReplica(Site site, Replica replica) {
+    ViolationReport report = ViolationReport.scanReplica(replica, limitOption.getLimit());
+    long violationCount = report.totalCount();
+    reportOption.printReport(
+        getContext(),
+        new Report()
+            .addField("violation_count", violationCount)
+            .addField("violations", report.violations()));
+    if (violationCount > limitOption.getLimit()) {
+      printWarning("only the first " + limitOption.getLimit() + " are listed; raise --limit");
+    }
+    return isChecking && violationCount > 0 ? ExitCode.FAILED : ExitCode.DONE;
+  }
+}

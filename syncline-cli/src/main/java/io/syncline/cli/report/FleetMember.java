@@ -1,0 +1,113 @@
+package io.syncline.cli.report;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
+import io.syncline.sync.control.EnrolledSite;
+import io.syncline.sync.depot.FleetStatus;
+import io.syncline.sync.depot.SiteStatus;
+import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.site.Site;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An enrolled site, and what the depots last heard from it. */
+public record FleetMember(
+    SiteIdentity identity,
+    boolean isRevoked,
+    SiteStatus.@Nullable Sync lastSync,
+    @Nullable String depotName,
+    SiteStatus.@Nullable ClockRefusal lastRefusal) {
+
+  /** Returns every site that the depot {@code site} knows, in the order of enrolment. */
+  public static List<FleetMember> readMembers(Site site) {
+    Map<Integer, SiteStatus> statuses = new HashMap<>();
+    FleetStatus.readSites(site).forEach(status -> statuses.put(status.siteId(), status));
+    SiteNames names = new SiteNames(site);
+    List<FleetMember> members = new ArrayList<>();
+    for (EnrolledSite enrolled : site.getControlStore().listSites()) {
+      int siteId = enrolled.identity().siteId();
+      SiteStatus status = statuses.getOrDefault(siteId, new SiteStatus(siteId, null, null));
+      SiteStatus.Sync sync = status.lastSync();
+      String depotName = sync == null ? null : names.getName(sync.depotId());
+      members.add(
+          new FleetMember(
+              enrolled.identity(), enrolled.isRevoked(), sync, depotName, status.lastRefusal()));
+    }
+    return members;
+  }
+
+  /** Returns whether the site may hold work that it did before {@code cutoff}. */
+  public boolean isUnsyncedSince(Instant cutoff) {
+    return !isRevoked && (lastSync == null || lastSync.epochMillis() < cutoff.toEpochMilli());
+  }
+
+  /** Returns whether no sync has followed the last clock refusal. */
+  public boolean isClockRefused() {
+    return lastRefusal != null
+        && (lastSync == null || lastSync.epochMillis() < lastRefusal.epochMillis());
+  }
+
+  /** Returns every field. */
+  public Report createReport() {
+    return new Report()
+        .addField("name", identity.name())
+        .addField("role", identity.role())
+        .addField("is_revoked", isRevoked)
+        .addField("last_sync", readSync(sync -> Instant.ofEpochMilli(sync.epochMillis())))
+        .addField("depot", depotName)
+        .addField("schema_version", readSync(SiteStatus.Sync::schemaVersion))
+        .addField("pinned_version", readSync(SiteStatus.Sync::pinnedVersion))
+        .addField("pending_edit_count", readSync(SiteStatus.Sync::pendingEditCount))
+        .addField("quarantined_edit_count", readSync(SiteStatus.Sync::quarantinedEditCount))
+        .addField("dropped_value_count", readSync(SiteStatus.Sync::droppedValueCount))
+        .addField("problem", readSync(SiteStatus.Sync::problem))
+        .addField("is_clock_refused", isClockRefused())
+        .addField(
+            "clock_refusal_time",
+            lastRefusal == null ? null : Instant.ofEpochMilli(lastRefusal.epochMillis()))
+        .addField("clock_offset_millis", lastRefusal == null ? null : lastRefusal.offsetMillis());
+  }
+
+  /** Returns the columns that fit a terminal. */
+  public Report createSummary() {
+    return new Report()
+        .addField("name", identity.name())
+        .addField("role", identity.role())
+        .addField(
+            "last_sync",
+            lastSync == null ? "never" : Instant.ofEpochSecond(lastSync.epochMillis() / 1000))
+        .addField("depot", depotName)
+        .addField("version", readSync(SiteStatus.Sync::schemaVersion))
+        .addField("pin", readSync(SiteStatus.Sync::pinnedVersion))
+        .addField("unsent", readSync(SiteStatus.Sync::pendingEditCount))
+        .addField("held", readSync(SiteStatus.Sync::quarantinedEditCount))
+        .addField("note", describeCondition());
+  }
+
+  private @Nullable Object describeCondition() {
+    if (isRevoked) {
+      return "revoked";
+    }
+    Object problem = readSync(SiteStatus.Sync::problem);
+    if (lastRefusal == null || (problem != null && !isClockRefused())) {
+      return problem;
+    }
+    return "clock %s at %s: %s"
+        .formatted(
+            isClockRefused() ? "refused" : "was refused",
+            Instant.ofEpochSecond(lastRefusal.epochMillis() / 1000),
+            TextFormat.formatClockOffset(lastRefusal.offsetMillis()));
+  }
+
+  private interface SyncField {
+    @Nullable Object readField(SiteStatus.Sync sync);
+  }
+
+  private @Nullable Object readSync(SyncField field) {
+    return lastSync == null ? null : field.readField(lastSync);
+  }
+}

@@ -1,0 +1,36 @@
+package io.syncline.cli.report;
+
+import io.syncline.core.SynclineException;
+import io.syncline.sync.site.Site;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Translates between the ids and the names of the sites that a site knows. */
+public final class SiteNames {
+  private final Site site;
+  private final Map<Integer, String> namesById = new HashMap<>();
+
+  public SiteNames(Site site) {
+    this.site = site;
+  }
+
+  /** Returns the name, or {@code #siteId} if the site's enrolment has not arrived. */
+  public String getName(int siteId) {
+    return namesById.computeIfAbsent(
+        siteId,
+        id ->
+            site.getControlStore()
+                .findSite(id)
+                .map(found -> found.identity().name())
+                .orElse("#" + id));
+  }
+
+  public int getSiteId(String name) {
+    return site.getControlStore()
+        .findSite(name)
+        .map(found -> found.identity().siteId())
+        .orElseThrow(
+            () ->
+                new SynclineException("no site is named '" + name + "'; 'fleet' lists the sites"));
+  }
+}

@@ -1,0 +1,76 @@
+package io.syncline.cli.report;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.Replica;
+import io.syncline.storage.capture.ClockRefusal;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.Restamping;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sync.device.LastSync;
+import io.syncline.sync.site.Site;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/** The fields of {@code status}. Reading them does not depend on the amount of data. */
+public final class StatusReport {
+  private StatusReport() {}
+
+  public static Report createReport(Site site, Replica replica) {
+    ReplicaStatus status = replica.getStatus();
+    OptionalInt pin = replica.getSchema().getPin();
+    Optional<LastSync> lastSync = LastSync.findLastSync(replica);
+    Outbox outbox = replica.getOutbox();
+    return new Report()
+        .addField("site", site.getIdentity().name())
+        .addField("site_id", site.getIdentity().siteId())
+        .addField("role", site.getIdentity().role())
+        .addField("database", site.getDatabaseFile())
+        .addField("schema_version", status.schemaVersion())
+        .addField("latest_schema_version", status.latestSchemaVersion())
+        .addField("pinned_version", pin.isPresent() ? pin.getAsInt() : null)
+        .addField("pending_edit_count", status.pendingEditCount())
+        .addField("quarantined_edit_count", status.quarantinedEditCount())
+        .addField("dropped_value_count", status.droppedValueCount())
+        .addField(
+            "last_sync",
+            lastSync.map(sync -> Instant.ofEpochMilli(sync.epochMillis())).orElse(null))
+        .addField("last_sync_depot", lastSync.map(LastSync::depotName).orElse(null))
+        .addField("migration_failure", replica.getSchema().getMigrationFailure().orElse(null))
+        .addField(
+            "clock_refusal",
+            outbox.findClockRefusal().map(StatusReport::describeRefusal).orElse(null))
+        .addField("unreplicated_tables", status.unreplicatedTables())
+        .addField(
+            "schema_drift",
+            replica.getSchema().findDrift().stream().map(StatusReport::describeObstacle).toList())
+        .addField(
+            "restampings",
+            outbox.listRestampings().stream().map(StatusReport::describeRestamping).toList());
+  }
+
+  public static Report describeObstacle(Obstacle obstacle) {
+    return new Report()
+        .addField("object", obstacle.object())
+        .addField("problem", obstacle.problem())
+        .addField("fix", obstacle.fix());
+  }
+
+  private static Report describeRefusal(ClockRefusal refusal) {
+    return new Report()
+        .addField("local_time", Instant.ofEpochMilli(refusal.wallMillis()))
+        .addField("offset_millis", refusal.offsetMillis())
+        .addField("clock", TextFormat.formatClockOffset(refusal.offsetMillis()));
+  }
+
+  private static Report describeRestamping(Restamping restamping) {
+    OptionalLong errorMillis = restamping.errorMillis();
+    return new Report()
+        .addField("time", Instant.ofEpochMilli(restamping.sealMillis()))
+        .addField("edit_count", restamping.editCount())
+        .addField("clock_error_millis", errorMillis.isPresent() ? errorMillis.getAsLong() : null);
+  }
+}

@@ -1,0 +1,37 @@
+package io.syncline.cli.report;
+
+import io.syncline.cli.output.Report;
+import io.syncline.storage.Replica;
+import io.syncline.storage.capture.Violation;
+import io.syncline.storage.capture.Violations;
+import java.util.List;
+
+/**
+ * The first constraint violations of a replica.
+ *
+ * @param totalCount the number of all violations, listed or not
+ */
+public record ViolationReport(List<Report> violations, long totalCount) {
+  /** Scans one snapshot of the replica, and describes at most {@code limit} violations. */
+  public static ViolationReport scanReplica(Replica replica, int limit) {
+    return replica.getDatabase().callInSnapshot(() -> scanSnapshot(replica, limit));
+  }
+
+  private static ViolationReport scanSnapshot(Replica replica, int limit) {
+
+    Violations violations = new Violations(replica.getDatabase(), replica.getSchema().getCatalog());
+    List<Violation> found = violations.listViolations(limit);
+    return new ViolationReport(
+        found.stream().map(ViolationReport::describeViolation).toList(),
+        found.size() < limit ? found.size() : violations.countViolations());
+  }
+
+  private static Report describeViolation(Violation violation) {
+    return new Report()
+        .addField("kind", violation.kind())
+        .addField("table", violation.tableName())
+        .addField("constraint", violation.constraint())
+        .addField("key", violation.key())
+        .addField("values", violation.values());
+  }
+}

@@ -1,0 +1,76 @@
+package io.syncline.cli.report;
+
+import io.syncline.cli.output.Report;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.Replica;
+import io.syncline.storage.inspect.WriteHistory;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.sync.site.Site;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Describes what became of the writes in a depot's retained log. */
+public final class WriteReports {
+  private final Site site;
+  private final Replica replica;
+
+  private final SiteNames names;
+
+  public WriteReports(Site site, Replica replica) {
+    this.site = site;
+    this.replica = replica;
+
+    this.names = new SiteNames(site);
+  }
+
+  public List<Report> listRowWrites(Table table, RowKey key) {
+    return describeWrites(
+        () -> replica.getWriteHistory().listRowWrites(table, key, this::forEachRetainedBatch));
+  }
+
+  public List<Report> listLostWrites(String siteName) {
+    int siteId = names.getSiteId(siteName);
+    return describeWrites(
+        () -> replica.getWriteHistory().listLostWrites(siteId, this::forEachRetainedBatch));
+  }
+
+  private List<Report> describeWrites(Supplier<List<WriteHistory.Write>> query) {
+    return replica.getDatabase().callInSnapshot(query).stream().map(this::describeWrite).toList();
+  }
+
+  private void forEachRetainedBatch(Consumer<Batch> consumer) {
+    try (StreamLog log = StreamLog.open(site.getLogFile(), site.getClock())) {
+      BatchCursor cursor =
+          log.getReader().openBatchCursor(log.getFloors().listMissing(log.getHeads()));
+      for (LoggedBatch batch = cursor.readNextBatch();
+          batch != null;
+          batch = cursor.readNextBatch()) {
+        consumer.accept(Batch.decode(batch.encoded()));
+      }
+    }
+  }
+
+  private Report describeWrite(WriteHistory.Write write) {
+    Timestamp winner = write.winnerTimestamp();
+    return new Report()
+        .addField("time", Instant.ofEpochMilli(write.timestamp().getEpochMillis()))
+        .addField("site", names.getName(write.timestamp().siteId()))
+        .addField("operation", write.operation())
+        .addField("table", write.table())
+        .addField("key", write.key())
+        .addField("column", write.column())
+        .addField("value", write.value())
+        .addField("outcome", write.outcome())
+        .addField("winner_site", winner == null ? null : names.getName(winner.siteId()))
+        .addField(
+            "winner_time", winner == null ? null : Instant.ofEpochMilli(winner.getEpochMillis()))
+        .addField("winner_value", write.winnerValue());
+  }
+}

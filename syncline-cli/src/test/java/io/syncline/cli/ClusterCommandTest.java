@@ -1,0 +1,33 @@
+package io.syncline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.syncline.cli.cluster.LocalCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+  @Test
+  void startsRestartsAndStopsOneProcessPerNode(@TempDir Path root) {
+    String[] up = {"cluster", "up", root.toString(), "--depots", "1", "--devices", "1", "--json"};
+    try {
+      JsonNode report = InProcessCommand.runCommand(up).checkExitCode(0).parseJson();
+      assertThat(report.findValuesAsText("name"))
+          .containsExactly("headquarters", "depot-1", "device-1");
+      new LocalCluster(root).findNode("depot-1").orElseThrow().process().killProcess();
+
+      JsonNode restarted = InProcessCommand.runCommand(up).checkExitCode(0).parseJson();
+      assertThat(restarted.at("/nodes/0/pid")).isEqualTo(report.at("/nodes/0/pid"));
+      assertThat(restarted.at("/nodes/1/pid")).isNotEqualTo(report.at("/nodes/1/pid"));
+      assertThat(restarted.at("/nodes/1/address")).isEqualTo(report.at("/nodes/1/address"));
+      assertThat(new LocalCluster(root).listNodes())
+          .allMatch(node -> node.process().findHandle().isPresent());
+    } finally {
+      InProcessCommand.runCommand("cluster", "down", root.toString());
+    }
+    assertThat(new LocalCluster(root).listNodes())
+        .allMatch(node -> node.process().findHandle().isEmpty());
+  }
+}

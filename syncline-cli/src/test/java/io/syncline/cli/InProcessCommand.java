@@ -1,0 +1,30 @@
+package io.syncline.cli;
+
+import io.syncline.cli.process.CommandResult;
+import io.syncline.cli.process.ProcessContext;
+import io.syncline.core.Clock;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Runs a command in the test's JVM, with redirected standard streams. */
+final class InProcessCommand {
+  private InProcessCommand() {}
+
+  static CommandResult runCommand(String... arguments) {
+    return runCommand(Clock.SYSTEM, "", arguments);
+  }
+
+  static CommandResult runCommand(Clock clock, String standardInput, String... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    InputStream input = new ByteArrayInputStream(standardInput.getBytes(StandardCharsets.UTF_8));
+    ProcessContext context =
+        new ProcessContext(clock, input, new PrintWriter(output), new PrintWriter(error), false);
+    int exitCode = Main.runCommand(context, arguments);
+    return new CommandResult(List.of(arguments), exitCode, output.toString(), error.toString());
+  }
+}
