@@ -5,6 +5,7 @@ import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -108,9 +109,8 @@ public final class ExpressionRules {
 
   private boolean convertsRealToText(List<Token> tokens, boolean isTextResult) {
     boolean hasConcatenation = tokens.stream().anyMatch(token -> token.matches("||"));
-    // In a CASE, a real number usually only selects between other results.
-    boolean isTextValue = isTextResult && !tokens.get(0).matchesAny("CASE", "IIF");
-    if ((hasConcatenation || isTextValue) && hasRealOperand(tokens)) {
+
+    if ((hasConcatenation || isTextResult) && hasRealOperand(tokens)) {
       return true;
     }
     return Expressions.findCalls(tokens).stream()
@@ -125,9 +125,32 @@ public final class ExpressionRules {
             .anyMatch(token -> SqlText.foldCase(token.text()).matches(".*(text|char|clob|blob).*"));
   }
 
+  /** Returns whether a real number can reach the value, and not only select between results. */
   private boolean hasRealOperand(List<Token> tokens) {
-    return tokens.stream().anyMatch(Token::isRealLiteral)
-        || Expressions.findColumnNames(tokens).stream().anyMatch(canHoldReal);
+    List<Token> valueTokens = new ArrayList<>();
+    for (TokenCursor cursor = new TokenCursor(tokens); cursor.hasNext(); ) {
+      Token token = cursor.readToken();
+      if (token.matchesAny("CASE", "WHEN")) {
+        cursor.skipPast("THEN");
+      } else if (token.matches("IIF") && cursor.skipIfAt("(")) {
+        cursor.skipPast(",");
+      } else if (cursor.isAt("(") && isNeverReal(token, cursor)) {
+        cursor.readGroup();
+      } else {
+        valueTokens.add(token);
+      }
+    }
+    return valueTokens.stream().anyMatch(Token::isRealLiteral)
+        || Expressions.findColumnNames(valueTokens).stream().anyMatch(canHoldReal);
+  }
+
+  private static boolean isNeverReal(Token function, TokenCursor arguments) {
+    if (function.matches("CAST")) {
+      List<Token> group = new TokenCursor(arguments.getRemainingTokens()).readGroup();
+      return group.get(group.size() - 1).matchesAny("INT", "INTEGER", "BIGINT");
+    }
+    return function.matchesAny(
+        "typeof", "sign", "char", "date", "time", "datetime", "strftime", "unixepoch");
   }
 
   private static Optional<String> findFallibleOperation(List<Token> tokens, boolean hasOlderRows) {

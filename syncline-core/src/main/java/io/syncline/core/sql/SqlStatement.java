@@ -63,9 +63,7 @@ public final class SqlStatement {
       return getObjectName();
     }
     TokenCursor cursor = skipObjectName();
-    while (!cursor.skipIfAt("ON")) {
-      cursor.readToken();
-    }
+    cursor.skipPast("ON");
     return cursor.readQualifiedName();
   }
 

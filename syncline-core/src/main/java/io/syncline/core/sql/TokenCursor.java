@@ -88,6 +88,13 @@ public final class TokenCursor {
     }
   }
 
+  /** Consumes tokens and whole groups through the next {@code keywordOrSymbol}, or to the end. */
+  public void skipPast(String keywordOrSymbol) {
+    while (hasNext() && !skipIfAt(keywordOrSymbol)) {
+      skipTokenOrGroup();
+    }
+  }
+
   /** Returns the tokens that have not been consumed. */
   public List<Token> getRemainingTokens() {
     return tokens.subList(index, tokens.size());

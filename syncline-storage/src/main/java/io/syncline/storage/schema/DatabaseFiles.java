@@ -13,7 +13,7 @@ import java.sql.SQLException;
 import java.util.List;
 
 /** Copies, creates and deletes SQLite files. */
-final class DatabaseFiles {
+public final class DatabaseFiles {
   private DatabaseFiles() {}
 
   /** Creates a database that is complete in its one file after each commit. */
@@ -24,7 +24,7 @@ final class DatabaseFiles {
   }
 
   /** Copies one snapshot of {@code source} page by page, while other processes may write to it. */
-  static void copyPages(Database source, Path target) {
+  public static void copyPages(Database source, Path target) {
     source.callInSnapshot(
         () -> {
           source.queryLong("SELECT count(*) FROM sqlite_schema");

@@ -124,7 +124,7 @@ final class MigrationRunner {
   }
 
   /** SQLite lets a drop break a trigger, which would then fail every write to its table. */
-  private void checkLocalTriggers(Catalog catalog) {
+  void checkLocalTriggers(Catalog catalog) {
     List<SchemaObject> localTriggers =
         SchemaObject.readApplicationObjects(database).stream()
             .filter(object -> object.isTrigger() && object.isLocal())

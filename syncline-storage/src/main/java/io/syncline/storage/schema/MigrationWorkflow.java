@@ -205,7 +205,10 @@ public final class MigrationWorkflow {
     if (drops.isEmpty()) {
       return Optional.empty();
     }
-    Path file = directory.resolve("V%d-dropped.db".formatted(plan.migration().getVersion()));
+    // The hash keeps a restored headquarters from replacing the archive of the published attempt.
+    Path file =
+        directory.resolve(
+            "V%d-%.8s.db".formatted(plan.migration().getVersion(), plan.migration().getHash()));
     database.callInSnapshot(
         () -> {
           DroppedData.writeArchive(database, drops, file);

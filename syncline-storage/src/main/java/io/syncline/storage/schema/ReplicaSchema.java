@@ -193,6 +193,11 @@ public final class ReplicaSchema {
         });
   }
 
+  /** A rolled-back transaction frees its schema cookies for reuse by a different schema. */
+  void discardInspection() {
+    inspection = null;
+  }
+
   /** Applies {@code migration}, the next version, in the caller's transaction. */
   void runMigration(Migration migration, List<DataStatement> dataStatements) {
     Catalog previous = getCatalog();
@@ -203,7 +208,6 @@ public final class ReplicaSchema {
     runner.runMigration(previous, migration, dataStatements);
     store.markApplied(migration.getVersion());
     database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
-    inspection = null;
   }
 
   private Optional<Migration> findNextMigration() {

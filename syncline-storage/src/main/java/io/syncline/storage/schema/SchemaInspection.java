@@ -66,11 +66,30 @@ final class SchemaInspection {
     return object != null && entry != null && entry.matches(object);
   }
 
-  /** Returns whether writes to the table may have gone unrecorded. ALTER TABLE keeps triggers. */
+  /**
+   * Returns whether writes to the table may have gone unrecorded. ALTER TABLE keeps the triggers,
+   * but a table that took the place of a renamed one has none.
+   */
   boolean hasCaptureGap(String tableName) {
-    boolean isTableUnchanged = isUnchanged("table " + tableName);
-    return findCaptureTriggerKeys(tableName).stream()
-        .anyMatch(key -> isTableUnchanged ? !isUnchanged(key) : !objectsByKey.containsKey(key));
+    if (isRenamed(tableName)) {
+
+      return findCaptureTriggerKeys(tableName).stream()
+              .anyMatch(trigger -> !objectsByKey.containsKey(trigger))
+          || (objectsByKey.containsKey("table " + tableName)
+              && catalog.getLiveTables().stream()
+                  .noneMatch(table -> findPresentName(table.getName()).equals(tableName)));
+    }
+    return isUnchanged("table " + tableName)
+        ? hasChangedCapture(tableName)
+        : !objectsByKey.keySet().containsAll(findCaptureTriggerKeys(tableName));
+  }
+
+  boolean hasChangedCapture(String tableName) {
+    return !findCaptureTriggerKeys(tableName).stream().allMatch(this::isUnchanged);
+  }
+
+  boolean isRenamed(String tableName) {
+    return !findPresentName(tableName).equals(tableName);
   }
 
   /** Returns the table's present name; its capture triggers follow it through a rename. */

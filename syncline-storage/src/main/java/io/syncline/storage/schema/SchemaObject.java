@@ -31,6 +31,17 @@ record SchemaObject(String type, String name, String tableName, String sql) {
         .findFirst();
   }
 
+  /** Returns {@code baseName}, with a numeric suffix if an object has that name. */
+  static String findUnusedName(Database database, String baseName) {
+    String name = baseName;
+    for (int suffix = 2;
+        !readWhere(database, "AND name = ? COLLATE NOCASE", name).isEmpty();
+        suffix++) {
+      name = baseName + "_" + suffix;
+    }
+    return name;
+  }
+
   private static List<SchemaObject> readWhere(
       Database database, String clause, Object... parameters) {
     return database.queryList(

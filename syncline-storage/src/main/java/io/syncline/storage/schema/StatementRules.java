@@ -21,10 +21,13 @@ final class StatementRules {
 
   /** Records the statement's obstacles, and returns whether the draft can run it nevertheless. */
   boolean checkStatement(SqlStatement statement) {
+    if (!checkNames(statement) || !checkForm(statement)) {
+      return false;
+    }
     findings.addObstacles(
         PortabilityRules.findObstacles(
             findings.getLocation(), statement, name -> isFunction(statement, name)));
-    return checkNames(statement) && checkForm(statement);
+    return true;
   }
 
   private boolean checkNames(SqlStatement statement) {

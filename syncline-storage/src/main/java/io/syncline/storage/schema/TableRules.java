@@ -16,7 +16,7 @@ import java.util.Set;
 /** Checks the key, the columns and the indexes of one table of a draft. */
 final class TableRules {
   static final int MAX_COLUMN_COUNT = 1000;
-  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_", "oid");
+  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_");
 
   private final Database database;
   private final TableInfo table;
@@ -109,6 +109,9 @@ final class TableRules {
             .flatMap(generated -> generated.findConstraint(Constraint.Kind.GENERATED))
             .orElseThrow()
             .operand();
+    ReferenceRules.findCompileError(
+            database, "SELECT * FROM " + SqlText.quoteIdentifier(table.name()))
+        .ifPresent(error -> findings.addObstacle(error, "correct the expression"));
     checkExpression(expression, column.getAffinity() == Affinity.TEXT, hasOlderRows);
     if (column.isNotNull() && (hasOlderRows || expressionRules.countStoredInputs(expression) > 1)) {
       findings.addObstacle(

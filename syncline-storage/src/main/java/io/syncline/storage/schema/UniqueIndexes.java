@@ -51,10 +51,7 @@ final class UniqueIndexes {
         columns.stream()
             .map(IndexColumn::name)
             .collect(Collectors.joining("_", "unique_" + tableName + "_", ""));
-    String name = baseName;
-    for (int suffix = 2; isNameInUse(name); suffix++) {
-      name = baseName + "_" + suffix;
-    }
+    String name = SchemaObject.findUnusedName(database, baseName);
     return "CREATE UNIQUE INDEX %s ON %s(%s)"
         .formatted(
             quoteIdentifier(name),
@@ -92,12 +89,6 @@ final class UniqueIndexes {
       }
     }
     return constraints;
-  }
-
-  private boolean isNameInUse(String name) {
-    return database.queryLong(
-            "SELECT count(*) FROM sqlite_schema WHERE name = ? COLLATE NOCASE", name)
-        > 0;
   }
 
   private static String formatColumn(IndexColumn column) {

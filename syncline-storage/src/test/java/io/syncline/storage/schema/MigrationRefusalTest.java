@@ -43,7 +43,7 @@ class MigrationRefusalTest {
           CREATE TABLE _syncline_t(id TEXT PRIMARY KEY) => is reserved
           CREATE VIEW syncline_v AS SELECT 1 => is reserved
           CREATE TABLE t(id TEXT PRIMARY KEY, rowid) => 'rowid' is reserved
-          ALTER TABLE line ADD _ROWID_ => is reserved
+          ALTER TABLE line ADD _ROWID_ => rowid alias
           CREATE TABLE t(id TEXT PRIMARY KEY COLLATE german) => built-in
           CREATE TABLE t(id TEXT PRIMARY KEY, c REFERENCES job(code)) => reference the primary key
           CREATE TABLE t(id TEXT PRIMARY KEY, c REFERENCES missing) => not a replicated table
@@ -60,6 +60,7 @@ class MigrationRefusalTest {
           ALTER TABLE job ADD c INTEGER CHECK (c > rate) => reads other columns
           ALTER TABLE part ADD c INTEGER DEFAULT 'many' => fails on a site whose table has rows
           ALTER TABLE part ADD c INTEGER AS (id) => STRICT type
+          ALTER TABLE job ADD c INTEGER AS (c + 1) => generated column loop
           ALTER TABLE job ADD c TEXT UNIQUE => CREATE UNIQUE INDEX
           ALTER TABLE job ALTER COLUMN hours SET NOT NULL => disagree on which values are valid
           ALTER TABLE job DROP CONSTRAINT _syncline_key_marker => disagree on which values are valid
@@ -124,6 +125,8 @@ class MigrationRefusalTest {
         "CREATE TABLE t(rowid INTEGER PRIMARY KEY, at DEFAULT CURRENT_TIMESTAMP, n DEFAULT (1 + (2)))",
         "CREATE VIEW v AS SELECT \"n\" FROM part; ALTER TABLE line DROP n",
         "CREATE VIEW v(a) AS WITH c(x) AS (SELECT 1) SELECT sum(x) OVER (ORDER BY x) FROM c",
+        "ALTER TABLE job ADD kind TEXT AS (typeof(rate) || CAST(rate AS INTEGER) || iif(rate, 1, 2))",
+        "CREATE TABLE t(oid TEXT PRIMARY KEY)",
         "DROP TABLE job; DROP TABLE line",
         "UPDATE line SET n = 1; ALTER TABLE line DROP note",
         "PRAGMA foreign_keys = OFF; BEGIN TRANSACTION; DROP TABLE part; END; VACUUM"
