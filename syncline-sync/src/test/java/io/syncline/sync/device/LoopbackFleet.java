@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Sites in one process, connected by TLS over the loopback interface. */
@@ -107,7 +108,7 @@ public final class LoopbackFleet implements AutoCloseable {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - startNanos).as(description).isLessThan(TIMEOUT_NANOS);
-      java.util.concurrent.locks.LockSupport.parkNanos(200_000);
+      LockSupport.parkNanos(200_000);
     }
   }
 
