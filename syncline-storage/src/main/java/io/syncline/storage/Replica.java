@@ -16,6 +16,7 @@ import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.StateViews;
 import io.syncline.storage.inspect.Digest;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.WriteHistory;
@@ -84,6 +85,7 @@ public final class Replica implements AutoCloseable {
                   Merger.createTables(database);
                   Outbox.createTables(database);
                   ReplicaSchema.createTables(database);
+                  StateViews.createViews(database);
                 }));
   }
 

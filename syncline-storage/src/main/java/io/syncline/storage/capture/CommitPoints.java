@@ -48,11 +48,13 @@ final class CommitPoints {
     this.database = database;
   }
 
+  /** WITHOUT ROWID, so that the driver can record a point without changing last_insert_rowid(). */
   static void createTable(Database database) {
     database.executeScript(
         """
         CREATE TABLE _syncline_commit_point(
-          sequence INTEGER PRIMARY KEY, clock INTEGER NOT NULL, schema_version INTEGER NOT NULL);
+          sequence INTEGER PRIMARY KEY, clock INTEGER NOT NULL, schema_version INTEGER NOT NULL)
+          WITHOUT ROWID;
         INSERT INTO _syncline_commit_point VALUES(0, 0, 0)""");
   }
 

@@ -4,7 +4,9 @@ import io.syncline.core.Clock;
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.EditStamper;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
@@ -138,6 +140,13 @@ public final class Outbox {
   /** Makes later edits follow {@code receivedClock}. Call it inside each merge transaction. */
   public void recordReceivedClock(long receivedClock) {
     commitPoints.recordClock(getLastSequence(), receivedClock);
+  }
+
+  /**
+   * Appends an edit that no trigger saw, at the present time. The table already holds its values.
+   */
+  public void recordEdit(Table table, RowState change) {
+    new Reconciler(database, Catalog.EMPTY, 0, clock.getEpochMillis()).appendEdit(table, change);
   }
 
   /** Sets the version of later edits. Call it inside each migration transaction. */

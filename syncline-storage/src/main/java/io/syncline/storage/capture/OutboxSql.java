@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The SQL that reads and writes the outbox table. */
-public final class OutboxSql {
+final class OutboxSql {
   static final String TABLE = "_syncline_outbox";
 
   /** An expression for the sequence of the newest record. */
@@ -27,9 +27,6 @@ public final class OutboxSql {
               RecordKind.INSERT_END.code,
               RecordKind.UPDATE_END.code,
               RecordKind.UPDATE_START.code);
-
-  /** An expression for the number of unsealed edits. */
-  public static final String EDIT_COUNT = "(" + COUNT_EDITS + ")";
 
   /** The wall time of a start record. */
   static final String WALL_MILLIS = JulianDay.toEpochMillisSql("v0");

@@ -1,6 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
@@ -183,6 +184,20 @@ final class Reconciler {
         .getCellColumns()
         .forEach(column -> values.add(new ColumnValue(column.id(), row.getValue(values.size()))));
     return values;
+  }
+
+  void appendEdit(Table table, RowState change) {
+    RecordKind endKind =
+        change.insertTime() != null
+            ? RecordKind.INSERT_END
+            : change.deleteTime() != null ? RecordKind.DELETE_END : RecordKind.UPDATE_END;
+    appendEdit(
+        endKind,
+        table,
+        change.key().getValues(),
+        change.cells().stream()
+            .map(cell -> new ColumnValue(cell.columnId(), cell.requireValue()))
+            .toList());
   }
 
   private void appendEdit(

@@ -1,0 +1,134 @@
+package io.syncline.jdbc;
+
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.device.SyncProgress;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.transport.NettyRuntime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's device node inside an application. Listeners run in order on a thread of their own, so a
+ * slow one, or one that queries the database, never delays sync. Thread-safe.
+ */
+final class BackgroundSync implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundSync.class);
+
+  private final Site site;
+  private final NettyRuntime runtime = new NettyRuntime(1);
+  private final List<SiteListener> listeners = new CopyOnWriteArrayList<>();
+  private final ExecutorService listenerThread =
+      Executors.newSingleThreadExecutor(task -> SharedSite.createDaemon(task, "syncline-listener"));
+  private volatile @Nullable DeviceNode node;
+  private boolean isWatching;
+
+  /** Takes ownership of {@code site}. */
+  BackgroundSync(Site site) {
+    this.site = site;
+  }
+
+  void addListener(SiteListener listener) {
+    listeners.add(listener);
+  }
+
+  void removeListener(SiteListener listener) {
+    listeners.remove(listener);
+  }
+
+  synchronized void startWatching() {
+    if (!isWatching) {
+      isWatching = true;
+      getNode().watch(List.of());
+    }
+  }
+
+  /** The future completes on another thread than the event loop, so its callbacks may block. */
+  synchronized CompletableFuture<SyncResult> syncOnce() {
+    return getNode().syncOnce().whenCompleteAsync((result, failure) -> {});
+  }
+
+  synchronized void stopNode() {
+    DeviceNode runningNode = node;
+    node = null;
+    isWatching = false;
+    if (runningNode != null) {
+      runningNode.close();
+    }
+  }
+
+  void notifyLocalCommit() {
+    DeviceNode runningNode = node;
+    if (runningNode != null) {
+      runningNode.notifyLocalCommit();
+    }
+  }
+
+  @Override
+  public void close() {
+    try (site;
+        runtime) {
+      stopNode();
+    } finally {
+      listenerThread.shutdown();
+    }
+  }
+
+  private DeviceNode getNode() {
+    if (node == null) {
+      node =
+          new DeviceNode(
+              runtime.createEnvironment(site.getClock()), site, SyncSettings.DEFAULT, new Relay());
+    }
+    return node;
+  }
+
+  private void notifyListeners(Consumer<SiteListener> event) {
+    for (SiteListener listener : listeners) {
+      listenerThread.execute(
+          () -> {
+            try {
+              event.accept(listener);
+            } catch (RuntimeException e) {
+              LOGGER.error("a SiteListener failed", e);
+            }
+          });
+    }
+  }
+
+  /** Moves the node's events off its event loop. */
+  private final class Relay implements SyncListener {
+    @Override
+    public void onProgress(SyncProgress progress) {
+      notifyListeners(listener -> listener.onProgress(progress));
+    }
+
+    @Override
+    public void onMerge(MergeResult result) {
+      if (!result.getChangedTables().isEmpty()) {
+        notifyListeners(listener -> listener.onChange(new ChangeSet(result)));
+      }
+    }
+
+    @Override
+    public void onRoundComplete(SyncResult result) {
+      notifyListeners(listener -> listener.onSyncComplete(result));
+    }
+
+    @Override
+    public void onFailure(RuntimeException failure) {
+      LOGGER.warn("sync failed and will be retried: {}", failure.getMessage());
+      notifyListeners(listener -> listener.onSyncFailure(failure));
+    }
+  }
+}

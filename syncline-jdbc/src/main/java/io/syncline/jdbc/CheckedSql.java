@@ -1,0 +1,16 @@
+package io.syncline.jdbc;
+
+/** One statement that the driver permits, and what it needs from the transaction. */
+record CheckedSql(String text, Access access) {
+  /** A statement's effect on the transaction. */
+  enum Access {
+    /** Needs no transaction: a pragma, or a query without a table. */
+    NONE,
+    READ,
+    WRITE,
+    BEGIN,
+    /** COMMIT or ROLLBACK. */
+    END,
+    SAVEPOINT
+  }
+}

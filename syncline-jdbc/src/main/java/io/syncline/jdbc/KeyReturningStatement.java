@@ -1,0 +1,90 @@
+package io.syncline.jdbc;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * An insert that reports its keys through a RETURNING clause. Unlike {@code last_insert_rowid()},
+ * that is right for several rows, batches, upserts, ignored rows and keys of any type.
+ */
+final class KeyReturningStatement extends SynclinePreparedStatement {
+  private final List<Object[]> batchParameters = new ArrayList<>();
+  private final List<String> keyColumnNames;
+  private final List<Object[]> keyRows = new ArrayList<>();
+
+  KeyReturningStatement(SynclineConnection connection, CheckedSql statement) throws SQLException {
+    super(connection, statement);
+    keyColumnNames = List.of(rs.colsMeta);
+  }
+
+  @Override
+  public boolean execute() throws SQLException {
+    executeLargeUpdate();
+    return false;
+  }
+
+  @Override
+  public long executeLargeUpdate() throws SQLException {
+    keyRows.clear();
+    updateCount = insertRows();
+    exhaustedResults = true;
+    return updateCount;
+  }
+
+  @Override
+  public long getLargeUpdateCount() {
+    return updateCount;
+  }
+
+  @Override
+  public void addBatch() {
+    batchParameters.add(batch == null ? new Object[paramCount] : batch.clone());
+  }
+
+  @Override
+  public void clearBatch() {
+    batchParameters.clear();
+  }
+
+  @Override
+  public long[] executeLargeBatch() throws SQLException {
+    keyRows.clear();
+    long[] counts = new long[batchParameters.size()];
+    int index = 0;
+    try {
+      for (; index < counts.length; index++) {
+        batch = batchParameters.get(index);
+        counts[index] = insertRows();
+      }
+      return counts;
+    } catch (SQLException e) {
+      throw SynclineStatement.createBatchFailure(e, Arrays.copyOf(counts, index));
+    } finally {
+      clearBatch();
+    }
+  }
+
+  @Override
+  public ResultSet getGeneratedKeys() throws SQLException {
+    return GeneratedKeys.createResultSet(keyColumnNames, keyRows);
+  }
+
+  /** Reads to the end, which is when an auto-commit statement commits or reports its failure. */
+  private long insertRows() throws SQLException {
+    int previousCount = keyRows.size();
+    try (ResultSet rows = executeQuery()) {
+      while (rows.next()) {
+        Object[] values = new Object[keyColumnNames.size()];
+        for (int index = 0; index < values.length; index++) {
+          Object value = rows.getObject(index + 1);
+          values[index] = value instanceof Integer ? Long.valueOf(rows.getLong(index + 1)) : value;
+        }
+        keyRows.add(values);
+      }
+    }
+    return keyRows.size() - previousCount;
+  }
+}

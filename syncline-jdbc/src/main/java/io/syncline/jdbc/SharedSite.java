@@ -1,0 +1,178 @@
+package io.syncline.jdbc;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.storage.Replica;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.WriterSignal;
+import io.syncline.sync.site.Site;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the connections and {@link Syncline} handles of one directory share in a process: the clock
+ * sampler and the background sync. Reference-counted and thread-safe.
+ */
+final class SharedSite {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SharedSite.class);
+  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
+
+  /** Rows changed, outbox rows included, between commit points. That is about 200 edits. */
+  private static final long COMMIT_POINT_CHANGE_COUNT = 1_000;
+
+  private record Key(Path databaseFile, Clock clock) {}
+
+  /** Guards itself and every {@link #referenceCount}. */
+  private static final Map<Key, SharedSite> OPEN_SITES = new HashMap<>();
+
+  private final Key key;
+  private final Path directory;
+  private final WriterSignal writerSignal;
+  private final AtomicLong changesSinceCommitPoint = new AtomicLong();
+  private final ScheduledExecutorService sampler;
+
+  /** Guarded by {@code this}. */
+  private final Replica replica;
+
+  private volatile @Nullable BackgroundSync sync;
+  private int referenceCount;
+  private boolean isClosed;
+
+  private SharedSite(Key key, Path directory) {
+    this.key = key;
+    this.directory = directory;
+    writerSignal = new WriterSignal(key.databaseFile, key.clock);
+    replica = Replica.open(key.databaseFile, key.clock);
+    sampleClock();
+    sampler =
+        Executors.newSingleThreadScheduledExecutor(task -> createDaemon(task, "syncline-clock"));
+    var unused =
+        sampler.scheduleWithFixedDelay(
+            this::sampleClock,
+            SAMPLE_INTERVAL_MILLIS,
+            SAMPLE_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the open site for {@code directory}. The caller must {@link #release} it once. */
+  static SharedSite acquire(Path directory, Clock clock) {
+    Key key = new Key(findDatabaseFile(directory, clock), clock);
+    synchronized (OPEN_SITES) {
+      SharedSite site = OPEN_SITES.computeIfAbsent(key, unused -> new SharedSite(key, directory));
+      site.referenceCount++;
+      return site;
+    }
+  }
+
+  void release() {
+    synchronized (OPEN_SITES) {
+      if (--referenceCount > 0) {
+        return;
+      }
+      OPEN_SITES.remove(key);
+    }
+    sampler.shutdown();
+    try {
+      BackgroundSync openSync = sync;
+      if (openSync != null) {
+        openSync.close();
+      }
+    } finally {
+      closeReplica();
+    }
+  }
+
+  static Thread createDaemon(Runnable task, String name) {
+    Thread thread = new Thread(task, name);
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  Path getDatabaseFile() {
+    return key.databaseFile;
+  }
+
+  Clock getClock() {
+    return key.clock;
+  }
+
+  /** Pins the site, and runs the migrations up to the pin that it has already received. */
+  synchronized void pinSchema(int version) {
+    ReplicaSchema schema = replica.getSchema();
+    schema.setPin(version);
+    if (schema.getVersion() < version) {
+      try (Site site = Site.open(directory, key.clock)) {
+        site.installMigrations(replica);
+      }
+      schema.applyPendingMigrations();
+    }
+  }
+
+  synchronized ReplicaStatus getStatus() {
+    return replica.getStatus();
+  }
+
+  /** Loads the network stack on first use. */
+  synchronized BackgroundSync getSync() {
+    if (sync == null) {
+      sync = new BackgroundSync(Site.open(directory, key.clock));
+    }
+    return sync;
+  }
+
+  void signalWriter() {
+    writerSignal.signalWriter();
+  }
+
+  void recordCommit(long changeCount) {
+    changesSinceCommitPoint.addAndGet(changeCount);
+    BackgroundSync openSync = sync;
+    if (openSync != null) {
+      openSync.notifyLocalCommit();
+    }
+  }
+
+  /** Returns whether a commit point is due, which the caller then records. */
+  boolean claimCommitPoint() {
+    return changesSinceCommitPoint.get() >= COMMIT_POINT_CHANGE_COUNT
+        && changesSinceCommitPoint.getAndSet(0) >= COMMIT_POINT_CHANGE_COUNT;
+  }
+
+  private synchronized void sampleClock() {
+    try {
+      if (!isClosed) {
+        replica.getOutbox().recordClockSample();
+      }
+    } catch (SynclineException e) {
+      LOGGER.warn("cannot record a clock sample; the next one will retry", e);
+    }
+  }
+
+  private synchronized void closeReplica() {
+    sampleClock();
+    isClosed = true;
+    replica.close();
+  }
+
+  private static Path findDatabaseFile(Path directory, Clock clock) {
+    try {
+      return directory.resolve("data.db").toRealPath();
+    } catch (IOException e) {
+      // The site layer knows why the file is missing, and throws with the remedy.
+      try (Site site = Site.open(directory, clock);
+          Replica replica = site.openReplica()) {
+        return replica.getDatabase().getFile();
+      }
+    }
+  }
+}

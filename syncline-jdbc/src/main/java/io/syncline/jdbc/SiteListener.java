@@ -1,0 +1,18 @@
+package io.syncline.jdbc;
+
+import io.syncline.sync.device.SyncProgress;
+import io.syncline.sync.device.SyncResult;
+
+/** Observes the sync that this process runs. Calls are serial, on a thread that may use JDBC. */
+public interface SiteListener {
+  /** Called after other sites' changes were committed. */
+  default void onChange(ChangeSet changes) {}
+
+  default void onProgress(SyncProgress progress) {}
+
+  /** Called each time background sync has connected and caught up. */
+  default void onSyncComplete(SyncResult result) {}
+
+  /** Called when background sync fails, for example while offline. It retries by itself. */
+  default void onSyncFailure(RuntimeException failure) {}
+}

@@ -1,0 +1,161 @@
+package io.syncline.jdbc;
+
+import io.syncline.core.sql.SqlScript;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlSyntaxException;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.jdbc.CheckedSql.Access;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies an application's SQL, and refuses what would damage the replica. */
+final class StatementGuard {
+  private static final List<String> WRITE_KEYWORDS =
+      List.of("insert", "update", "delete", "replace");
+  private static final List<String> PROTECTED_PRAGMAS =
+      List.of("journal_mode", "writable_schema", "schema_version", "application_id");
+  private static final String INTERNAL_PREFIX = "_syncline_";
+
+  private final SynclineConnection connection;
+
+  StatementGuard(SynclineConnection connection) {
+    this.connection = connection;
+  }
+
+  /** Returns the statements of {@code sql}; at least one. It checks all before any runs. */
+  List<CheckedSql> checkScript(String sql) throws SQLException {
+    Access access = classifyWithoutParsing(sql);
+    if (access != null) {
+      return List.of(new CheckedSql(sql, access));
+    }
+    try {
+      List<CheckedSql> statements = new ArrayList<>();
+      for (SqlStatement statement : SqlScript.split(sql)) {
+        statements.add(checkStatement(statement));
+      }
+      if (statements.isEmpty()) {
+        throw new SQLException("the SQL text has no statement");
+      }
+      return statements;
+    } catch (SqlSyntaxException e) {
+      throw new java.sql.SQLSyntaxErrorException(e.getMessage(), e);
+    }
+  }
+
+  CheckedSql checkSingleStatement(String sql) throws SQLException {
+    List<CheckedSql> statements = checkScript(sql);
+    if (statements.size() > 1) {
+      throw new SQLException(
+          "expected one statement, found %d; run them one by one".formatted(statements.size()));
+    }
+    return statements.get(0);
+  }
+
+  /** Keeps the tokenizer off the path of ordinary queries and writes. */
+  private static @Nullable Access classifyWithoutParsing(String sql) {
+    if (sql.indexOf(';') >= 0) {
+      return null;
+    }
+    String foldedSql = sql.toLowerCase(Locale.ROOT);
+    if (foldedSql.startsWith("select")) {
+      return classifyQuery(foldedSql);
+    }
+    for (String keyword : WRITE_KEYWORDS) {
+      if (foldedSql.startsWith(keyword) && !foldedSql.contains(INTERNAL_PREFIX)) {
+        return Access.WRITE;
+      }
+    }
+    return null;
+  }
+
+  /** A pool's test query, such as SELECT 1, must not leave an idle connection holding the lock. */
+  private static Access classifyQuery(String foldedSql) {
+    return foldedSql.contains("from") ? Access.READ : Access.NONE;
+  }
+
+  private CheckedSql checkStatement(SqlStatement statement) throws SQLException {
+    String sql = statement.getSql();
+    return switch (statement.getKind()) {
+      case QUERY -> new CheckedSql(sql, classifyQuery(SqlText.foldCase(sql)));
+      case BEGIN ->
+          new CheckedSql(
+              connection.isReadOnly()
+                      || statement.getTokens().stream()
+                          .anyMatch(token -> token.matchesAny("DEFERRED", "EXCLUSIVE"))
+                  ? sql
+                  : "BEGIN IMMEDIATE",
+              Access.BEGIN);
+      case COMMIT, ROLLBACK -> new CheckedSql(sql, Access.END);
+      case SAVEPOINT -> new CheckedSql(sql, Access.SAVEPOINT);
+      case PRAGMA, MAINTENANCE, OTHER -> {
+        checkUtilityStatement(statement);
+        yield new CheckedSql(sql, Access.NONE);
+      }
+      default -> {
+        checkWrite(statement);
+        yield new CheckedSql(sql, Access.WRITE);
+      }
+    };
+  }
+
+  private static void checkUtilityStatement(SqlStatement statement) throws SQLException {
+    if (statement.getTokens().get(0).matches("RESTORE")) {
+      throw new SQLException("RESTORE would overwrite the replica; use 'syncline restore'");
+    }
+    for (String pragma : PROTECTED_PRAGMAS) {
+      boolean isAssigned =
+          statement.containsSequence(pragma, "=") || statement.containsSequence(pragma, "(");
+      if (isAssigned && !statement.containsName("wal")) {
+        throw new SQLException("PRAGMA " + pragma + " is managed by Syncline and cannot be set");
+      }
+    }
+  }
+
+  private void checkWrite(SqlStatement statement) throws SQLException {
+    for (String table : statement.findWrittenTables()) {
+      if (SqlText.foldCase(table).startsWith(INTERNAL_PREFIX)) {
+        throw new SQLException("table " + table + " belongs to Syncline and is read-only");
+      }
+    }
+    if (statement.changesReplicatedSchema() && !targetsTemporaryObject(statement)) {
+      throw new SQLException(
+          ("cannot create, alter or drop %s: the replicated schema changes only by migration."
+                  + " Publish one with 'syncline migrate' at headquarters, or use the prefix local_"
+                  + " for an object of this site only")
+              .formatted(statement.getObjectName()));
+    } else if (statement.containsSequence("CREATE", "UNIQUE", "INDEX")
+        && !SqlText.isLocalName(statement.getTableName())
+        && !targetsTemporaryObject(statement)) {
+      throw new SQLException(
+          "a local UNIQUE index on the replicated table %s would make merges fail; drop UNIQUE"
+              .formatted(statement.getTableName()));
+    }
+  }
+
+  /** An unqualified name resolves to a TEMP object first, except in the object being created. */
+  private boolean targetsTemporaryObject(SqlStatement statement) throws SQLException {
+    if (statement.containsSequence("main", ".")
+        || statement.getKind() == StatementKind.CREATE_TABLE
+        || statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE
+        || statement.getKind() == StatementKind.CREATE_VIEW) {
+      return false;
+    }
+    String type =
+        switch (statement.getKind()) {
+          case DROP_INDEX -> "index";
+          case DROP_TRIGGER -> "trigger";
+          case DROP_VIEW -> "view";
+          default -> "table";
+        };
+    return !connection
+        .queryTexts(
+            "SELECT name FROM sqlite_temp_schema WHERE name = ? COLLATE NOCASE AND type = ?",
+            statement.getTableName(),
+            type)
+        .isEmpty();
+  }
+}

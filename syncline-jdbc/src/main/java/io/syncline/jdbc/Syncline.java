@@ -1,0 +1,105 @@
+package io.syncline.jdbc;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sync.device.SyncResult;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A site embedded in an application. Thread-safe. Sync is shared with every other handle and {@code
+ * jdbc:syncline:} connection to the directory in this process, and ends when the last one closes.
+ *
+ * <pre>{@code
+ * try (Syncline site = Syncline.open(Path.of("laptop"), 12)) {
+ *   site.startSync();
+ *   try (Connection connection = site.openConnection()) { ... }
+ * }
+ * }</pre>
+ *
+ * <p>Methods other than {@link #openConnection} report failures as {@link SynclineException}.
+ */
+public final class Syncline implements AutoCloseable {
+  private final Path directory;
+  private final SharedSite site;
+  private final List<SiteListener> listeners = new ArrayList<>();
+  private volatile boolean isClosed;
+
+  private Syncline(Path directory) {
+    this.directory = directory;
+    site = SharedSite.acquire(directory, Clock.SYSTEM);
+  }
+
+  /** Opens a directory created by {@code syncline init} or {@code syncline join}. */
+  public static Syncline open(Path directory) {
+    return new Syncline(directory);
+  }
+
+  /** Opens a site and pins it to the schema version that the application was built for. */
+  public static Syncline open(Path directory, int schemaVersion) {
+    Syncline handle = new Syncline(directory);
+    try {
+      handle.site.pinSchema(schemaVersion);
+      return handle;
+    } catch (RuntimeException e) {
+      handle.close();
+      throw e;
+    }
+  }
+
+  /** Opens a connection that the caller closes. */
+  public Connection openConnection() throws SQLException {
+    return SynclineDriver.openConnection(directory, getOpenSite().getClock());
+  }
+
+  /** Syncs continuously, reconnecting after every failure. Returns at once. */
+  public void startSync() {
+    getOpenSite().getSync().startWatching();
+  }
+
+  /** Disconnects, and fails unfinished rounds. Local reads and writes go on. */
+  public void stopSync() {
+    getOpenSite().getSync().stopNode();
+  }
+
+  /** Runs one round, with or without {@link #startSync}. It covers every earlier commit. */
+  public CompletableFuture<SyncResult> syncOnce() {
+    return getOpenSite().getSync().syncOnce();
+  }
+
+  /** Adds a listener until it is removed or this handle closes. */
+  public synchronized void addListener(SiteListener listener) {
+    getOpenSite().getSync().addListener(listener);
+    listeners.add(listener);
+  }
+
+  public synchronized void removeListener(SiteListener listener) {
+    if (listeners.remove(listener)) {
+      site.getSync().removeListener(listener);
+    }
+  }
+
+  public ReplicaStatus getStatus() {
+    return getOpenSite().getStatus();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!isClosed) {
+      isClosed = true;
+      List.copyOf(listeners).forEach(this::removeListener);
+      site.release();
+    }
+  }
+
+  private SharedSite getOpenSite() {
+    if (isClosed) {
+      throw new IllegalStateException("the Syncline handle for " + directory + " is closed");
+    }
+    return site;
+  }
+}

@@ -1,0 +1,49 @@
+package io.syncline.storage.capture;
+
+import io.syncline.storage.sqlite.Database;
+
+/** The {@code syncline_*} views, which give any SQLite client the sync state. Times are UTC. */
+public final class StateViews {
+  private static final String VERSION_SQL =
+      "(SELECT coalesce(max(version), 0) FROM _syncline_migration WHERE is_applied)";
+
+  private StateViews() {}
+
+  public static void createViews(Database database) {
+    database.executeScript(
+        """
+        CREATE VIEW syncline_status AS SELECT
+          (SELECT value FROM _syncline_meta WHERE name = 'site_id') AS site_id,
+          %1$s AS schema_version,
+          (SELECT coalesce(max(version), 0) FROM _syncline_migration) AS latest_schema_version,
+          state.pin AS pinned_version,
+          (%2$s) + (SELECT coalesce(sum(edit_count), 0) FROM _syncline_sealed
+            WHERE receipt_stream = 0 AND receipt_offset = -1) AS pending_edit_count,
+          (SELECT datetime(value / 1000, 'unixepoch') FROM _syncline_meta
+            WHERE name = 'last_sync_millis') AS last_sync_time,
+          (SELECT value FROM _syncline_meta WHERE name = 'last_sync_depot') AS last_sync_depot,
+          coalesce((SELECT value FROM _syncline_meta WHERE name = 'held_edit_count'), 0)
+            AS quarantined_edit_count,
+          coalesce((SELECT value FROM _syncline_meta WHERE name = 'dropped_value_count'), 0)
+            AS dropped_value_count,
+          EXISTS(SELECT 1 FROM _syncline_held WHERE required_version > state.pin)
+            AS is_pin_holding_data,
+          state.migration_failure,
+          datetime(refusal.wall_millis / 1000, 'unixepoch') AS clock_refusal_time,
+          refusal.offset_millis AS clock_offset_millis
+        FROM _syncline_schema_state AS state LEFT JOIN _syncline_clock_refusal AS refusal;
+
+        CREATE VIEW syncline_quarantine AS SELECT
+          CASE WHEN error IS NOT NULL THEN 'apply_error'
+            WHEN required_version > %1$s THEN 'schema_version'
+            WHEN is_early AND max_clock >> 16 > (unixepoch() + 300) * 1000 THEN 'future_timestamp'
+            WHEN is_blocked THEN 'predecessor' ELSE 'ready' END AS reason,
+          required_version, site_id, sum(edit_count) AS edit_count
+        FROM _syncline_held GROUP BY 1, 2, 3;
+
+        CREATE VIEW syncline_restamping AS SELECT
+          datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
+        FROM _syncline_restamping"""
+            .formatted(VERSION_SQL, OutboxSql.COUNT_EDITS));
+  }
+}
