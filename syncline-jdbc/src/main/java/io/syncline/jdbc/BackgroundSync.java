@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
@@ -114,7 +115,7 @@ final class BackgroundSync implements AutoCloseable {
     }
 
     @Override
-    public void onMerge(MergeResult result) {
+    public void onMerge(MergeResult result, VersionVector appliedVector) {
       if (!result.getChangedTables().isEmpty()) {
         notifyListeners(listener -> listener.onChange(new ChangeSet(result)));
       }
