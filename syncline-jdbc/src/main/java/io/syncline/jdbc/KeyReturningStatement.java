@@ -73,7 +73,7 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
   }
 
   /** Reads to the end, which is when an auto-commit statement commits or reports its failure. */
-  private long insertRows() throws SQLException {
+  private int insertRows() throws SQLException {
     int previousCount = keyRows.size();
     try (ResultSet rows = executeQuery()) {
       while (rows.next()) {
