@@ -4,17 +4,18 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.syncline.core.SynclineException;
+import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.Stream;
 
-/** Copies and deletes the files of stopped sites. */
+/** Restores the files of stopped sites. */
 public final class SiteFiles {
   private static final int READ_BYTES = 1 << 20;
   private static final int BLOCK_BYTES = 1 << 14;
@@ -31,12 +32,12 @@ public final class SiteFiles {
       return;
     }
     Files.createDirectories(target);
-    for (Path entry : listEntries(target)) {
+    for (Path entry : DurableFiles.listDirectory(target)) {
       if (!Files.exists(template.resolve(entry.getFileName()))) {
-        delete(entry);
+        DurableFiles.deleteRecursively(entry);
       }
     }
-    for (Path entry : listEntries(template)) {
+    for (Path entry : DurableFiles.listDirectory(template)) {
       restore(entry, target.resolve(entry.getFileName()));
     }
   }
@@ -68,31 +69,24 @@ public final class SiteFiles {
     }
   }
 
-  /** Copies a file to a new one and fsyncs it. */
-  static void copyDurably(Path source, Path target) throws IOException {
-    forceFile(Files.copy(source, target));
-  }
-
-  static void forceFile(Path file) throws IOException {
+  public static void forceFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
       channel.force(true);
     }
   }
 
-  /** Deletes a file or a directory tree, if it exists. */
-  public static void delete(Path path) throws IOException {
-    if (Files.exists(path)) {
-      try (Stream<Path> entries = Files.walk(path)) {
-        for (Path entry : entries.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(entry);
-        }
-      }
+  public static void loadIntoPageCache(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      input.transferTo(OutputStream.nullOutputStream());
     }
   }
 
-  public static List<Path> listEntries(Path directory) throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries.sorted().toList();
+  /** Drops a clean file from the page cache. The JDK has no such call, so this runs GNU dd. */
+  static void evictFromPageCache(Path file) throws IOException, InterruptedException {
+    ProcessBuilder command =
+        new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none");
+    if (command.inheritIO().start().waitFor() != 0) {
+      throw new SynclineException("dd could not evict " + file + "; --cold-cache needs GNU dd");
     }
   }
 }

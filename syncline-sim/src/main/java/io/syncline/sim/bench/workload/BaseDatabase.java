@@ -5,6 +5,8 @@ import io.syncline.core.row.Value;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Writes the version 1 schema and the base rows of a workload as a plain SQLite file. */
 public final class BaseDatabase {
@@ -12,21 +14,33 @@ public final class BaseDatabase {
 
   private BaseDatabase() {}
 
-  public static void write(Workload workload, Path file, int pageSize) {
+  public static void writeSchema(Workload workload, Path file, int pageSize) {
     try (Database database = Database.create(file, Clock.SYSTEM)) {
       database.executeScript("PRAGMA journal_mode=OFF; PRAGMA page_size=" + pageSize + "; VACUUM");
-      workload.createDdl(1).forEach(database::executeScript);
-      insertRows(workload, database);
+      database.runInTransaction(() -> workload.createDdl(1).forEach(database::executeScript));
+    }
+  }
+
+  /** Takes a plain file from version 1 to {@code version}. */
+  public static void migrate(Workload workload, Path file, int version) {
+    try (Database database = Database.open(file, Clock.SYSTEM)) {
+      IntStream.rangeClosed(2, version)
+          .mapToObj(workload::createDdl)
+          .flatMap(List::stream)
+          .forEach(database::executeScript);
     }
   }
 
   /** Inserts with the indexes in place, so that their pages are as full as an application's. */
-  public static void insertRows(Workload workload, Database database) {
-    database.executeScript(
-        "PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; PRAGMA cache_size=-200000");
-    database.runInTransaction(
-        () -> workload.tables().forEach(table -> insertRows(workload, table, database)));
-    database.executeScript("PRAGMA journal_mode=WAL");
+  public static void write(Workload workload, Path file, int pageSize) {
+    writeSchema(workload, file, pageSize);
+    try (Database database = Database.open(file, Clock.SYSTEM)) {
+      database.executeScript(
+          "PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; PRAGMA cache_size=-200000");
+      database.runInTransaction(
+          () -> workload.tables().forEach(table -> insertRows(workload, table, database)));
+      database.executeScript("PRAGMA journal_mode=WAL");
+    }
   }
 
   private static void insertRows(Workload workload, TableSpec table, Database database) {

@@ -6,7 +6,6 @@ import io.syncline.sim.bench.workload.Edit.Kind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,8 +36,13 @@ public final class Baseline {
   private final List<String> ddl;
   private final RowStatement[] statements;
 
-  /** The time from BEGIN until COMMIT returns, and that of the checkpoint after it. */
-  public record Timing(Duration transaction, Duration checkpoint) {}
+  /** The times of the statements, of COMMIT and of the checkpoint after it. */
+  public record Timing(double sqlSeconds, double commitSeconds, double checkpointSeconds) {
+    /** Returns the time until the transaction is durable and visible. */
+    public double getSeconds() {
+      return sqlSeconds + commitSeconds;
+    }
+  }
 
   public Baseline(ExpectedContents before, int fromVersion, ExpectedContents after, int toVersion) {
     Workload workload = after.getWorkload();
@@ -63,18 +67,19 @@ public final class Baseline {
       database.executeScript(PRAGMAS);
       Map<String, Statement> statementsBySql = new HashMap<>();
       long startNanos = System.nanoTime();
-      database.runInTransaction(
-          () -> {
-            ddl.forEach(database::executeScript);
-            for (RowStatement statement : statements) {
-              statement.execute(statementsBySql.computeIfAbsent(statement.sql, database::prepare));
-            }
-          });
-      long commitNanos = System.nanoTime();
+      database.execute("BEGIN IMMEDIATE");
+      ddl.forEach(database::executeScript);
+      for (RowStatement statement : statements) {
+        statement.execute(statementsBySql.computeIfAbsent(statement.sql, database::prepare));
+      }
+      long sqlEndNanos = System.nanoTime();
+      database.execute("COMMIT");
+      long commitEndNanos = System.nanoTime();
       database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
       return new Timing(
-          Duration.ofNanos(commitNanos - startNanos),
-          Duration.ofNanos(System.nanoTime() - commitNanos));
+          (sqlEndNanos - startNanos) / 1e9,
+          (commitEndNanos - sqlEndNanos) / 1e9,
+          (System.nanoTime() - commitEndNanos) / 1e9);
     }
   }
 

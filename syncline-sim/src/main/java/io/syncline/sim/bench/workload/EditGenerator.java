@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * the site, and an update changes every column that it assigns.
  */
 final class EditGenerator {
-  private static final long ROW_INDEXES_PER_SITE = 100_000_000;
+
   private static final int WORKING_SET_SIZE = 40;
 
   private final Workload workload;
@@ -53,7 +53,11 @@ final class EditGenerator {
       if (edits.size() == transactionEndIndex) {
         beginTransaction();
       }
-      generateEdit(chooseTable());
+      if (edits.size() == author.editCount() - 1) {
+        addInsert(workload.tables().get(0)); // Visibility looks for this row.
+      } else {
+        generateEdit(chooseTable());
+      }
     }
     return edits;
   }
@@ -78,9 +82,7 @@ final class EditGenerator {
   private void generateEdit(TableSpec table) {
     double draw = random.nextDouble();
     if (draw < author.mix().insertFraction()) {
-      long rowIndex = author.siteId() * ROW_INDEXES_PER_SITE + edits.size();
-      long columnMask = table.getColumnMask(author.schemaVersion());
-      addEdit(Kind.INSERT, table, rowIndex, columnMask, random.nextLong());
+      addInsert(table);
     } else if (draw < author.mix().insertFraction() + author.mix().deleteFraction()) {
       long rowIndex = random.nextInt(table.rowCount() - author.mix().hotRowCount());
       if (deletedRowIds.add(table.getRowId(rowIndex))) {
@@ -109,6 +111,16 @@ final class EditGenerator {
     return draw < 0.9
         ? table.rowCount() - (long) StrictMath.pow(table.rowCount(), random.nextDouble())
         : random.nextInt(table.rowCount());
+  }
+
+  private void addInsert(TableSpec table) {
+    long columnMask = table.getColumnMask(author.schemaVersion());
+    addEdit(
+        Kind.INSERT,
+        table,
+        author.getInsertedRowIndex(edits.size()),
+        columnMask,
+        random.nextLong());
   }
 
   private void addUpdate(TableSpec table, long rowIndex) {

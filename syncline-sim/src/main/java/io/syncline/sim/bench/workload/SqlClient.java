@@ -2,6 +2,7 @@ package io.syncline.sim.bench.workload;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,8 +20,7 @@ public final class SqlClient implements AutoCloseable {
   private final Connection connection;
   private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
 
-  /** Takes ownership of the connection. */
-  public SqlClient(Connection connection) {
+  private SqlClient(Connection connection) {
     this.connection = connection;
   }
 
@@ -37,8 +37,8 @@ public final class SqlClient implements AutoCloseable {
     return client;
   }
 
-  public Connection getConnection() {
-    return connection;
+  public static SqlClient openThroughDriver(Path siteDirectory) throws SQLException {
+    return new SqlClient(DriverManager.getConnection("jdbc:syncline:" + siteDirectory));
   }
 
   public void execute(String sql) throws SQLException {
@@ -63,6 +63,14 @@ public final class SqlClient implements AutoCloseable {
       execute(statement);
     }
     prepare("COMMIT").execute();
+  }
+
+  /** Inserts a row into {@code latency_probe}, in its own transaction. */
+  public void insertProbe(long id) throws SQLException {
+    PreparedStatement statement =
+        prepare("INSERT INTO latency_probe (id, note) VALUES (?, 'probe')");
+    statement.setLong(1, id);
+    statement.executeUpdate();
   }
 
   /** Runs a query with one parameter, and returns the first column of the first row or 0. */

@@ -1,0 +1,31 @@
+package io.syncline.sim.bench;
+
+import io.syncline.cli.CommandProvider;
+import io.syncline.sim.storm.StormCommand;
+import picocli.CommandLine.Command;
+
+/** The parent of all benchmarks. */
+@Command(
+    name = "bench",
+    description =
+        "Runs a benchmark. Each checks the resulting contents, and prints its result last.",
+    subcommands = {
+      ReconnectBenchmark.class,
+      ReplayBenchmark.class,
+      LatencyBenchmark.class,
+      LocalBenchmark.class,
+      FilesBenchmark.class,
+      StormCommand.class,
+      NodeWorker.class
+    })
+public final class BenchCommand implements CommandProvider {
+  @Override
+  public String getName() {
+    return "bench";
+  }
+
+  @Override
+  public Object createCommand() {
+    return new BenchCommand();
+  }
+}

@@ -1,0 +1,123 @@
+package io.syncline.sim.bench;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.sim.bench.workload.ContentsChecker;
+import io.syncline.sim.bench.workload.ExpectedContents;
+import io.syncline.sim.bench.workload.SqlClient;
+import io.syncline.sim.bench.workload.TableSpec;
+import io.syncline.sim.bench.workload.Workload;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Site;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** Times adoption and join against a file copy, and measures a replica with every row edited. */
+@Command(
+    name = "files",
+    description =
+        "Times adoption and join against copying the file, and measures the size with every row edited.")
+final class FilesBenchmark extends BenchmarkCommand {
+  private record Run(double copySeconds, double adoptSeconds) {}
+
+  @Override
+  void runBenchmark() throws Exception {
+    Workload workload = options.createWorkload(FleetBuilder.computeWeekStartMillis());
+    Path baseFile = options.getBaseFile(workload);
+    Path directory = options.getDirectory().resolve("run");
+    Path plainFile = directory.resolve("plain.db");
+    Path headquarters = directory.resolve("headquarters");
+    List<Run> runs = new ArrayList<>();
+    while (runs.size() < options.repeatCount) {
+      options.recreateDirectory("run");
+      Run run =
+          new Run(
+              Timer.measureSeconds(
+                  () ->
+                      DurableFiles.publishFile(
+                          Files.copy(baseFile, directory.resolve("copy.db")), plainFile)),
+              Timer.measureSeconds(
+                  () -> FleetBuilder.adoptDatabase(headquarters, baseFile, Clock.SYSTEM)));
+      print(
+          new ResultLine("run")
+              .add("copy_s", run.copySeconds())
+              .add("adopt_s", run.adoptSeconds()));
+      runs.add(run);
+    }
+    double copySeconds = ResultLine.computeMedian(runs, Run::copySeconds);
+    ResultLine line =
+        new ResultLine("files")
+            .add("copy_s", copySeconds)
+            .add("adopt_ratio", ResultLine.computeMedian(runs, Run::adoptSeconds) / copySeconds);
+    line.add("join_ratio", joinAndEditEveryRow(workload, directory) / copySeconds);
+    editEveryRow(workload, plainFile);
+    for (String name : List.of("headquarters", "laptop")) {
+      Path file = FleetBuilder.getDatabaseFile(directory.resolve(name));
+      checkEqualRows(workload, plainFile, file);
+      line.add(name + "_all_edited_size_ratio", (double) Files.size(file) / Files.size(plainFile));
+    }
+    print(line.add("contents", "ok"));
+  }
+
+  /** Joins a laptop, syncs to it an edit of every row, and returns the seconds of the join. */
+  private static double joinAndEditEveryRow(Workload workload, Path directory) throws Exception {
+    try (FleetBuilder fleet =
+            new FleetBuilder(workload, directory.resolve("headquarters"), Clock.SYSTEM);
+        DepotNode depot = fleet.startDepot(fleet.getSite())) {
+      long startNanos = System.nanoTime();
+      try (Site laptop = fleet.joinSite(directory.resolve("laptop"), Role.DEVICE, depot);
+          DeviceNode device = fleet.createDevice(laptop);
+          SqlClient reader = SqlClient.open(laptop.getDatabaseFile())) {
+        double joinSeconds = Timer.getSecondsSince(startNanos);
+        new ContentsChecker(ExpectedContents.of(workload, List.of()), 1)
+            .checkContents(laptop.getDatabaseFile());
+        device.watch(List.of(depot.getAddress()));
+        editEveryRow(workload, fleet.getSite().getDatabaseFile());
+        Timer.waitUntil(
+            "the laptop had every edit",
+            Duration.ofHours(1),
+            Duration.ofMillis(100),
+            () -> reader.queryLong("SELECT count(*) FROM latency_probe WHERE id = ?", 1) == 1);
+        return joinSeconds;
+      }
+    }
+  }
+
+  /** Updates one table per transaction, then inserts a probe row that marks the end. */
+  private static void editEveryRow(Workload workload, Path file) throws SQLException {
+    try (SqlClient client = SqlClient.open(file)) {
+      client.execute("PRAGMA busy_timeout=" + Duration.ofHours(1).toMillis());
+      for (TableSpec table : workload.tables()) {
+        client.execute("UPDATE " + table.name() + " SET updated_at = updated_at + 1");
+      }
+      client.insertProbe(1);
+    }
+  }
+
+  private static void checkEqualRows(Workload workload, Path plainFile, Path file) {
+    try (Database database = Database.open(file, Clock.SYSTEM)) {
+      database.execute("ATTACH ? AS plain", plainFile.toString());
+      for (TableSpec table : workload.tables()) {
+        String name = table.name();
+        long equalCount =
+            database.queryLong(
+                "SELECT count(*) FROM main.%s NATURAL JOIN plain.%s".formatted(name, name));
+        long rowCount = database.queryLong("SELECT count(*) FROM main." + name);
+        if (equalCount != table.rowCount() || rowCount != table.rowCount()) {
+          throw new SynclineException(
+              "%s in %s: expectedRowCount=%d, actualRowCount=%d, equalRowCount=%d"
+                  .formatted(name, file, table.rowCount(), rowCount, equalCount));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.syncline.sim.bench;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.sim.bench.workload.SqlClient;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+
+/**
+ * An application that commits one row to {@code latency_probe} ten times a second. A commit's
+ * latency counts from when it was due, so a stall is charged to every commit that it delays.
+ */
+final class ProbeWriter {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final AtomicBoolean isStopped = new AtomicBoolean();
+  private final FutureTask<List<Double>> task;
+  private volatile long stopNanos;
+
+  /** Takes ownership of {@code client}, and writes the ids from {@code firstId}. */
+  ProbeWriter(SqlClient client, long firstId, LongConsumer onCommit) {
+    task = new FutureTask<>(() -> commitUntilStopped(client, firstId, onCommit));
+    Thread thread = new Thread(task, "probe-writer");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  static ProbeWriter startThroughDriver(Path siteDirectory) throws SQLException {
+    return new ProbeWriter(SqlClient.openThroughDriver(siteDirectory), 1, id -> {});
+  }
+
+  static ProbeWriter startOnPlainConnection(Path file) throws SQLException {
+    return new ProbeWriter(SqlClient.open(file, "synchronous=FULL"), 1, id -> {});
+  }
+
+  /** Throws unless the file has every row that a writer from id 1 has committed. */
+  static void checkRowCount(Path file, int expectedRowCount) {
+    try (Database database = Database.open(file, Clock.SYSTEM)) {
+      long rowCount =
+          database.queryLong(
+              "SELECT count(*) FROM latency_probe WHERE id BETWEEN 1 AND ?", expectedRowCount);
+      if (rowCount != expectedRowCount) {
+        throw new SynclineException(
+            "latency_probe in %s: expectedRowCount=%d, actualRowCount=%d"
+                .formatted(file, expectedRowCount, rowCount));
+      }
+    }
+  }
+
+  /** Makes the commits that are already due, and returns every commit's latency in seconds. */
+  List<Double> stop() throws Exception {
+    stopNanos = System.nanoTime();
+    isStopped.set(true);
+    return task.get();
+  }
+
+  private List<Double> commitUntilStopped(SqlClient client, long firstId, LongConsumer onCommit)
+      throws SQLException {
+    List<Double> latencies = new ArrayList<>();
+    try (client) {
+      for (long dueNanos = System.nanoTime();
+          !isStopped.get() || dueNanos - stopNanos < 0;
+          dueNanos += INTERVAL_NANOS) {
+        Timer.sleepUntil(dueNanos);
+        long id = firstId + latencies.size();
+        client.insertProbe(id);
+        latencies.add(Timer.getSecondsSince(dueNanos));
+        onCommit.accept(id);
+      }
+    }
+    return latencies;
+  }
+}

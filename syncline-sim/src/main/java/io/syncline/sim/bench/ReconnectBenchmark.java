@@ -1,0 +1,270 @@
+package io.syncline.sim.bench;
+
+import io.syncline.cli.process.SynclineLauncher;
+import io.syncline.core.SynclineException;
+import io.syncline.sim.bench.NodeWorker.Action;
+import io.syncline.sim.bench.NodeWorker.Request;
+import io.syncline.sim.bench.NodeWorker.SyncSample;
+import io.syncline.sim.bench.workload.Author;
+import io.syncline.sim.bench.workload.Baseline;
+import io.syncline.sim.bench.workload.ExpectedContents;
+import io.syncline.sim.bench.workload.Profile;
+import io.syncline.sim.bench.workload.Workload;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Times one laptop's reconnect sync alternately with the plain-SQLite baseline. */
+@Command(
+    name = "reconnect",
+    description =
+        "Times a laptop that pushes 20,000 edits, migrates and pulls 500,000, against plain SQLite.")
+final class ReconnectBenchmark extends BenchmarkCommand {
+  private static final int LAPTOP_HEAP_MEGABYTES = 512;
+  private static final int LARGE_TRANSACTION_FACTOR = 5;
+
+  /** The conditions of a sync. */
+  enum Variant {
+    /** A running process, on loopback. */
+    WARM,
+    /** A new {@code syncline sync} process, from its start to its exit. */
+    COLD,
+    /** Through a link of 35 Mbit/s down, 3 Mbit/s up and 50 ms round trip. */
+    THROTTLED,
+    /** While an application commits ten times a second through the JDBC driver. */
+    JDBC_WRITER,
+    /** While another process commits ten times a second through plain SQLite. */
+    PROCESS_WRITER
+  }
+
+  @Option(
+      names = "--variants",
+      split = ",",
+      description = "Conditions to time besides WARM: ${COMPLETION-CANDIDATES}.")
+  private List<Variant> variants = new ArrayList<>();
+
+  @Option(names = "--backlog", description = "Kind of writers: ${COMPLETION-CANDIDATES}.")
+  private Fixture.Backlog backlog = Fixture.Backlog.OFFLINE;
+
+  @Option(names = "--writers", description = "Sites that wrote the backlog (default: 25).")
+  private int writerCount = Workload.BACKLOG_WRITER_COUNT;
+
+  @Option(names = "--catch-up", description = "Source of the backlog: ${COMPLETION-CANDIDATES}.")
+  private CatchUp catchUp = CatchUp.AUTOMATIC;
+
+  @Option(
+      names = "--cold-cache",
+      description = "Evicts the database from the page cache before each run (needs GNU dd).")
+  private boolean isCacheCold;
+
+  @Option(
+      names = "--no-warm-up",
+      description = "Skips the untimed first run, for very large backlogs.")
+  private boolean isWarmUpSkipped;
+
+  @Option(
+      names = "--reuse-sites",
+      description = "Reuses the sites of the previous run in the work directory.")
+  private boolean isReuseAllowed;
+
+  private final List<Baseline.Timing> baselineTimings = new ArrayList<>();
+  private final Map<Variant, List<SyncSample>> samplesByVariant = new EnumMap<>(Variant.class);
+  private long plainByteCount;
+
+  @Override
+  void runBenchmark() throws Exception {
+    if (writerCount < 1) {
+      throw new SynclineException("writers=" + writerCount + " must be at least 1");
+    }
+    int factor = options.profile == Profile.LARGE_TRANSACTIONS ? LARGE_TRANSACTION_FACTOR : 1;
+    Fixture.Configuration configuration =
+        new Fixture.Configuration(
+            backlog,
+            Math.max(1, writerCount / factor),
+            options.getEditCount() * factor,
+            options.getEditCount());
+    long startNanos = System.nanoTime();
+    Fixture fixture = Fixture.prepare(options, configuration, isReuseAllowed);
+    Stream.concat(Stream.of(Variant.WARM), variants.stream())
+        .forEach(variant -> samplesByVariant.put(variant, new ArrayList<>()));
+    try (Testbed testbed = new Testbed(options, fixture, LAPTOP_HEAP_MEGABYTES)) {
+      Baseline baseline = createBaseline(testbed, fixture);
+      print(
+          new ResultLine("setup")
+              .add("seconds", Timer.getSecondsSince(startNanos))
+              .add("checked_row_interval", testbed.expected.getSamplingInterval()));
+      for (int runIndex = isWarmUpSkipped ? 1 : 0; runIndex <= options.repeatCount; runIndex++) {
+        if (baseline != null) {
+          runBaseline(testbed, baseline, runIndex);
+        }
+        for (Variant variant : samplesByVariant.keySet()) {
+          if (runIndex > 0 || variant == Variant.WARM) {
+            runSync(testbed, variant, runIndex);
+          }
+        }
+      }
+      printSummary(testbed);
+    }
+  }
+
+  /** Returns null if the backlog is too large to fold in memory. */
+  private static @Nullable Baseline createBaseline(Testbed testbed, Fixture fixture) {
+    if (testbed.expected.getSamplingInterval() > 1) {
+      return null;
+    }
+    ExpectedContents before =
+        ExpectedContents.of(
+            testbed.workload, List.of(fixture.createLaptopAuthor(testbed.workload)));
+    return new Baseline(before, Workload.LAPTOP_VERSION, testbed.expected, Workload.LATEST_VERSION);
+  }
+
+  private void runBaseline(Testbed testbed, Baseline baseline, int runIndex) throws Exception {
+    Path file = testbed.restoreDatabase(Fixture.PLAIN);
+    prepareMemory(file);
+    Baseline.Timing timing = baseline.apply(file);
+    if (runIndex > 0) {
+      baselineTimings.add(timing);
+    }
+    if (runIndex == options.repeatCount) {
+      testbed.checkContents(Fixture.PLAIN);
+      plainByteCount = Files.size(file);
+    }
+    print(
+        new ResultLine(runIndex == 0 ? "warm_up baseline" : "run baseline")
+            .add("seconds", timing.getSeconds())
+            .add("sql_s", timing.sqlSeconds())
+            .add("commit_s", timing.commitSeconds())
+            .add("checkpoint_s", timing.checkpointSeconds())
+            .add("rows", baseline.getRowCount()));
+  }
+
+  private void runSync(Testbed testbed, Variant variant, int runIndex) throws Exception {
+    Address depot = testbed.startRun(catchUp);
+    prepareMemory(testbed.getDatabaseFile(Fixture.LAPTOP));
+    SyncSample sample = measureSync(testbed, variant, depot);
+    testbed.stopDepot();
+    ResultLine line =
+        new ResultLine((runIndex == 0 ? "warm_up " : "run ") + formatName(variant))
+            .add("seconds", sample.seconds());
+    sample.secondsByEvent().forEach(line::add);
+    print(line.add("checkpoint_s", sample.checkpointSeconds()));
+    if (runIndex > 0) {
+      checkPush(testbed, sample);
+      testbed.checkContents(Fixture.LAPTOP);
+      getSamples(variant).add(sample);
+    }
+  }
+
+  private SyncSample measureSync(Testbed testbed, Variant variant, Address depot) throws Exception {
+    String directory = testbed.getDirectory(Fixture.LAPTOP).toString();
+    Function<Address, Request> createRequest =
+        address ->
+            new Request(Action.SYNC, directory, address, catchUp, variant == Variant.JDBC_WRITER);
+    return switch (variant) {
+      case WARM, JDBC_WRITER -> testbed.laptop.call(createRequest.apply(depot), SyncSample.class);
+      case COLD -> {
+        List<String> arguments = List.of("sync", directory, "--depot", depot.toString());
+        double seconds =
+            Timer.measureSeconds(
+                () -> SynclineLauncher.runCommand(List.of(), arguments).checkExitCode(0));
+        yield new SyncSample(seconds, 0, 0, null, Map.of(), List.of());
+      }
+      case THROTTLED -> {
+        try (ThrottlingProxy proxy = new ThrottlingProxy(depot, ThrottlingProxy.Link.DSL)) {
+          yield testbed.laptop.call(createRequest.apply(proxy.getAddress()), SyncSample.class);
+        }
+      }
+      case PROCESS_WRITER -> {
+        ProbeWriter writer =
+            ProbeWriter.startOnPlainConnection(testbed.getDatabaseFile(Fixture.LAPTOP));
+        SyncSample sample = testbed.laptop.call(createRequest.apply(depot), SyncSample.class);
+        yield new SyncSample(
+            sample.seconds(),
+            sample.checkpointSeconds(),
+            sample.privateBytes(),
+            sample.result(),
+            sample.secondsByEvent(),
+            writer.stop());
+      }
+    };
+  }
+
+  private void checkPush(Testbed testbed, SyncSample sample) {
+    SyncResult result = sample.result();
+    if (result != null && result.pushedEditCount() < options.getEditCount()) {
+      throw new SynclineException(
+          "expected pushedEditCount=" + options.getEditCount() + " in " + result);
+    }
+    ProbeWriter.checkRowCount(
+        testbed.getDatabaseFile(Fixture.LAPTOP), sample.commitSeconds().size());
+  }
+
+  private void prepareMemory(Path file) throws Exception {
+    System.gc();
+    if (isCacheCold) {
+      SiteFiles.evictFromPageCache(file);
+    }
+  }
+
+  private void printSummary(Testbed testbed) throws IOException {
+    double baselineSeconds =
+        baselineTimings.isEmpty()
+            ? Double.NaN
+            : ResultLine.computeMedian(baselineTimings, Baseline.Timing::getSeconds);
+    double warmSeconds = ResultLine.computeMedian(getSamples(Variant.WARM), SyncSample::seconds);
+    samplesByVariant.forEach(
+        (variant, samples) -> {
+          double seconds = ResultLine.computeMedian(samples, SyncSample::seconds);
+          ResultLine line =
+              new ResultLine("median " + formatName(variant))
+                  .add("seconds", seconds)
+                  .add("over_baseline", seconds / baselineSeconds)
+                  .add("over_warm", seconds / warmSeconds);
+          print(Latencies.of(samples, SyncSample::commitSeconds).addPercentiles(line, "commit"));
+        });
+    long replicaByteCount = Files.size(testbed.getDatabaseFile(Fixture.LAPTOP));
+    SyncResult result = Objects.requireNonNull(getSamples(Variant.WARM).get(0).result());
+    print(
+        new ResultLine("laptop")
+            .add("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
+            .add(
+                "private_mb",
+                getSamples(Variant.WARM).stream()
+                        .mapToLong(SyncSample::privateBytes)
+                        .max()
+                        .orElseThrow()
+                    / 1_000_000)
+            .add("replica_bytes", replicaByteCount)
+            .add("over_plain", (double) replicaByteCount / plainByteCount));
+    long editCount = testbed.writers.stream().mapToLong(Author::editCount).sum();
+    print(
+        new ResultLine("reconnect")
+            .add("edits", editCount)
+            .add("sync_s", warmSeconds)
+            .add("baseline_s", baselineSeconds)
+            .add("ratio", warmSeconds / baselineSeconds)
+            .add("bytes_per_edit", (double) result.receivedByteCount() / editCount)
+            .add("contents", "ok"));
+  }
+
+  private List<SyncSample> getSamples(Variant variant) {
+    return Objects.requireNonNull(samplesByVariant.get(variant));
+  }
+
+  private static String formatName(Variant variant) {
+    return variant.name().toLowerCase(Locale.ROOT);
+  }
+}

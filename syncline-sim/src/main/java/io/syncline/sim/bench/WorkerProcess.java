@@ -1,0 +1,62 @@
+package io.syncline.sim.bench;
+
+import io.syncline.cli.Main;
+import io.syncline.cli.process.SynclineLauncher;
+import io.syncline.core.SynclineException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** A child process that runs a {@link NodeWorker}. It exits when its standard input closes. */
+final class WorkerProcess implements AutoCloseable {
+  private final Process process;
+  private final BufferedReader responses;
+  private final PrintWriter requests;
+
+  /** Uses the JVM options of the launcher's {@code optionsProfile}, and the given heap limit. */
+  WorkerProcess(String optionsProfile, int heapMegabytes) throws IOException {
+    List<String> jvmOptions = new ArrayList<>(List.of("-Xmx" + heapMegabytes + "m"));
+    String extraOptions = System.getProperty("syncline.bench." + optionsProfile + ".options", "");
+    Pattern.compile("\\s+")
+        .splitAsStream(extraOptions)
+        .filter(option -> !option.isEmpty())
+        .forEach(jvmOptions::add);
+    process =
+        SynclineLauncher.createJavaProcessBuilder(
+                optionsProfile, jvmOptions, Main.class.getName(), List.of("bench", "worker"))
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    responses = process.inputReader(StandardCharsets.UTF_8);
+    requests = new PrintWriter(process.outputWriter(StandardCharsets.UTF_8), true);
+  }
+
+  <T> T call(NodeWorker.Request request, Class<T> responseType) throws IOException {
+    sendLine(Json.format(request));
+    return readResponse(responseType);
+  }
+
+  void sendLine(String line) {
+    requests.println(line);
+  }
+
+  <T> T readResponse(Class<T> responseType) throws IOException {
+    String line = responses.readLine();
+    if (line == null) {
+      throw new SynclineException(
+          "a benchmark process exited with code "
+              + process.onExit().join().exitValue()
+              + "; its error is above");
+    }
+    return Json.parse(line, responseType);
+  }
+
+  @Override
+  public void close() {
+    requests.close();
+    process.onExit().join();
+  }
+}

@@ -1,0 +1,35 @@
+package io.syncline.sim.storm;
+
+import io.syncline.sync.security.CredentialsFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The files that {@code plan} writes besides the plan: headquarters with empty tables, a snapshot
+ * of it from before the last two migrations, and every site's credentials.
+ */
+record Bundle(Path directory) {
+  static final String DEPOT = "depot";
+  static final String LAPTOP = "laptop";
+  static final String LONE_LAPTOP = "lone";
+
+  Path getHeadquartersDirectory() {
+    return directory.resolve("headquarters");
+  }
+
+  Path getSnapshotFile() {
+    return directory.resolve("snapshot");
+  }
+
+  CredentialsFile readCredentials(String siteName) {
+    return CredentialsFile.read(directory.resolve("credentials").resolve(siteName));
+  }
+
+  void writeCredentials(List<CredentialsFile> files) throws IOException {
+    Path credentialsDirectory = Files.createDirectories(directory.resolve("credentials"));
+    files.parallelStream()
+        .forEach(file -> file.write(credentialsDirectory.resolve(file.getIdentity().name())));
+  }
+}

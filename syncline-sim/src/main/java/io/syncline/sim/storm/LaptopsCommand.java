@@ -1,0 +1,149 @@
+package io.syncline.sim.storm;
+
+import io.syncline.core.Clock;
+import io.syncline.sim.bench.FleetBuilder;
+import io.syncline.sim.bench.ResultLine;
+import io.syncline.sim.bench.SiteFiles;
+import io.syncline.sim.bench.Timer;
+import io.syncline.sim.bench.workload.Author;
+import io.syncline.sim.bench.workload.EditWriter;
+import io.syncline.sim.bench.workload.Workload;
+import io.syncline.sim.storm.StormRecords.MachineRecord;
+import io.syncline.storage.Replica;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.transport.NettyRuntime;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the laptops of one machine, each on its own thread, in one warm process. */
+@Command(
+    name = "laptops",
+    description =
+        "Times a lone sync, then runs this machine's laptops from the start time and checks them.")
+final class LaptopsCommand implements Callable<Integer> {
+
+  private static final int LONE_SYNC_COUNT = 3;
+
+  @Mixin private MachineOptions options;
+
+  @Option(
+      names = "--start-time",
+      required = true,
+      paramLabel = "EPOCH_SECONDS",
+      description = "Start of the storm. The lone syncs of all machines must end before it.")
+  private long startEpochSeconds;
+
+  @Option(
+      names = "--window",
+      paramLabel = "SECONDS",
+      description = "Period over which the laptops connect (default: 600).")
+  private double windowSeconds = 600;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "Limit for each wait of a laptop (default: 3600).")
+  private long timeoutSeconds = 3600;
+
+  @Override
+  public Integer call() throws Exception {
+    StormPlan plan = StormPlan.read(options.bundleDirectory);
+    options.checkIndex(plan.machineCount());
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    List<Integer> laptopIndexes = plan.listLaptopIndexes(options.index);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (NettyRuntime runtime = new NettyRuntime(Math.min(processorCount, laptopIndexes.size()))) {
+      StormLaptop.Context context =
+          new StormLaptop.Context(plan, options, runtime, Duration.ofSeconds(timeoutSeconds));
+      double baselineSeconds =
+          Double.parseDouble(
+              Files.readString(options.siteRoot.resolve(PrepareCommand.BASELINE_FILE_NAME)));
+      options.appendRecord(
+          new MachineRecord(
+              options.index, processorCount, baselineSeconds, measureLoneSync(context)));
+      if (System.currentTimeMillis() > startEpochSeconds * 1000) {
+        System.err.println("warning: the lone syncs ended after startTime=" + startEpochSeconds);
+      }
+      List<StormLaptop> laptops =
+          laptopIndexes.stream().map(index -> new StormLaptop(context, index)).toList();
+      runTasks(threads, laptops.stream().map(laptop -> createSyncTask(plan, laptop)).toList());
+      waitUntilTime(windowSeconds); // Checks must not compete with other processes on this machine.
+      for (StormLaptop laptop : laptops) {
+        laptop.checkContents();
+      }
+    } finally {
+      threads.shutdown();
+    }
+    return 0;
+  }
+
+  /** Returns the median of the runs after the first. The laptop has no edits to push. */
+  private double measureLoneSync(StormLaptop.Context context) throws Exception {
+    Path template = options.siteRoot.resolve(Bundle.LONE_LAPTOP);
+    Path directory = options.siteRoot.resolve("lone-run");
+    List<Double> seconds = new ArrayList<>();
+    while (seconds.size() < LONE_SYNC_COUNT) {
+      SiteFiles.restore(template, directory);
+      seconds.add(StormLaptop.measureLoneSync(context, directory));
+    }
+    warmUpSealing(context.plan(), directory);
+    DurableFiles.deleteRecursively(directory);
+    DurableFiles.deleteRecursively(template);
+    for (int laptopIndex : context.plan().listLaptopIndexes(options.index)) {
+      SiteFiles.loadIntoPageCache(
+          FleetBuilder.getDatabaseFile(options.getLaptopDirectory(laptopIndex)));
+    }
+    return ResultLine.computeMedian(seconds.subList(1, LONE_SYNC_COUNT), Double::doubleValue);
+  }
+
+  /** Compiles the sealing code, which the lone syncs do not run. The batch is never sent. */
+  private static void warmUpSealing(StormPlan plan, Path directory) {
+    Workload workload = plan.createWorkload();
+    try (Site site = Site.open(directory, Clock.SYSTEM);
+        Replica replica = site.openReplica()) {
+      Author author =
+          workload.createAuthor(
+              site.getIdentity().siteId(), Workload.LATEST_VERSION, plan.countEditsPerSite());
+      EditWriter.writeEdits(workload, author, site.getDatabaseFile(), Duration.ZERO);
+      replica.seal();
+    }
+  }
+
+  private Callable<Boolean> createSyncTask(StormPlan plan, StormLaptop laptop) {
+    return () -> {
+      waitUntilTime(windowSeconds * plan.drawConnectPosition(laptop.getIndex()));
+      laptop.reconnect();
+      return true;
+    };
+  }
+
+  private void waitUntilTime(double secondsAfterStart) {
+    Timer.sleepMillis(
+        startEpochSeconds * 1000 + (long) (secondsAfterStart * 1000) - System.currentTimeMillis());
+  }
+
+  /** Reports a failed laptop and goes on: the report lists it as missing. */
+  private static void runTasks(ExecutorService threads, List<Callable<Boolean>> tasks)
+      throws InterruptedException {
+    for (Future<Boolean> task : threads.invokeAll(tasks)) {
+      try {
+        task.get();
+      } catch (ExecutionException e) {
+        LoggerFactory.getLogger(LaptopsCommand.class).error("a laptop failed", e.getCause());
+      }
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.syncline.sim.storm;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.sim.bench.FleetBuilder;
+import io.syncline.sim.bench.SiteFiles;
+import io.syncline.sim.bench.workload.Author;
+import io.syncline.sim.bench.workload.BaseDatabase;
+import io.syncline.sim.bench.workload.Workload;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.Adoption;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.JoinOptions;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteJoiner;
+import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.transport.NettyRuntime;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Builds full-size sites without a download. Each joins the bundle's empty fleet, then replaces its
+ * database by an adopted copy of the base, which this machine generates from the seed. The rows are
+ * thus adopted rows, as if headquarters had been created from the base.
+ */
+final class SiteBuilder implements AutoCloseable {
+  private static final Clock CLOCK = FleetBuilder.SETUP_CLOCK;
+
+  private final Bundle bundle;
+  private final Workload workload;
+  private final Path baseFile;
+  private final NettyRuntime runtime = new NettyRuntime(1);
+
+  SiteBuilder(Bundle bundle, Workload workload, Path scratchDirectory) throws IOException {
+    this.bundle = bundle;
+    this.workload = workload;
+    baseFile = scratchDirectory.resolve("base.db");
+    Files.deleteIfExists(baseFile);
+    BaseDatabase.write(workload, baseFile, BaseDatabase.DEFAULT_PAGE_SIZE);
+  }
+
+  Path getBaseFile() {
+    return baseFile;
+  }
+
+  void buildHeadquarters(Path directory, List<Author> backlogWriters) throws IOException {
+    SiteFiles.restore(bundle.getHeadquartersDirectory(), directory);
+    try (FleetBuilder fleet = new FleetBuilder(workload, directory, Clock.SYSTEM)) {
+      replaceDatabase(fleet.getSite(), Workload.LATEST_VERSION);
+      fleet.appendBacklog(backlogWriters, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Builds a site that knows version 2. One that is on an older {@code version} stays pinned. */
+  void buildSite(String name, Path directory, int version) throws IOException {
+    DurableFiles.deleteRecursively(directory);
+    JoinOptions options = new JoinOptions(null, bundle.getSnapshotFile(), TransferProgress.NONE);
+    try (Site site =
+        Futures.awaitResult(
+            SiteJoiner.join(
+                runtime.createEnvironment(CLOCK),
+                directory,
+                bundle.readCredentials(name),
+                options))) {
+      replaceDatabase(site, version);
+    }
+  }
+
+  private void replaceDatabase(Site site, int version) throws IOException {
+    Path file = site.getDatabaseFile();
+    Files.delete(file);
+    Adoption.adoptDatabase(baseFile, file, 1, CLOCK);
+    try (Replica replica = Replica.create(file, site.getIdentity().siteId(), CLOCK)) {
+      if (version < Workload.LAPTOP_VERSION) {
+        replica.getSchema().setPin(version);
+      }
+      site.installMigrations(replica);
+      replica.getSchema().applyPendingMigrations();
+      if (replica.getSchema().getVersion() != version) {
+        throw new SynclineException(
+            "%s did not reach version=%d: %s"
+                .formatted(file, version, replica.getSchema().getMigrationFailure()));
+      }
+    }
+    SiteFiles.forceFile(file);
+  }
+
+  @Override
+  public void close() throws IOException {
+    runtime.close();
+    Files.delete(baseFile);
+  }
+}

@@ -1,0 +1,122 @@
+package io.syncline.sim.storm;
+
+import io.syncline.sim.bench.CatchUp;
+import io.syncline.sim.bench.Json;
+import io.syncline.sim.bench.workload.Author;
+import io.syncline.sim.bench.workload.EditMix;
+import io.syncline.sim.bench.workload.Profile;
+import io.syncline.sim.bench.workload.Workload;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Everything that the machines of a storm agree on. Each derives its own sites and their edits from
+ * it. Depot 0 is headquarters.
+ */
+record StormPlan(
+    double scale,
+    long seed,
+    long weekStartMillis,
+    List<String> depotAddresses,
+    int laptopCount,
+    int machineCount,
+    List<Integer> writerSiteIds,
+    List<Integer> laptopSiteIds) {
+  /** Late laptops would otherwise load a snapshot, in which the fixed backlog has no own time. */
+  static final SyncSettings SETTINGS = CatchUp.LOG.createSettings();
+
+  private static final String FILE_NAME = "plan.json";
+  private static final int MAX_HELD_AUTHOR_COUNT = 100;
+  private static final int FAILOVER_DEPOT_COUNT = 4;
+
+  /** What a laptop does besides syncing until it has the backlog. */
+  enum LaptopKind {
+    ORDINARY,
+    /** Stays connected until it has every edit of the storm. There is one per depot. */
+    CONNECTED,
+    /** Is pinned to version 1, fills its quarantine, and comes back unpinned. */
+    PINNED,
+    /** Edited with a clock that is two hours fast, and is refused until that is corrected. */
+    FAST_CLOCK
+  }
+
+  static StormPlan read(Path bundleDirectory) throws IOException {
+    return Json.parse(Files.readString(bundleDirectory.resolve(FILE_NAME)), StormPlan.class);
+  }
+
+  void write(Path bundleDirectory) throws IOException {
+    Files.writeString(bundleDirectory.resolve(FILE_NAME), Json.format(this));
+  }
+
+  Workload createWorkload() {
+    return Workload.create(Profile.REFERENCE, scale, seed, weekStartMillis);
+  }
+
+  int countEditsPerSite() {
+    return Workload.scaleWeeklyEditCount(scale);
+  }
+
+  /** Returns the edits that the pinned laptop holds when it leaves: 2 million in a full storm. */
+  long countHeldEdits() {
+    return (long) Math.min(MAX_HELD_AUTHOR_COUNT, laptopCount / 2) * countEditsPerSite();
+  }
+
+  List<Integer> listLaptopIndexes(int machineIndex) {
+    return IntStream.iterate(
+            machineIndex, index -> index < laptopCount, index -> index + machineCount)
+        .boxed()
+        .toList();
+  }
+
+  LaptopKind findKind(int laptopIndex) {
+    return switch (laptopIndex - depotAddresses.size()) {
+      case 0 -> LaptopKind.PINNED;
+      case 1 -> LaptopKind.FAST_CLOCK;
+      default -> laptopIndex < depotAddresses.size() ? LaptopKind.CONNECTED : LaptopKind.ORDINARY;
+    };
+  }
+
+  int findHomeDepotIndex(int laptopIndex) {
+    return laptopIndex % depotAddresses.size();
+  }
+
+  /** Returns the home depot, then others that differ between laptops to spread a failover. */
+  List<Address> listDepots(int laptopIndex) {
+    IntStream otherIndexes =
+        new SplittableRandom(laptopIndex).ints(FAILOVER_DEPOT_COUNT * 4L, 0, depotAddresses.size());
+    return IntStream.concat(IntStream.of(findHomeDepotIndex(laptopIndex)), otherIndexes)
+        .distinct()
+        .limit(FAILOVER_DEPOT_COUNT)
+        .mapToObj(depotIndex -> Address.parse(depotAddresses.get(depotIndex)))
+        .toList();
+  }
+
+  /** Returns when the laptop connects, as a fraction of the storm's window. */
+  double drawConnectPosition(int laptopIndex) {
+    return findKind(laptopIndex) == LaptopKind.PINNED
+        ? 0
+        : new SplittableRandom(seed * laptopCount + laptopIndex).nextDouble();
+  }
+
+  Author createLaptopAuthor(int laptopIndex) {
+    int version = findKind(laptopIndex) == LaptopKind.PINNED ? 1 : Workload.LAPTOP_VERSION;
+    return new Author(
+        laptopSiteIds.get(laptopIndex), version, countEditsPerSite(), EditMix.BALANCED);
+  }
+
+  List<Author> createBacklogAuthors() {
+    return createWorkload().createWriters(writerSiteIds, countEditsPerSite());
+  }
+
+  List<Author> createAllAuthors() {
+    Stream<Author> laptops = IntStream.range(0, laptopCount).mapToObj(this::createLaptopAuthor);
+    return Stream.concat(createBacklogAuthors().stream(), laptops).toList();
+  }
+}
