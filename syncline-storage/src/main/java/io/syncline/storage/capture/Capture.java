@@ -34,9 +34,14 @@ public final class Capture {
    */
   public static void install(Database database, Catalog catalog, int siteId) {
     uninstall(database);
+    addObjects(database, catalog.getLiveTables(), siteId);
+  }
+
+  /** Creates the shared objects and those of {@code tables}, none of which may exist. */
+  public static void addObjects(Database database, List<Table> tables, int siteId) {
     List<String> statements = new ArrayList<>(List.of(RowTriggers.CREATE_UPDATE_SIZE_VIEW));
     List<Table> rowidTables = new ArrayList<>();
-    for (Table table : catalog.getLiveTables()) {
+    for (Table table : tables) {
       CapturedTable captured = CapturedTable.load(database, table);
       statements.addAll(createObjects(database, captured, siteId));
       if (captured.rowidKind() != RowidKind.NONE) {

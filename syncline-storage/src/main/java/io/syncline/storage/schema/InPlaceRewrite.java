@@ -30,7 +30,7 @@ final class InPlaceRewrite {
               "CREATE TABLE _syncline_sequence_seed(id INTEGER PRIMARY KEY AUTOINCREMENT);"
                   + " DROP TABLE _syncline_sequence_seed");
           planUpdates();
-          applyUpdates();
+          SchemaObject.editSchemaTable(database, this::applyUpdates);
           indexesToRebuild.forEach(
               name -> database.executeScript("REINDEX main." + quoteIdentifier(name)));
         });
@@ -81,8 +81,7 @@ final class InPlaceRewrite {
   }
 
   private void applyUpdates() {
-    long schemaCookie = database.queryLong("PRAGMA schema_version");
-    database.executeScript("PRAGMA writable_schema = ON");
+
     for (Update update : updates) {
       database.execute(
           "UPDATE sqlite_schema SET name = ?, sql = nullif(?, '') WHERE rowid = ?",
@@ -90,8 +89,6 @@ final class InPlaceRewrite {
           update.sql(),
           update.rowid());
     }
-    database.executeScript(
-        "PRAGMA schema_version = " + (schemaCookie + 1) + "; PRAGMA writable_schema = RESET");
   }
 
   private record Update(long rowid, String name, String sql) {}

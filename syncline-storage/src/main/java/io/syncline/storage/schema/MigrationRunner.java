@@ -36,6 +36,9 @@ final class MigrationRunner {
     database.executeScript("PRAGMA foreign_keys = " + hasDataStatements);
     try {
       return database.callInTransaction(work);
+    } catch (RuntimeException | Error e) {
+      SchemaObject.reloadSchema(database); // It may have been parsed while capture was suspended.
+      throw e;
     } finally {
       database.executeScript(
           "PRAGMA foreign_keys = "
@@ -45,19 +48,27 @@ final class MigrationRunner {
     }
   }
 
-  /** Moves the replica from {@code previous} to the migration's version. Needs a transaction. */
-  void runMigration(Catalog previous, Migration migration, List<DataStatement> dataStatements) {
+  /**
+   * Moves the replica from {@code previous} through consecutive {@code migrations}, in the caller's
+   * transaction. Only a single migration can have {@code dataStatements}.
+   */
+  void runMigrations(
+      Catalog previous, List<Migration> migrations, List<DataStatement> dataStatements) {
     runDataStatements(dataStatements, 0);
     outbox.reconcile(previous);
-    List<String> statements = migration.getStatements();
-    if (isAlreadyInPlace(migration)) {
+    Catalog catalog = migrations.get(migrations.size() - 1).getCatalog();
+    outbox.recordSchemaVersion(catalog.getVersion());
+    boolean isAlreadyInPlace = isAlreadyInPlace(migrations.get(0));
+    if (isAlreadyInPlace) {
       baseline.replaceEntries(SchemaObject.readAll(database));
-      statements = List.of();
     }
-    List<String> pendingStatements = statements;
-    baseline.recordChange(
-        () -> runStatements(migration.getCatalog(), pendingStatements, dataStatements));
-    checkLocalTriggers(migration.getCatalog());
+    List<String> statements =
+        migrations.stream()
+            .skip(isAlreadyInPlace ? 1 : 0)
+            .flatMap(migration -> migration.getStatements().stream())
+            .toList();
+    baseline.recordChange(() -> runStatements(previous, catalog, statements, dataStatements));
+    checkLocalTriggers(catalog);
   }
 
   /** Replaces the capture objects. Needs a transaction. */
@@ -82,22 +93,24 @@ final class MigrationRunner {
   }
 
   private void runStatements(
-      Catalog catalog, List<String> statements, List<DataStatement> dataStatements) {
-    Capture.uninstall(database);
-    outbox.recordSchemaVersion(catalog.getVersion());
+      Catalog previous,
+      Catalog catalog,
+      List<String> statements,
+      List<DataStatement> dataStatements) {
+    SuspendedCapture capture = new SuspendedCapture(database, previous);
     for (int index = 0; index < statements.size(); index++) {
       // ADD COLUMN verifies every CHECK of the table, which merged rows may violate.
       database.executeScript("PRAGMA ignore_check_constraints = ON");
       database.executeScript(statements.get(index));
       int position = index + 1;
       if (dataStatements.stream().anyMatch(statement -> statement.position() == position)) {
-        installCapture(catalog);
+        capture.resumeCapture(catalog, siteId);
         runDataStatements(dataStatements, position);
         outbox.reconcile(catalog);
-        Capture.uninstall(database);
+        capture = new SuspendedCapture(database, catalog);
       }
     }
-    installCapture(catalog);
+    capture.resumeCapture(catalog, siteId);
   }
 
   private void runDataStatements(List<DataStatement> statements, int position) {

@@ -182,8 +182,9 @@ public final class MigrationWorkflow {
               true,
               () -> {
                 database.executeScript("SAVEPOINT rehearsal");
-                schema.runMigration(plan.migration(), plan.dataStatements());
+                schema.runMigrations(List.of(plan.migration()), plan.dataStatements());
                 database.executeScript("ROLLBACK TO rehearsal");
+                SchemaObject.reloadSchema(database);
                 return true;
               });
     } catch (SynclineException e) {

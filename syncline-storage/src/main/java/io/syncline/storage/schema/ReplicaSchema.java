@@ -7,9 +7,11 @@ import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,24 +87,35 @@ public final class ReplicaSchema {
   /** Stores the next migration without applying it. A known migration is ignored. */
   public void addMigration(Migration migration) {
     if (!store.findHash(migration.getVersion()).equals(Optional.of(migration.getHash()))) {
-      database.runInTransaction(() -> store.addMigration(migration));
+      callWithDurability(
+          false,
+          () ->
+              database.callInTransaction(
+                  () -> {
+                    store.addMigration(migration);
+                    return true;
+                  }));
     }
   }
 
   /**
-   * Applies the known migrations up to the pin, each in its own transaction, and returns their
-   * number. If one fails, the replica stays on the preceding version, {@link #getMigrationFailure}
-   * says why, and a later call tries again.
+   * Applies the known migrations up to the pin and returns their number. If one fails, the replica
+   * stays on the preceding version, {@link #getMigrationFailure} says why, and a later call tries
+   * again.
    */
   public int applyPendingMigrations() {
-    int appliedCount = 0;
-    while (findNextMigration().isPresent() && isRetryDue() && tryNextMigration()) {
-      appliedCount++;
+    int startVersion = getVersion();
+    boolean isProgressing = isRetryDue();
+    while (isProgressing) {
+      List<Migration> group = findNextGroup();
+      isProgressing =
+          !group.isEmpty()
+              && (tryMigrations(group) || (group.size() > 1 && tryEachMigration(group)));
     }
-    if (appliedCount == 0 && needsTriggerReordering()) {
+    if (needsTriggerReordering()) {
       database.runInTransaction(this::reorderTriggers);
     }
-    return appliedCount;
+    return getVersion() - startVersion;
   }
 
   public OptionalInt getPin() {
@@ -198,15 +211,15 @@ public final class ReplicaSchema {
     inspection = null;
   }
 
-  /** Applies {@code migration}, the next version, in the caller's transaction. */
-  void runMigration(Migration migration, List<DataStatement> dataStatements) {
+  /** Applies the next {@code migrations} in the caller's transaction. */
+  void runMigrations(List<Migration> migrations, List<DataStatement> dataStatements) {
     Catalog previous = getCatalog();
     if (previous.getVersion() > 0 && !findDrift().isEmpty()) {
       throw new SynclineException(
           "the schema was changed outside a migration: " + findDrift().get(0));
     }
-    runner.runMigration(previous, migration, dataStatements);
-    store.markApplied(migration.getVersion());
+    runner.runMigrations(previous, migrations, dataStatements);
+    migrations.forEach(migration -> store.markApplied(migration.getVersion()));
     database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
   }
 
@@ -217,24 +230,45 @@ public final class ReplicaSchema {
         : store.findMigration(nextVersion);
   }
 
-  private boolean tryNextMigration() {
-    Migration migration = findNextMigration().orElse(null);
-    if (migration == null) {
-      return false;
+  /**
+   * Migrations share a transaction, and so the cost of reinstalling capture, unless one has data.
+   */
+  private List<Migration> findNextGroup() {
+    List<Migration> group = new ArrayList<>();
+    int lastVersion = Math.min(getLatestVersion(), getPin().orElse(Integer.MAX_VALUE));
+    for (int version = getVersion() + 1; version <= lastVersion; version++) {
+      Migration migration = store.findMigration(version).orElseThrow();
+      if (!store.readStagedStatements(migration).isEmpty()) {
+        return group.isEmpty() ? List.of(migration) : group;
+      }
+      group.add(migration);
     }
-    List<DataStatement> dataStatements = store.readStagedStatements(migration);
+    return group;
+  }
+
+  private boolean tryEachMigration(List<Migration> migrations) {
+    return migrations.stream().allMatch(migration -> tryMigrations(List.of(migration)));
+  }
+
+  private boolean tryMigrations(List<Migration> group) {
+    List<DataStatement> dataStatements = store.readStagedStatements(group.get(0));
+    boolean hasData = !dataStatements.isEmpty();
     long startNanos = clock.getMonotonicNanos();
     try {
-      return runner.callInTransaction(
-          !dataStatements.isEmpty(),
-          () -> {
-            // Another process may have applied it, or set a pin, before this one had the lock.
-            if (findNextMigration().map(Migration::getVersion).orElse(0)
-                == migration.getVersion()) {
-              runMigration(migration, dataStatements);
-            }
-            return true;
-          });
+      return callWithDurability(
+          hasData,
+          () ->
+              runner.callInTransaction(
+                  hasData,
+                  () -> {
+                    // Another process may have migrated, or set a pin, before this one had the
+                    // lock.
+                    List<Migration> nextGroup = findNextGroup();
+                    if (nextGroup.containsAll(group) && nextGroup.get(0).equals(group.get(0))) {
+                      runMigrations(group, dataStatements);
+                    }
+                    return true;
+                  }));
     } catch (SynclineException e) {
       if (e instanceof StorageException storageError && storageError.isBusy()) {
         throw e;
@@ -242,8 +276,23 @@ public final class ReplicaSchema {
       long endNanos = clock.getMonotonicNanos();
       retryTimeNanos = endNanos + RETRY_DELAY_FACTOR * (endNanos - startNanos);
       failedSchemaCookie = readSchemaCookie();
-      recordFailure(migration, e);
+      if (group.size() == 1) {
+        recordFailure(group.get(0), e);
+      }
       return false;
+    }
+  }
+
+  /** A power loss may undo a commit that only stores or runs DDL: the site then repeats it. */
+  private boolean callWithDurability(boolean isDurable, BooleanSupplier work) {
+    if (isDurable || database.isInTransaction()) {
+      return work.getAsBoolean();
+    }
+    database.setDurable(false);
+    try {
+      return work.getAsBoolean();
+    } finally {
+      database.setDurable(true);
     }
   }
 

@@ -23,6 +23,7 @@ final class SchemaBaseline {
         """
         CREATE TABLE _syncline_schema_object(
           key TEXT PRIMARY KEY, table_name TEXT NOT NULL, checksum INTEGER NOT NULL) WITHOUT ROWID;
+        CREATE TABLE _syncline_verified_schema(checksum INTEGER NOT NULL);
         """);
   }
 
@@ -43,7 +44,8 @@ final class SchemaBaseline {
   /** Runs {@code change} and adds its effect to the baseline, leaving unexpected objects out. */
   void recordChange(Runnable change) {
     Set<String> unexpectedKeys = new HashSet<>();
-    SchemaObject.readApplicationObjects(database)
+    SchemaObject.readApplicationObjects(database).stream()
+        .filter(object -> !object.isLocal() || !SqlText.isLocalName(object.tableName()))
         .forEach(object -> unexpectedKeys.add(object.getKey()));
     unexpectedKeys.removeAll(readEntries().keySet());
     change.run();
@@ -51,11 +53,16 @@ final class SchemaBaseline {
         SchemaObject.readAll(database).stream()
             .filter(object -> !unexpectedKeys.contains(object.getKey()))
             .toList());
+
+    if (unexpectedKeys.isEmpty()) {
+      database.execute("INSERT INTO _syncline_verified_schema VALUES (?)", computeSchemaChecksum());
+    }
   }
 
   /** Makes those of {@code objects} that are replicated or belong to capture the baseline. */
   void replaceEntries(List<SchemaObject> objects) {
-    database.execute("DELETE FROM _syncline_schema_object");
+    database.executeScript(
+        "DELETE FROM _syncline_schema_object; DELETE FROM _syncline_verified_schema");
     for (SchemaObject object : objects) {
       if (isCaptureObject(object.getKey())
           || !(object.isLocal() || SqlText.isReservedName(object.name()))) {
@@ -68,10 +75,29 @@ final class SchemaBaseline {
     }
   }
 
+  /** Returns whether all of sqlite_schema is as it was when it had nothing to report. */
+  boolean isSchemaVerified() {
+    return database.queryLong(
+            "SELECT count(*) FROM _syncline_verified_schema WHERE checksum = ?",
+            computeSchemaChecksum())
+        > 0;
+  }
+
+  private long computeSchemaChecksum() {
+    return database
+        .queryFirst(
+            "SELECT group_concat(sql) FROM sqlite_schema", row -> computeChecksum(row.getBytes(0)))
+        .orElseThrow();
+  }
+
   /** Ignores quotes, which SQLite adds to names when a rename is undone. */
   private static long computeChecksum(SchemaObject object) {
+    return computeChecksum(object.sql().replace("\"", "").getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static long computeChecksum(byte[] bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(object.sql().replace("\"", "").getBytes(StandardCharsets.UTF_8));
+    checksum.update(bytes);
     return checksum.getValue();
   }
 

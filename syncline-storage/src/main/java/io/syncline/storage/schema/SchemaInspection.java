@@ -26,7 +26,12 @@ final class SchemaInspection {
 
   SchemaInspection(Database database, Catalog catalog) {
     this.catalog = catalog;
-    expectedEntries = new SchemaBaseline(database).readEntries();
+    SchemaBaseline baseline = new SchemaBaseline(database);
+    if (baseline.isSchemaVerified()) {
+      expectedEntries = Map.of();
+      return;
+    }
+    expectedEntries = baseline.readEntries();
     List<SchemaObject> objects = SchemaObject.readAll(database);
     objects.forEach(object -> objectsByKey.put(object.getKey(), object));
     for (Table table : catalog.getLiveTables()) {

@@ -42,6 +42,25 @@ record SchemaObject(String type, String name, String tableName, String sql) {
     return name;
   }
 
+  /**
+   * Runs {@code edit}, which writes sqlite_schema, and makes every connection reload the schema.
+   */
+  static void editSchemaTable(Database database, Runnable edit) {
+    long schemaCookie = database.queryLong("PRAGMA schema_version");
+    database.executeScript("PRAGMA writable_schema = ON");
+    try {
+      edit.run();
+      database.executeScript("PRAGMA schema_version = " + (schemaCookie + 1));
+    } finally {
+      reloadSchema(database);
+    }
+  }
+
+  /** Discards the parsed schema of this connection, and ends write access to sqlite_schema. */
+  static void reloadSchema(Database database) {
+    database.executeScript("PRAGMA writable_schema = RESET");
+  }
+
   private static List<SchemaObject> readWhere(
       Database database, String clause, Object... parameters) {
     return database.queryList(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.schema.Migration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +95,37 @@ class ReplicaSchemaTest extends TwoSiteTest {
     assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("already exists");
     assertThat(device.schema.findUnreplicatedTables()).containsExactly("notes");
     assertThat(device.queryRows("SELECT * FROM notes")).containsExactly("'mine'");
+  }
+
+  @Test
+  void appliesMigrationsBeforeTheFailingOneAndKeepsCapturing() {
+    device.executeSql("CREATE INDEX local_by_fax ON job(fax)");
+    device.schema.addMigration(headquarters.publishSql("ALTER TABLE job ADD a"));
+    device.schema.addMigration(headquarters.publishSql("ALTER TABLE job DROP fax"));
+    device.schema.addMigration(headquarters.publishSql("ALTER TABLE job ADD b"));
+    assertThat(device.schema.applyPendingMigrations()).isOne();
+    assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("V3__");
+    device.executeSql("UPDATE job SET a = 1");
+    assertThat(device.readEditVersions()).containsExactly(1, 2);
+  }
+
+  @Test
+  void installsSameTriggersInSameOrderAsFullReinstallation() {
+    migrateBothSites(
+        """
+        CREATE TABLE kept(id INTEGER PRIMARY KEY, n); CREATE TABLE readded(id TEXT PRIMARY KEY, n);
+        CREATE TABLE keyed(id INTEGER PRIMARY KEY, n); CREATE INDEX by_n ON keyed(n);
+        CREATE TRIGGER touch AFTER INSERT ON kept BEGIN UPDATE kept SET n = 1; END
+        """);
+    migrateBothSites(
+        """
+        ALTER TABLE readded DROP n; ALTER TABLE readded ADD n;
+        DROP INDEX by_n; CREATE UNIQUE INDEX by_n ON keyed(n)
+        """);
+    String query = "SELECT sql FROM sqlite_schema WHERE type <> 'index' ORDER BY tbl_name, rowid";
+    List<String> migratedObjects = device.queryRows(query);
+    device.schema.reinstallCapture();
+    assertThat(migratedObjects).isEqualTo(device.queryRows(query));
   }
 
   @Test

@@ -1,0 +1,144 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.schema.TableInfo.ColumnInfo;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Gives a replicated table its published name and definition again, keeping its rows. */
+final class TableRestoration {
+  private final Database database;
+  private final Table table;
+  private final SchemaObject definition;
+  private final TableInfo expected;
+  private final List<String> report;
+
+  /** Replicated data that DDL removed and that only a reference can supply. */
+  record Loss(boolean isWholeTable, List<Column> columns) {
+    static final Loss NONE = new Loss(false, List.of());
+  }
+
+  TableRestoration(Database database, Database emptyCopy, Table table, List<String> report) {
+    this.database = database;
+    this.table = table;
+    this.report = report;
+    definition = SchemaObject.find(emptyCopy, "table", table.getName()).orElseThrow();
+    expected = TableInfo.read(emptyCopy, table.getName());
+  }
+
+  /**
+   * Renames the columns back, through temporary names because of swaps. ALTER TABLE keeps each
+   * column's position, and it cannot drop a column that capture reads.
+   */
+  void undoColumnRenames() {
+    List<ColumnInfo> present = TableInfo.read(database, table.getName()).columns();
+    List<Integer> positions =
+        IntStream.range(0, Math.min(present.size(), expected.columns().size()))
+            .filter(
+                index -> !present.get(index).name().equals(expected.columns().get(index).name()))
+            .boxed()
+            .toList();
+    positions.forEach(index -> renameColumn(present.get(index).name(), "_syncline_" + index));
+    for (int index : positions) {
+      String name = expected.columns().get(index).name();
+      renameColumn("_syncline_" + index, name);
+      report.add(
+          "renamed column %s.%s back to %s"
+              .formatted(table.getName(), present.get(index).name(), name));
+    }
+  }
+
+  /** Recreates the table. It must have no trigger, and no index other than automatic ones. */
+  Loss rebuildTable() {
+    TableInfo present = TableInfo.read(database, table.getName());
+    if (present.columns().isEmpty()) {
+      database.executeScript(definition.sql());
+      report.add("restored table " + table.getName() + " from the reference");
+      return new Loss(true, List.of());
+    }
+    String copyName = SchemaObject.findUnusedName(database, "local_recovered_" + table.getName());
+    // The legacy rename leaves other tables' foreign keys pointing at the original name.
+    database.executeScript(
+        "PRAGMA legacy_alter_table = ON; ALTER TABLE %s RENAME TO %s; PRAGMA legacy_alter_table = OFF"
+            .formatted(quoteIdentifier(table.getName()), quoteIdentifier(copyName)));
+    database.executeScript(definition.sql());
+    List<Column> lostColumns = findLostColumns(present);
+    copyRows(copyName, lostColumns);
+    boolean hasExtraColumns =
+        present.getStoredColumns().stream()
+            .anyMatch(column -> expected.findColumn(column.name()).isEmpty());
+    if (!hasExtraColumns) {
+      database.executeScript("DROP TABLE " + quoteIdentifier(copyName));
+    }
+    report.add(
+        "restored the definition of table "
+            + table.getName()
+            + (hasExtraColumns ? "; " + copyName + " keeps its added columns" : ""));
+    return new Loss(false, lostColumns);
+  }
+
+  private List<Column> findLostColumns(TableInfo present) {
+    List<Column> lostColumns =
+        table.getColumns().stream()
+            .filter(column -> !column.isDropped() && present.findColumn(column.name()).isEmpty())
+            .toList();
+    if (table.getKeyColumns().stream().anyMatch(lostColumns::contains)) {
+      throw new SynclineException(
+          "cannot repair table %s: a key column is missing; give it its published name again"
+              .formatted(table.getName()));
+    }
+    return lostColumns;
+  }
+
+  private void copyRows(String copyName, List<Column> lostColumns) {
+    List<String> names = new ArrayList<>();
+    List<String> sources = new ArrayList<>();
+    for (Column column : table.getColumns()) {
+      boolean isLost = lostColumns.contains(column);
+      if (!column.isDropped() && (!isLost || column.isNotNull())) {
+        names.add(quoteIdentifier(column.name()));
+        sources.add(isLost ? createPlaceholder(column) : quoteIdentifier(column.name()));
+      }
+    }
+    try {
+      database.executeScript(
+          "INSERT OR ABORT INTO %s(%s) SELECT %s FROM %s"
+              .formatted(
+                  quoteIdentifier(table.getName()),
+                  String.join(", ", names),
+                  String.join(", ", sources),
+                  quoteIdentifier(copyName)));
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      throw new SynclineException(
+          "cannot repair table %s: its rows do not fit the published definition (%s); correct them and repair again"
+              .formatted(table.getName(), Findings.describeError(e)),
+          e);
+    }
+  }
+
+  /** Returns a value for a NOT NULL column until the reference supplies the real one. */
+  private static String createPlaceholder(Column column) {
+    return switch (column.affinity()) {
+      case TEXT -> "''";
+      case BLOB -> "x''";
+      default -> "0";
+    };
+  }
+
+  private void renameColumn(String name, String newName) {
+    database.executeScript(
+        "ALTER TABLE %s RENAME %s TO %s"
+            .formatted(
+                quoteIdentifier(table.getName()), quoteIdentifier(name), quoteIdentifier(newName)));
+  }
+}
