@@ -223,16 +223,21 @@ public final class Replica implements AutoCloseable {
         });
   }
 
-  /** Writes a snapshot. It seals the outbox first, so call it only where the clock is trusted. */
-  public void writeSnapshot(Path target) {
+  /** Writes a snapshot, and returns false, leaving no usable file, if there are unsealed edits. */
+  public boolean tryWriteSnapshot(Path target) {
     List<Obstacle> drift = schema.findDrift();
     if (!drift.isEmpty()) {
       throw new SynclineException(
           "cannot write a snapshot: the schema was changed outside a migration: " + drift.get(0));
     }
+    return SnapshotWriter.tryWriteSnapshot(database, target, siteId, clock);
+  }
+
+  /** Seals the outbox and writes a snapshot, so call it only where the clock is trusted. */
+  public void writeSnapshot(Path target) {
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPT_COUNT; attempt++) {
       seal();
-      if (SnapshotWriter.tryWriteSnapshot(database, target, siteId, clock)) {
+      if (tryWriteSnapshot(target)) {
         return;
       }
     }

@@ -30,8 +30,7 @@ final class SnapshotWriter {
     source.executeScript("VACUUM INTO " + Sql.quoteText(Database.toUri(target)));
     try (Database copy = Database.open(target, clock)) {
       Outbox outbox = new Outbox(copy, siteId, clock);
-      if (outbox.getEditCount() > 0
-          || copy.queryLong("SELECT count(*) FROM _syncline_shadowed") > 0) {
+      if (!outbox.isEmpty() || copy.queryLong("SELECT count(*) FROM _syncline_shadowed") > 0) {
         return false;
       }
       copy.executeScript("PRAGMA secure_delete = ON");
