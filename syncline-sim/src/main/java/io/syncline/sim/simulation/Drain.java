@@ -17,8 +17,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Ends every fault and syncs until nothing is unsent or held, or records why that failed. */
 final class Drain {
-  private static final int MAX_PASS_COUNT = 24;
-  private static final long PASS_DELAY_MILLIS = 3_000;
+  /** The delays between the passes add up to five minutes. */
+private static final int MAX_PASS_COUNT = 24;
+  private static final long PASS_DELAY_MILLIS = 1_000;
 
   /**
    * A wrong depot and a device that are fast by the same amount can produce a batch that all others
@@ -47,7 +48,7 @@ final class Drain {
               .anyMatch(recorder.getHistory().clockFaultHosts()::contains)) {
         fleet.skipTime(MAX_DEFERRAL);
       }
-      fleet.getScheduler().runFor(PASS_DELAY_MILLIS);
+      fleet.getScheduler().runFor(PASS_DELAY_MILLIS * (passIndex + 1));
       obstacle = syncDevices().or(this::findObstacle).orElse(null);
       if (obstacle == null) {
         return;

@@ -63,7 +63,10 @@ record RunProfile(
         !losesOnlyDepot);
   }
 
-  private static int chooseValue(RandomGenerator random, int... values) {
+  /** Watching devices keep their connections, so they would fill a depot with few slots for ever. */
+boolean allowsWatching() { return settings.maxDeviceCount() == SyncSettings.DEFAULT.maxDeviceCount(); }
+
+private static int chooseValue(RandomGenerator random, int... values) {
     return values[random.nextInt(values.length)];
   }
 }

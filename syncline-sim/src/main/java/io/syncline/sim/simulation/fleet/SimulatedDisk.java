@@ -75,7 +75,7 @@ final class SimulatedDisk {
   void writeImage(Path imageDirectory, boolean losesUnsyncedWrites) {
     try {
       copyDirectory(directory, imageDirectory);
-      if (losesUnsyncedWrites) {
+      if (losesUnsyncedWrites && Files.exists(directory)) {
         for (Path file : DurableFiles.listDirectory(directory).stream().sorted().toList()) {
           truncateWal(file, imageDirectory.resolve(file.getFileName() + "-wal"));
         }
