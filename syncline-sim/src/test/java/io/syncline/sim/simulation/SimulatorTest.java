@@ -1,5 +1,7 @@
 package io.syncline.sim.simulation;
 
+import io.syncline.sim.simulation.fleet.ScratchOption;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.sync.files.DurableFiles;

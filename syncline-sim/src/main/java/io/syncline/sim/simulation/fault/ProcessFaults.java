@@ -50,7 +50,8 @@ final class ProcessFaults implements FaultGroup {
       if (site.isDown()
           && !context.destroyedSites.contains(site)
           && context.drawOutcome(3 * probability)) {
-        context.observeOperation(site + " starts", site.start());
+        site.start();
+context.observeOperation(site + " starts", site.getStartup());
       }
     }
   }

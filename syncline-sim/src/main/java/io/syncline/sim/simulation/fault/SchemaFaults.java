@@ -85,7 +85,7 @@ final class SchemaFaults implements FaultGroup {
     context.recordDepotLoss(headquarters);
     SimulatedSite clone = backups.addClone(copy.get());
     context.destroyedSites.add(clone);
-    context.observeOperation(clone + " starts", clone.startWithoutServing());
+    clone.startWithoutServing();
     context.observeOperation(
         "publish a migration from " + clone,
         context.fleet.publishMigration(clone, this::generateMigration));

@@ -1,5 +1,7 @@
 package io.syncline.sim.simulation.fleet;
 
+import io.syncline.sync.files.DurableFiles;
+
 import io.syncline.core.schema.Migration;
 import io.syncline.sim.simulation.runtime.Scheduler;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
@@ -132,7 +134,8 @@ public final class SimulatedFleet implements AutoCloseable {
 
   /** Starts a site and, for a depot, waits until it serves. */
   public void startSite(SimulatedSite site) {
-    awaitResult(site.start());
+    site.start();
+awaitResult(site.getStartup());
     waitUntil(
         site + " serves",
         () -> site.findDepot().map(depot -> depot.getStats().isReady()).orElse(true));
@@ -145,7 +148,13 @@ public final class SimulatedFleet implements AutoCloseable {
     site.closeReplica();
   }
 
-  public CompletableFuture<CredentialsFile> enrollSite(String name, Role role) {
+  /** Deletes a site that is down, with its directory. */
+public void removeSite(SimulatedSite site) {
+ sites.remove(site.getName());
+ DurableFiles.deleteRecursively(site.getDirectory());
+}
+
+public CompletableFuture<CredentialsFile> enrollSite(String name, Role role) {
     List<Address> addresses = getDepots().stream().map(SimulatedSite::getAddress).toList();
     return getHeadquarters()
         .callSite(

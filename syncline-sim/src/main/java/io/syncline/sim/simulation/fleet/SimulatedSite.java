@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * stops in order, only to release its files, and the copy replaces whatever it left behind.
  */
 public final class SimulatedSite {
-  static final String IDENTITY_FILE_NAME = "identity";
-  private static final String DATABASE_FILE_NAME = "data.db";
+  public static final String IDENTITY_FILE_NAME = "identity";
+  public static final String DATABASE_FILE_NAME = "data.db";
   private static final int DEPOT_PORT = 7400;
 
   private final SimulatedFleet fleet;
@@ -120,16 +120,15 @@ public final class SimulatedSite {
   }
 
   /** Starts a process, which joins first if the directory is not a site. It stops if that fails. */
-  public CompletableFuture<?> start() {
-    return startProcess(getAddress());
-  }
+  public void start() { startProcess(getAddress()); }
 
   /** Starts a process that runs commands and, even on a depot, does not serve. */
-  public CompletableFuture<?> startWithoutServing() {
-    return startProcess(null);
-  }
+  public void startWithoutServing() { startProcess(null); }
 
-  private CompletableFuture<?> startProcess(@Nullable Address listenAddress) {
+/** Completes when the latest process has started, or has failed to. */
+public CompletableFuture<?> getStartup() { return requireProcess().getStartup(); }
+
+  private void startProcess(@Nullable Address listenAddress) {
     if (!isDown()) {
       throw new IllegalStateException(getName() + " is not down");
     }
@@ -148,7 +147,7 @@ public final class SimulatedSite {
             stop();
           }
         });
-    return started.getStartup();
+    
   }
 
   /** Runs one round with the first of {@code depots} that answers; without any, with any depot. */

@@ -1,4 +1,4 @@
-package io.syncline.sim.simulation;
+package io.syncline.sim.simulation.fleet;
 
 import io.syncline.sync.files.FileFailures;
 import java.io.IOException;

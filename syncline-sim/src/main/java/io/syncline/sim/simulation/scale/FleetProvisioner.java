@@ -1,0 +1,150 @@
+package io.syncline.sim.simulation.scale;
+
+import io.syncline.core.Clock;
+import io.syncline.sync.control.ControlService;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.files.FileFailures;
+import java.nio.file.Files;
+import io.syncline.sync.site.Headquarters;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.nio.file.Path;
+import io.syncline.storage.Replica;
+import io.syncline.sync.security.Role;
+import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.site.Site;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * Enrols a large fleet and creates its sites' directories without joining.
+ *
+ * <p>A join verifies every control record, which costs time quadratic in the fleet's size. Here
+ * the records are verified once, and each site gets a copy of that {@code control.db} and a snapshot
+ * of headquarters: the state in which a join leaves it.
+ */
+final class FleetProvisioner {
+  private static final String CONTROL_FILE_NAME = "control.db";
+
+  private final SimulatedFleet fleet;
+  private final Path controlFile;
+  private final Path snapshotFile;
+private int spareControlFileCount;
+
+  FleetProvisioner(SimulatedFleet fleet) {
+    this.fleet = fleet;
+    controlFile = fleet.getRootDirectory().resolve("template").resolve(CONTROL_FILE_NAME);
+    snapshotFile = fleet.getRootDirectory().resolve("snapshot.db");
+  }
+
+  /** Enrols {@code count} sites of {@code role} at headquarters. */
+  List<CredentialsFile> enrollSites(Role role, int count) {
+    List<EnrolmentRequest> requests = IntStream.rangeClosed(1, count).mapToObj(number -> new EnrolmentRequest(role.toString() + number, role)).toList();
+    SimulatedSite headquarters = fleet.getHeadquarters();
+    return count == 0 ? List.of() : fleet.awaitResult(headquarters.callSite((environment, site) -> new Headquarters(environment, site).enroll(requests, List.of(headquarters.getAddress()))));
+  }
+
+  /** Adds the depots, which are down, and gives every site the addresses of all of them. */
+  void addDepots(List<CredentialsFile> credentials) {
+    ControlStore headquartersStore = fleet.getHeadquarters().findSite().orElseThrow().getControlStore();
+    List<SimulatedSite> depots = credentials.stream().map(this::addHost).toList();
+    List<byte[]> addressRecords = depots.stream().map(this::signAddress).toList();
+    fleet.getHeadquarters().getHost().pause(); // Otherwise it dials the depots before they exist.
+    addressRecords.forEach(headquartersStore::importRecords);
+    CredentialsFile identity = fleet.getHeadquarters().getCredentials();
+    createDirectory(DurableFiles.getParentDirectory(controlFile));
+    try (ControlStore template = ControlStore.open(controlFile, identity, Clock.SYSTEM)) {
+      template.importRecords(headquartersStore.exportRecords());
+    }
+    refreshSnapshot();
+    for (SimulatedSite depot : depots) {
+      copyFile(controlFile, depot.getDirectory().resolve(CONTROL_FILE_NAME));
+      installSnapshot(depot);
+    }
+    fleet.getHeadquarters().getHost().resume();
+  }
+
+  /** Makes later devices start from what headquarters has now. */
+  void refreshSnapshot() {
+    DurableFiles.deleteRecursively(snapshotFile);
+    fleet.getHeadquarters().getReplica().writeSnapshot(snapshotFile);
+  }
+
+  /** Adds a device that is down. */
+  SimulatedSite addDevice(CredentialsFile credentials) {
+    SimulatedSite device = addHost(credentials);
+    
+    if (spareControlFileCount > 0) {
+      moveFile(getSpareControlFile(--spareControlFileCount), device.getDirectory().resolve(CONTROL_FILE_NAME));
+    } else {
+      copyFile(controlFile, device.getDirectory().resolve(CONTROL_FILE_NAME));
+    }
+    installSnapshot(device);
+    return device;
+  }
+
+  /** Deletes a device. Its {@code control.db} is kept for the next one, which saves a large copy. */
+  void removeDevice(SimulatedSite device) {
+    fleet.stopSite(device);
+    moveFile(device.getDirectory().resolve(CONTROL_FILE_NAME), getSpareControlFile(spareControlFileCount++));
+    fleet.removeSite(device);
+  }
+
+  private Path getSpareControlFile(int index) {
+    return controlFile.resolveSibling("spare-" + index + ".db");
+  }
+
+  private SimulatedSite addHost(CredentialsFile credentials) {
+    SimulatedSite site = fleet.addHost(credentials.getIdentity().name(), credentials);
+    createDirectory(site.getDirectory());
+    credentials.write(site.getDirectory().resolve(SimulatedSite.IDENTITY_FILE_NAME));
+    return site;
+  }
+
+  /** Returns the records of a store that holds only the depot's certificate and address. */
+  private byte[] signAddress(SimulatedSite depot) {
+    SimulatedEnvironment environment = new SimulatedEnvironment(depot.getHost(), fleet.getNetwork());
+    try (Site site = Site.open(depot.getDirectory(), depot.getHost()); ControlService control = new ControlService(environment, site.getControlStore())) {
+      control.announceAddress(depot.getAddress());
+      fleet.waitUntil(depot + " has an address", () -> control.getView().getDepots().stream().anyMatch(info -> info.address() != null));
+      return site.getControlStore().exportRecords();
+    } finally {
+      environment.terminate();
+    }
+  }
+
+  private void installSnapshot(SimulatedSite target) {
+    Path databaseFile = target.getDirectory().resolve(SimulatedSite.DATABASE_FILE_NAME);
+    copyFile(snapshotFile, databaseFile);
+    Replica.createFromSnapshot(databaseFile, target.getCredentials().getIdentity().siteId(), target.getHost()).close();
+  }
+
+  private static void createDirectory(Path directory) {
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create", directory, e);
+    }
+  }
+
+  private static void copyFile(Path source, Path target) {
+    try {
+      Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create", target, e);
+    }
+  }
+
+  private static void moveFile(Path source, Path target) {
+    try {
+      Files.move(source, target);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create", target, e);
+    }
+  }
+}
