@@ -1,5 +1,9 @@
 package io.syncline.sim.simulation.scale;
 
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.site.Site;
+
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +30,7 @@ import io.syncline.sync.protocol.wire.Message.BodyCase;
  */
 final class ScaleRun {
   private static final int DEVICES_PER_SECOND = 64;
-  private static final int SECONDS_PER_SNAPSHOT = 2;
+  
   private static final int IDLE_SECONDS = 10;
   private static final int MAX_CHECK_COUNT = 3_000;
 private static final int FULL_MESH_RING_COUNT = 1 << 20;
@@ -73,8 +77,8 @@ private static final int FULL_MESH_RING_COUNT = 1 << 20;
     List<SimulatedSite> depots = fleet.getDepots();
     Map<SimulatedSite, CompletableFuture<SyncResult>> rounds = new LinkedHashMap<>();
     for (int index = 0; index < deviceCount; index++) {
-      if (index % (DEVICES_PER_SECOND * SECONDS_PER_SNAPSHOT) == 0) {
-        provisioner.refreshSnapshot();
+      if (index % DEVICES_PER_SECOND == 0) { provisioner.refreshSnapshot();
+depots.forEach(ScaleRun::truncateWals);
       }
       SimulatedSite device = provisioner.addDevice(devices.get(index));
       device.getReplica().getDatabase().execute("INSERT INTO visit VALUES (?)", index);
@@ -90,7 +94,15 @@ private static final int FULL_MESH_RING_COUNT = 1 << 20;
     return endMillis;
   }
 
-  private static void removeFinishedDevices(FleetProvisioner provisioner, Map<SimulatedSite, CompletableFuture<SyncResult>> rounds) {
+  /** A thousand depots' WAL files would otherwise take tens of gigabytes. */
+private static void truncateWals(SimulatedSite depot) {
+  Site site = depot.findSite().orElseThrow();
+  for (Path file : List.of(site.getDatabaseFile(), site.getLogFile())) {
+    try (Database database = Database.open(file, Clock.SYSTEM)) { database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)"); }
+  }
+}
+
+private static void removeFinishedDevices(FleetProvisioner provisioner, Map<SimulatedSite, CompletableFuture<SyncResult>> rounds) {
     for (SimulatedSite device : List.copyOf(rounds.keySet())) {
       CompletableFuture<SyncResult> round = Objects.requireNonNull(rounds.get(device));
       if (device.isDown()) {
