@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
 /** Ends every fault and syncs until nothing is unsent or held, or records why that failed. */
 final class Drain {
   /** The delays between the passes add up to five minutes. */
-private static final int MAX_PASS_COUNT = 24;
+  private static final int MAX_PASS_COUNT = 24;
+
   private static final long PASS_DELAY_MILLIS = 1_000;
 
   /**

@@ -63,10 +63,14 @@ record RunProfile(
         !losesOnlyDepot);
   }
 
-  /** Watching devices keep their connections, so they would fill a depot with few slots for ever. */
-boolean allowsWatching() { return settings.maxDeviceCount() == SyncSettings.DEFAULT.maxDeviceCount(); }
+  /**
+   * Watching devices keep their connections, so they would fill a depot with few slots for ever.
+   */
+  boolean allowsWatching() {
+    return settings.maxDeviceCount() == SyncSettings.DEFAULT.maxDeviceCount();
+  }
 
-private static int chooseValue(RandomGenerator random, int... values) {
+  private static int chooseValue(RandomGenerator random, int... values) {
     return values[random.nextInt(values.length)];
   }
 }

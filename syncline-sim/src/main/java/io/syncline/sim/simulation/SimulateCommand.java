@@ -1,9 +1,8 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.sim.simulation.scale.ScaleCommand;
-import io.syncline.sim.simulation.fleet.ScratchOption;
-
 import io.syncline.cli.CommandProvider;
+import io.syncline.sim.simulation.fleet.ScratchOption;
+import io.syncline.sim.simulation.scale.ScaleCommand;
 import io.syncline.sync.files.DurableFiles;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -24,7 +23,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code syncline simulate}: runs a range of seeds on several threads. */
-@Command(name = "simulate", subcommands = ScaleCommand.class,
+@Command(
+    name = "simulate",
+    subcommands = ScaleCommand.class,
     description = "Runs fleets under seeded faults and checks every promise.",
     footer = {
       "%nExamples:",

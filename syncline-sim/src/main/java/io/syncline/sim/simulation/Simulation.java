@@ -113,8 +113,10 @@ final class Simulation implements SiteListener {
     CompletableFuture<?> command =
         switch (random.nextInt(20)) {
           case 0 -> {
- if (!profile.allowsWatching()) { yield recorder.startRound(device); }
-trace.recordStep(device + " watches");
+            if (!profile.allowsWatching()) {
+              yield recorder.startRound(device);
+            }
+            trace.recordStep(device + " watches");
             yield device.watch();
           }
           case 1 -> {

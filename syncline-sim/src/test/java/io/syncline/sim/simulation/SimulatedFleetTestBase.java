@@ -21,10 +21,12 @@ abstract class SimulatedFleetTestBase {
   static final Duration TWO_HOURS = Duration.ofHours(2);
 
   @TempDir Path directory;
+  private NodeLog log;
   SimulatedFleet fleet;
 
   @BeforeEach
   void createFleet() {
+    log = new NodeLog(record -> fleet.getScheduler().getTrace().recordNote(record.getMessage()));
     fleet = new SimulatedFleet(directory, 1, createSettings());
   }
 
@@ -35,6 +37,7 @@ abstract class SimulatedFleetTestBase {
   @AfterEach
   void closeFleet() {
     fleet.close();
+    log.close();
   }
 
   SimulatedSite addDevice(String name) {

@@ -1,9 +1,8 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.sim.simulation.fleet.ScratchOption;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.sim.simulation.fleet.ScratchOption;
 import io.syncline.sync.files.DurableFiles;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -51,7 +51,7 @@ final class ProcessFaults implements FaultGroup {
           && !context.destroyedSites.contains(site)
           && context.drawOutcome(3 * probability)) {
         site.start();
-context.observeOperation(site + " starts", site.getStartup());
+        context.observeOperation(site + " starts", site.getStartup());
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.syncline.sim.simulation.fleet;
 
-import io.syncline.sync.files.DurableFiles;
-
 import io.syncline.core.schema.Migration;
 import io.syncline.sim.simulation.runtime.Scheduler;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
@@ -9,6 +7,7 @@ import io.syncline.sim.simulation.runtime.SimulatedNetwork;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
@@ -135,7 +134,7 @@ public final class SimulatedFleet implements AutoCloseable {
   /** Starts a site and, for a depot, waits until it serves. */
   public void startSite(SimulatedSite site) {
     site.start();
-awaitResult(site.getStartup());
+    awaitResult(site.getStartup());
     waitUntil(
         site + " serves",
         () -> site.findDepot().map(depot -> depot.getStats().isReady()).orElse(true));
@@ -149,12 +148,12 @@ awaitResult(site.getStartup());
   }
 
   /** Deletes a site that is down, with its directory. */
-public void removeSite(SimulatedSite site) {
- sites.remove(site.getName());
- DurableFiles.deleteRecursively(site.getDirectory());
-}
+  public void removeSite(SimulatedSite site) {
+    sites.remove(site.getName());
+    DurableFiles.deleteRecursively(site.getDirectory());
+  }
 
-public CompletableFuture<CredentialsFile> enrollSite(String name, Role role) {
+  public CompletableFuture<CredentialsFile> enrollSite(String name, Role role) {
     List<Address> addresses = getDepots().stream().map(SimulatedSite::getAddress).toList();
     return getHeadquarters()
         .callSite(
@@ -223,7 +222,10 @@ public CompletableFuture<CredentialsFile> enrollSite(String name, Role role) {
     return CredentialsFile.read(directory.resolve(SimulatedSite.IDENTITY_FILE_NAME));
   }
 
-  private static Migration planMigration(Site site, Function<Replica, String> sqlFactory) {
+  /**
+   * Plans the DDL that {@code sqlFactory} returns for the newest version that {@code site} knows.
+   */
+  public static Migration planMigration(Site site, Function<Replica, String> sqlFactory) {
     try (Replica replica = openMigratedReplica(site)) {
       return MigrationPlanner.planNext(
               replica.getSchema().getMigrations(), sqlFactory.apply(replica), site.getClock())

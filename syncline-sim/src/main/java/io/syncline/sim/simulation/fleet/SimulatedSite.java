@@ -120,13 +120,19 @@ public final class SimulatedSite {
   }
 
   /** Starts a process, which joins first if the directory is not a site. It stops if that fails. */
-  public void start() { startProcess(getAddress()); }
+  public void start() {
+    startProcess(getAddress());
+  }
 
   /** Starts a process that runs commands and, even on a depot, does not serve. */
-  public void startWithoutServing() { startProcess(null); }
+  public void startWithoutServing() {
+    startProcess(null);
+  }
 
-/** Completes when the latest process has started, or has failed to. */
-public CompletableFuture<?> getStartup() { return requireProcess().getStartup(); }
+  /** Completes when the latest process has started, or has failed to. */
+  public CompletableFuture<?> getStartup() {
+    return requireProcess().getStartup();
+  }
 
   private void startProcess(@Nullable Address listenAddress) {
     if (!isDown()) {
@@ -147,7 +153,6 @@ public CompletableFuture<?> getStartup() { return requireProcess().getStartup();
             stop();
           }
         });
-    
   }
 
   /** Runs one round with the first of {@code depots} that answers; without any, with any depot. */

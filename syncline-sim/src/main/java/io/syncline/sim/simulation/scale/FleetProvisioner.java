@@ -1,32 +1,32 @@
 package io.syncline.sim.simulation.scale;
 
 import io.syncline.core.Clock;
-import io.syncline.sync.control.ControlService;
-import io.syncline.sync.control.ControlStore;
-import io.syncline.sync.security.CredentialsFile;
-import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.control.EnrolmentRequest;
-import io.syncline.sync.files.FileFailures;
-import java.nio.file.Files;
-import io.syncline.sync.site.Headquarters;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import io.syncline.storage.Replica;
-import io.syncline.sync.security.Role;
-import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
+import io.syncline.storage.Replica;
+import io.syncline.sync.control.ControlService;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Enrols a large fleet and creates its sites' directories without joining.
  *
- * <p>A join verifies every control record, which costs time quadratic in the fleet's size. Here
- * the records are verified once, and each site gets a copy of that {@code control.db} and a snapshot
- * of headquarters: the state in which a join leaves it.
+ * <p>A join verifies every control record, which costs time quadratic in the fleet's size. Here the
+ * records are verified once, and each site gets a copy of that {@code control.db} and a snapshot of
+ * headquarters: the state in which a join leaves it.
  */
 final class FleetProvisioner {
   private static final String CONTROL_FILE_NAME = "control.db";
@@ -34,7 +34,7 @@ final class FleetProvisioner {
   private final SimulatedFleet fleet;
   private final Path controlFile;
   private final Path snapshotFile;
-private int spareControlFileCount;
+  private int spareControlFileCount;
 
   FleetProvisioner(SimulatedFleet fleet) {
     this.fleet = fleet;
@@ -44,14 +44,24 @@ private int spareControlFileCount;
 
   /** Enrols {@code count} sites of {@code role} at headquarters. */
   List<CredentialsFile> enrollSites(Role role, int count) {
-    List<EnrolmentRequest> requests = IntStream.rangeClosed(1, count).mapToObj(number -> new EnrolmentRequest(role.toString() + number, role)).toList();
+    List<EnrolmentRequest> requests =
+        IntStream.rangeClosed(1, count)
+            .mapToObj(number -> new EnrolmentRequest(role.toString() + number, role))
+            .toList();
     SimulatedSite headquarters = fleet.getHeadquarters();
-    return count == 0 ? List.of() : fleet.awaitResult(headquarters.callSite((environment, site) -> new Headquarters(environment, site).enroll(requests, List.of(headquarters.getAddress()))));
+    return count == 0
+        ? List.of()
+        : fleet.awaitResult(
+            headquarters.callSite(
+                (environment, site) ->
+                    new Headquarters(environment, site)
+                        .enroll(requests, List.of(headquarters.getAddress()))));
   }
 
   /** Adds the depots, which are down, and gives every site the addresses of all of them. */
   void addDepots(List<CredentialsFile> credentials) {
-    ControlStore headquartersStore = fleet.getHeadquarters().findSite().orElseThrow().getControlStore();
+    ControlStore headquartersStore =
+        fleet.getHeadquarters().findSite().orElseThrow().getControlStore();
     List<SimulatedSite> depots = credentials.stream().map(this::addHost).toList();
     List<byte[]> addressRecords = depots.stream().map(this::signAddress).toList();
     fleet.getHeadquarters().getHost().pause(); // Otherwise it dials the depots before they exist.
@@ -78,9 +88,11 @@ private int spareControlFileCount;
   /** Adds a device that is down. */
   SimulatedSite addDevice(CredentialsFile credentials) {
     SimulatedSite device = addHost(credentials);
-    
+
     if (spareControlFileCount > 0) {
-      moveFile(getSpareControlFile(--spareControlFileCount), device.getDirectory().resolve(CONTROL_FILE_NAME));
+      moveFile(
+          getSpareControlFile(--spareControlFileCount),
+          device.getDirectory().resolve(CONTROL_FILE_NAME));
     } else {
       copyFile(controlFile, device.getDirectory().resolve(CONTROL_FILE_NAME));
     }
@@ -88,10 +100,14 @@ private int spareControlFileCount;
     return device;
   }
 
-  /** Deletes a device. Its {@code control.db} is kept for the next one, which saves a large copy. */
+  /**
+   * Deletes a device. Its {@code control.db} is kept for the next one, which saves a large copy.
+   */
   void removeDevice(SimulatedSite device) {
     fleet.stopSite(device);
-    moveFile(device.getDirectory().resolve(CONTROL_FILE_NAME), getSpareControlFile(spareControlFileCount++));
+    moveFile(
+        device.getDirectory().resolve(CONTROL_FILE_NAME),
+        getSpareControlFile(spareControlFileCount++));
     fleet.removeSite(device);
   }
 
@@ -108,10 +124,14 @@ private int spareControlFileCount;
 
   /** Returns the records of a store that holds only the depot's certificate and address. */
   private byte[] signAddress(SimulatedSite depot) {
-    SimulatedEnvironment environment = new SimulatedEnvironment(depot.getHost(), fleet.getNetwork());
-    try (Site site = Site.open(depot.getDirectory(), depot.getHost()); ControlService control = new ControlService(environment, site.getControlStore())) {
+    SimulatedEnvironment environment =
+        new SimulatedEnvironment(depot.getHost(), fleet.getNetwork());
+    try (Site site = Site.open(depot.getDirectory(), depot.getHost());
+        ControlService control = new ControlService(environment, site.getControlStore())) {
       control.announceAddress(depot.getAddress());
-      fleet.waitUntil(depot + " has an address", () -> control.getView().getDepots().stream().anyMatch(info -> info.address() != null));
+      fleet.waitUntil(
+          depot + " has an address",
+          () -> control.getView().getDepots().stream().anyMatch(info -> info.address() != null));
       return site.getControlStore().exportRecords();
     } finally {
       environment.terminate();
@@ -121,7 +141,9 @@ private int spareControlFileCount;
   private void installSnapshot(SimulatedSite target) {
     Path databaseFile = target.getDirectory().resolve(SimulatedSite.DATABASE_FILE_NAME);
     copyFile(snapshotFile, databaseFile);
-    Replica.createFromSnapshot(databaseFile, target.getCredentials().getIdentity().siteId(), target.getHost()).close();
+    Replica.createFromSnapshot(
+            databaseFile, target.getCredentials().getIdentity().siteId(), target.getHost())
+        .close();
   }
 
   private static void createDirectory(Path directory) {

@@ -1,9 +1,8 @@
 package io.syncline.sim.simulation.scale;
 
+import io.syncline.sim.simulation.fleet.ScratchOption;
 import io.syncline.sync.files.DurableFiles;
 import java.nio.file.Path;
-import io.syncline.sim.simulation.fleet.ScratchOption;
-
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -12,13 +11,18 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code syncline simulate scale}: one point of the scale curves. */
-@Command(name = "scale", description = "Measures gossip traffic and vector sizes in a large simulated fleet.",
+@Command(
+    name = "scale",
+    description = "Measures gossip traffic and vector sizes in a large simulated fleet.",
     footer = {"%nExample:", "  syncline simulate scale --depots 100 --devices 1000"})
 public final class ScaleCommand implements Runnable {
   @Option(names = "--depots", paramLabel = "N", description = "The number of depots. Default: 10.")
   int depotCount = 10;
 
-  @Option(names = "--devices", paramLabel = "N", description = "The number of devices. Default: 400.")
+  @Option(
+      names = "--devices",
+      paramLabel = "N",
+      description = "The number of devices. Default: 400.")
   int deviceCount = 400;
 
   @Option(names = "--full-mesh", description = "Connect every depot to every other.")
@@ -31,11 +35,13 @@ public final class ScaleCommand implements Runnable {
   @Override
   public void run() {
     if (depotCount < 2 || deviceCount < 1) {
-      throw new ParameterException(spec.commandLine(), "--depots must be at least 2, and --devices at least 1");
+      throw new ParameterException(
+          spec.commandLine(), "--depots must be at least 2, and --devices at least 1");
     }
     Path directory = scratch.createDirectory();
     try {
-      ScaleResult result = new ScaleRun(depotCount, deviceCount, isFullMesh).measureTraffic(directory);
+      ScaleResult result =
+          new ScaleRun(depotCount, deviceCount, isFullMesh).measureTraffic(directory);
       spec.commandLine().getOut().println(result);
       spec.commandLine().getOut().flush();
     } finally {

@@ -10,6 +10,17 @@ package io.syncline.sim.simulation.scale;
  * @param helloBytes the largest Hello of a device, which holds its vector
  * @param convergenceMillis virtual time from the last push until every depot has applied everything
  */
-public record ScaleResult(int depotCount, int deviceCount, boolean isFullMesh, int maxNeighbourCount, double crossingsPerEntry,
-    double rangeBytesPerBatch, double announcementBytesPerBatch, double statusBytesPerBatch, double idleBytesPerSecond,
-    int streamCount, int helloBytes, int welcomeBytes, long convergenceMillis) {}
+public record ScaleResult(
+    int depotCount,
+    int deviceCount,
+    boolean isFullMesh,
+    int maxNeighbourCount,
+    double crossingsPerEntry,
+    double rangeBytesPerBatch,
+    double announcementBytesPerBatch,
+    double statusBytesPerBatch,
+    double idleBytesPerSecond,
+    int streamCount,
+    int helloBytes,
+    int welcomeBytes,
+    long convergenceMillis) {}

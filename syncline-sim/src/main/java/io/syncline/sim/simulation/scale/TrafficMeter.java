@@ -1,13 +1,12 @@
 package io.syncline.sim.simulation.scale;
 
-import java.util.EnumMap;
 import io.syncline.sim.simulation.runtime.FrameObserver;
+import io.syncline.sync.protocol.wire.Message.BodyCase;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-
-import io.syncline.sync.protocol.wire.Message.BodyCase;
 
 /** Adds up the delivered frames by kind, from the tag of a message's only field. */
 final class TrafficMeter implements FrameObserver {
@@ -24,7 +23,9 @@ final class TrafficMeter implements FrameObserver {
   /** Frames of the control sub-protocol start with 0 and count as {@code BODY_NOT_SET}. */
   @Override
   public void observeFrame(String sourceHost, String destinationHost, byte[] frame) {
-    BodyCase kind = Objects.requireNonNullElse(BodyCase.forNumber((frame[0] & 0x7F) >> WIRE_TYPE_BITS), BodyCase.BODY_NOT_SET);
+    BodyCase kind =
+        Objects.requireNonNullElse(
+            BodyCase.forNumber((frame[0] & 0x7F) >> WIRE_TYPE_BITS), BodyCase.BODY_NOT_SET);
     if (depotNames.contains(sourceHost) && depotNames.contains(destinationHost)) {
       depotByteCounts.merge(kind, (long) frame.length, Long::sum);
     } else {
