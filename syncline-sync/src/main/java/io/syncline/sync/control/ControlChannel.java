@@ -6,7 +6,6 @@ import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;
-import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * later frames wait. That also bounds what a peer can queue.
  */
 final class ControlChannel implements Connection, ConnectionHandler {
-  private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+  private static final long INCOMING_IDLE_TIMEOUT_MILLIS = 120_000;
+  private static final long OUTGOING_IDLE_TIMEOUT_MILLIS = 20_000;
 
   private final ControlService service;
   private final RecordExchange exchange;
@@ -235,20 +236,26 @@ final class ControlChannel implements Connection, ConnectionHandler {
     if (handler != null) {
       handler.onOpen(this);
     } else {
-      scheduleIdleCheck(-1);
+      scheduleIdleCheck();
     }
     onViewChange(service.getView()); // A revocation can have arrived since the worker's check.
   }
 
-  /** A handler keeps its own timeouts; a connection without one is closed once it is silent. */
-  private void scheduleIdleCheck(long previousByteCount) {
-    long byteCount = getReceivedByteCount();
-    if (byteCount == previousByteCount) {
-      closeWithFailure(createUnreachable("sent nothing for " + IDLE_TIMEOUT_MILLIS + " ms"));
-    } else if (handler == null) {
-      EventLoop eventLoop = service.getEnvironment().getEventLoop();
-      idleTimer = eventLoop.schedule(IDLE_TIMEOUT_MILLIS, () -> scheduleIdleCheck(byteCount));
-    }
+  /** A handler keeps its own timeouts; a connection without one is closed once it is idle. */
+  private void scheduleIdleCheck() {
+    boolean isIncoming = handlerFactory != null;
+    long timeoutMillis = isIncoming ? INCOMING_IDLE_TIMEOUT_MILLIS : OUTGOING_IDLE_TIMEOUT_MILLIS;
+    LongSupplier activity = () -> getReceivedByteCount() + (isIncoming ? getSentByteCount() : 0);
+    long initialByteCount = activity.getAsLong();
+    Runnable check =
+        () -> {
+          if (isBusy || activity.getAsLong() != initialByteCount) {
+            scheduleIdleCheck();
+          } else {
+            closeWithFailure(createUnreachable("sent nothing for " + timeoutMillis + " ms"));
+          }
+        };
+    idleTimer = service.getEnvironment().getEventLoop().schedule(timeoutMillis, check);
   }
 
   private void resumeFrames() {

@@ -85,7 +85,18 @@ final class Depot implements Gossip.Host, LogService.Listener {
     statusSchedule = new StatusSchedule(services);
     snapshotServer =
         new SnapshotServer(
-            services.getEnvironment(), site.getSnapshotDirectory(), site::writeSnapshot);
+            services.getEnvironment(),
+            site.getSnapshotDirectory(),
+            file ->
+                services
+                    .getEnvironment()
+                    .createWorker("snapshot")
+                    .submitAction(
+                        () -> {
+                          try (Replica replica = site.openReplica()) {
+                            replica.writeSnapshot(file);
+                          }
+                        }));
     digestWorker = services.createReplicaWorker("digest");
     statsPublisher =
         new Throttle(

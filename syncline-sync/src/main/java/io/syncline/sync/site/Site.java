@@ -109,17 +109,6 @@ public final class Site implements AutoCloseable {
     }
   }
 
-  /** Writes a snapshot of the replica. It seals local edits, so only a depot may. */
-  public void writeSnapshot(Path file) {
-    if (!getIdentity().role().isDepot()) {
-      throw new SynclineException(
-          "cannot write a snapshot of " + getIdentity() + "; use the directory of a depot");
-    }
-    try (Replica replica = openReplica()) {
-      replica.writeSnapshot(file);
-    }
-  }
-
   /** Consumes a snapshot file to create the missing {@code data.db}, atomically. */
   public void installSnapshot(Path snapshotFile) {
     installSnapshot(layout, snapshotFile, getIdentity().siteId(), clock);

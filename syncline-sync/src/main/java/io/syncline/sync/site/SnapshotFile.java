@@ -1,6 +1,7 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
+import io.syncline.storage.Replica;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -23,7 +24,7 @@ public final class SnapshotFile {
           file,
           ArchiveKind.SNAPSHOT,
           writer -> {
-            site.writeSnapshot(snapshot);
+            writeSnapshot(site, snapshot);
             writer.addBytes(AUTHORITY_ENTRY, getAuthorityKey(site.getControlStore()));
             writer.addBytes(RECORDS_ENTRY, site.getControlStore().exportRecords());
             writer.addFile(DATABASE_ENTRY, snapshot);
@@ -51,6 +52,23 @@ public final class SnapshotFile {
     } catch (RuntimeException e) {
       DurableFiles.deleteRecursively(target);
       throw e;
+    }
+  }
+
+  /** An edit that is in no stream has had no clock check, and would reach only the imaged sites. */
+  private static void writeSnapshot(Site site, Path snapshot) {
+    if (!site.getIdentity().role().isDepot()) {
+      throw new SynclineException(
+          "cannot export a snapshot of " + site.getIdentity() + "; use the directory of a depot");
+    }
+    try (Replica replica = site.openReplica()) {
+      if (replica.getOutbox().getEditCount() > 0
+          || !replica.tryWriteSnapshot(snapshot)
+          || !replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty()) {
+        throw new SynclineException(
+            "%s has local edits that are not in its log yet; run 'syncline serve' and try again"
+                .formatted(site.getIdentity()));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.Clock;
+import io.syncline.storage.schema.DatabaseFiles;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.files.DurableFiles;
@@ -13,28 +14,16 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.sqlite.SQLiteConfig;
-import org.sqlite.core.DB;
 
 /** Handles an SQLite database as files. */
 final class SqliteFiles {
-  private static final int ALL_PAGES = -1;
-  private static final int BUSY_SLEEP_MILLIS = 100;
 
   private SqliteFiles() {}
 
   /** Copies one read snapshot of a database that others may be writing. */
   static void copyDatabase(Path source, Path target, Clock clock) {
     try (Database database = Database.open(source, clock)) {
-      DB handle = database.getConnection().getDatabase();
-      int retryCount = Database.BUSY_TIMEOUT_MILLIS / BUSY_SLEEP_MILLIS;
-      int resultCode =
-          handle.backup(
-              "main", Database.toUri(target), null, BUSY_SLEEP_MILLIS, retryCount, ALL_PAGES);
-      if (resultCode != 0) {
-        throw DB.newSQLException(resultCode, "cannot copy to " + target);
-      }
-    } catch (SQLException e) {
-      throw new StorageException(source, e);
+      DatabaseFiles.copyPages(database, target);
     }
   }
 

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotDownload {
   static final int WINDOW_CHUNK_COUNT = 16;
-  private static final long HEARTBEAT_INTERVAL_MILLIS = 10_000;
-  private static final int MAX_SILENT_INTERVAL_COUNT = 4;
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 3000;
+  private static final int MAX_SILENT_INTERVAL_COUNT = 5;
 
   /** Syncing on the way overlaps the disk with the network and leaves little for the end. */
   private static final int SYNC_INTERVAL_CHUNK_COUNT = 64;

@@ -16,7 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ public final class SnapshotServer implements AutoCloseable {
 
   private final Environment environment;
   private final Path directory;
-  private final Consumer<Path> snapshotWriter;
+  private final Function<Path, CompletableFuture<Void>> snapshotWriter;
   private final Worker buildWorker;
   private final ChunkWorkers chunkWorkers;
 
@@ -50,8 +50,11 @@ public final class SnapshotServer implements AutoCloseable {
   private int invalidationCount;
   private boolean isClosed;
 
-  /** Creates a server; {@code snapshotWriter} blocks until the file that it is given is whole. */
-  public SnapshotServer(Environment environment, Path directory, Consumer<Path> snapshotWriter) {
+  /** Creates a server. {@code snapshotWriter} is called on the event loop, and completes on it. */
+  public SnapshotServer(
+      Environment environment,
+      Path directory,
+      Function<Path, CompletableFuture<Void>> snapshotWriter) {
     this.environment = environment;
     this.directory = directory;
     this.snapshotWriter = snapshotWriter;
@@ -114,10 +117,13 @@ public final class SnapshotServer implements AutoCloseable {
 
   private CompletableFuture<ServedSnapshot> buildSnapshot() {
     String name = FILE_PREFIX + ++buildCount + ".db";
+    Path path = directory.resolve(name);
     long startNanos = getNowNanos();
     int initialInvalidationCount = invalidationCount;
     return buildWorker
-        .submit(() -> writeSnapshot(name))
+        .submitAction(this::createDirectory)
+        .thenCompose(unused -> snapshotWriter.apply(path))
+        .thenCompose(unused -> buildWorker.submit(() -> ChunkedFile.openForReading(path)))
         .thenCompose(
             file -> chunkWorkers.hashChunks(file).thenApply(hashes -> addSnapshot(file, hashes)))
         .whenComplete(
@@ -132,14 +138,12 @@ public final class SnapshotServer implements AutoCloseable {
             });
   }
 
-  private ChunkedFile writeSnapshot(String name) {
+  private void createDirectory() {
     try {
       Files.createDirectories(directory);
     } catch (IOException e) {
       throw FileFailures.describeFailure("create", directory, e);
     }
-    snapshotWriter.accept(directory.resolve(name));
-    return ChunkedFile.openForReading(directory.resolve(name));
   }
 
   private ServedSnapshot addSnapshot(ChunkedFile file, List<ByteString> hashes) {

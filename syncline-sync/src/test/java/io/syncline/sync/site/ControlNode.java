@@ -13,6 +13,7 @@ import io.syncline.sync.snapshot.SnapshotServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -63,7 +64,7 @@ public final class ControlNode {
           service.announceAddress(address);
           service.enableVoting();
           service.serveSnapshots(
-              new SnapshotServer(environment, site.getSnapshotDirectory(), site::writeSnapshot));
+              new SnapshotServer(environment, site.getSnapshotDirectory(), this::writeSnapshot));
         });
     ControlFleet.waitUntil(
         () -> service.getView().getDepots().stream().anyMatch(d -> address.equals(d.address())));
@@ -134,6 +135,17 @@ public final class ControlNode {
     try (Replica replica = site.openReplica()) {
       return replica.getDatabase().queryLong(sql);
     }
+  }
+
+  private CompletableFuture<Void> writeSnapshot(Path file) {
+    return environment
+        .createWorker("snapshot")
+        .submitAction(
+            () -> {
+              try (Replica replica = site.openReplica()) {
+                replica.writeSnapshot(file);
+              }
+            });
   }
 
   private ConnectionHandler acceptConnection() {

@@ -115,6 +115,17 @@ class JoinTest extends ControlFleetFixture {
   }
 
   @Test
+  void refusesToExportEditsThatAreInNoStream() {
+    Path file = root.resolve("image.snapshot");
+    assertThatThrownBy(() -> SnapshotFile.export(headquarters.site, file))
+        .hasMessageContaining("not in its log");
+    assertThatThrownBy(
+            () -> SnapshotFile.export(fleet.addDevice("laptop", headquarters).site, file))
+        .hasMessageContaining("directory of a depot");
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
   void refusesSnapshotFileOfAnotherFleet() {
     JoinOptions options = exportSnapshot();
     try (ControlFleet other = new ControlFleet(root.resolve("other"))) {
@@ -143,7 +154,7 @@ class JoinTest extends ControlFleetFixture {
   }
 
   private JoinOptions exportSnapshot() {
-    SnapshotFile.export(headquarters.site, root.resolve("image.snapshot"));
+    SnapshotFile.export(fleet.addVoter("depot").site, root.resolve("image.snapshot"));
     return new JoinOptions(null, root.resolve("image.snapshot"), TransferProgress.NONE);
   }
 }

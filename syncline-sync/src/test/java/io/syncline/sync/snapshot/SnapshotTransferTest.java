@@ -9,6 +9,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.runtime.Worker;
 import io.syncline.sync.site.ControlFleet;
 import io.syncline.sync.site.ControlFleetFixture;
 import io.syncline.sync.site.ControlNode;
@@ -125,7 +126,12 @@ class SnapshotTransferTest extends ControlFleetFixture {
   }
 
   private void serveSnapshots(Consumer<Path> writer) {
-    server = new SnapshotServer(headquarters.environment, root.resolve("served"), writer);
+    Worker worker = headquarters.environment.createWorker("writer");
+    server =
+        new SnapshotServer(
+            headquarters.environment,
+            root.resolve("served"),
+            file -> worker.submitAction(() -> writer.accept(file)));
     headquarters.runOnLoop(() -> headquarters.getService().serveSnapshots(server));
   }
 
