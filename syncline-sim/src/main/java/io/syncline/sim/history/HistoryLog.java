@@ -26,7 +26,8 @@ final class HistoryLog {
     CLONES,
     SNAPSHOTS,
     COMPARISONS,
-    COMPARISONS_WITH_HELD_EDITS
+    COMPARISONS_WITH_HELD_EDITS,
+    HISTORIES_WITH_VIOLATIONS
   }
 
   void addTraceLine(String line) {

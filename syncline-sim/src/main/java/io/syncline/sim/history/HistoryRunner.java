@@ -4,6 +4,7 @@ import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.inspect.Digest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,7 +76,8 @@ final class HistoryRunner {
       case REPLAY -> compareSite(site);
       case PIN -> pinSite(site, random);
       case CLONE -> cloneSite(site, random);
-      case MERGE_SNAPSHOT -> mergeSnapshot(site, sites.get(random.nextInt(0, 59) % sites.size()));
+      case MERGE_SNAPSHOT ->
+          mergeSnapshot(site, sites.get(random.nextInt(0, 59) % sites.size()), random);
       case JOIN -> joinFromSite(site, random);
       case REOPEN -> {
         traceAction(site, "reopen");
@@ -88,6 +90,9 @@ final class HistoryRunner {
   private void runTransaction(ModeledSite site, RandomSource random, int statementCount) {
     traceAction(site, "write at version " + site.getVersion());
     site.runTransaction(random, statementCount);
+    if (random.nextBoolean(25)) { // Longer chains make it likelier that a predecessor is missing.
+      sealEdits(site);
+    }
   }
 
   /** A site with a fast clock is refused instead, and keeps its edits unsealed. */
@@ -160,11 +165,11 @@ final class HistoryRunner {
     }
   }
 
-  private void mergeSnapshot(ModeledSite site, ModeledSite source) {
+  private void mergeSnapshot(ModeledSite site, ModeledSite source, RandomSource random) {
     if (!source.equals(site) && !hasFastClock(source)) {
       migrateSite(site, source.getVersion());
       if (site.getVersion() >= source.getVersion()) {
-        Path snapshotFile = writeSnapshot(source);
+        Path snapshotFile = writeSnapshot(source, random);
         traceAction(site, "merge the snapshot");
         site.mergeSnapshot(snapshotFile, source);
         compareSite(site);
@@ -176,7 +181,7 @@ final class HistoryRunner {
     if (sites.size() < MAX_SITE_COUNT && !hasFastClock(source)) {
       ReplicaDriver driver =
           ReplicaDriver.joinFromSnapshot(
-              writeSnapshot(source), allocateFile(), getNextSiteId(), createClock(random));
+              writeSnapshot(source, random), allocateFile(), getNextSiteId(), createClock(random));
       ModeledSite site = addSite(driver, random);
       site.inheritState(source);
       compareSite(site);
@@ -210,7 +215,9 @@ final class HistoryRunner {
     return new SiteClock(elapsedMillis::get, random.chooseElement(SKEWS_MILLIS));
   }
 
-  private Path writeSnapshot(ModeledSite source) {
+  /** Delivers some batches first, so that the snapshot often has held ones. */
+  private Path writeSnapshot(ModeledSite source, RandomSource random) {
+    deliverBatches(source, random.chooseSubset(allBatches.getBatches(), 50), random);
     sealEdits(source);
     traceAction(source, "write a snapshot");
     log.addCount(Counter.SNAPSHOTS, 1);
@@ -249,10 +256,13 @@ final class HistoryRunner {
       migrateSite(site, version);
       compareSite(site);
     }
-    List<?> digests = sites.stream().map(site -> site.getReplica().computeDigest()).toList();
+    List<Digest> digests = sites.stream().map(site -> site.getReplica().computeDigest()).toList();
     if (digests.stream().distinct().count() > 1) {
       throw new PropertyViolationException("the digests of equal replicas differ: " + digests);
     }
+    log.addCountIf(
+        Counter.HISTORIES_WITH_VIOLATIONS,
+        ViolationChecker.checkViolations(sites.get(0).getReplica(), schema));
   }
 
   private static boolean hasFastClock(ModeledSite site) {

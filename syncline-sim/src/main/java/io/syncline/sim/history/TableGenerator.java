@@ -98,7 +98,10 @@ final class TableGenerator {
       ColumnType type =
           random.nextBoolean(35) ? ColumnType.TEXT : ColumnType.chooseType(random, isStrict);
       ColumnDefinition column = createColumn("k", type);
-      KeyCollation collation = random.chooseElement(List.of(KeyCollation.values()));
+      KeyCollation collation =
+          random.nextBoolean(40)
+              ? KeyCollation.BINARY
+              : random.chooseElement(List.of(KeyCollation.values()));
       String collateClause = collation == KeyCollation.BINARY ? "" : " COLLATE " + collation;
       boolean collatesColumn = random.nextBoolean(75);
       keyColumns.add(column);

@@ -50,6 +50,14 @@ abstract class ScenarioFixture {
     return joinSite(snapshotFile);
   }
 
+  /** Adds a second site with the id and the state of {@code site}. */
+  ReplicaDriver cloneSite(ReplicaDriver site) {
+    Path file = directory.resolve("clone" + sites.size() + ".db");
+    site.getApplicationConnection().execute("VACUUM INTO ?", file.toString());
+    sites.add(ReplicaDriver.openReplica(file, site.getClock().copyClock()));
+    return sites.get(sites.size() - 1);
+  }
+
   /** Closes {@code site} and continues it from another copy of its file. */
   ReplicaDriver replaceSite(ReplicaDriver site, Path file) {
     site.close();
