@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the fleet of a workload, before the offline week, around its headquarters. */
 public final class FleetBuilder implements AutoCloseable {
@@ -103,13 +104,22 @@ public final class FleetBuilder implements AutoCloseable {
 
   /** Serves on a free loopback port until the caller closes the node. */
   DepotNode startDepot(Site depotSite) {
+    return startDepot(depotSite, null);
+  }
+
+  /** Records the address at which headquarters will serve, as its first start would. */
+  public void announceAddress(Address address) {
+    startDepot(site, address).close();
+  }
+
+  private DepotNode startDepot(Site depotSite, @Nullable Address advertisedAddress) {
     return Futures.awaitResult(
         DepotNode.start(
             runtime.createEnvironment(clock),
             depotSite,
             SyncSettings.DEFAULT,
             ANY_LOOPBACK_PORT,
-            null));
+            advertisedAddress));
   }
 
   DeviceNode createDevice(Site deviceSite) {
@@ -144,7 +154,7 @@ public final class FleetBuilder implements AutoCloseable {
         new BatchEncoder(workload, catalog, version -> schemaHashes[version - 1]);
     OwnStream stream =
         new OwnStream(site.getCredentials(), new SecureRandom(), SyncSettings.DEFAULT);
-    try (StreamLog log = StreamLog.open(site.getLogFile(), clock)) {
+    try (StreamLog log = StreamLog.open(site.getLogFile(), Clock.SYSTEM)) {
       for (int startIndex = 0; startIndex < writers.size(); startIndex += AUTHORS_PER_APPEND) {
         List<Batch> batches =
             writers

@@ -67,8 +67,8 @@ final class PlanCommand implements Callable<Integer> {
       enrollSites(bundle, fleet, workload).write(bundleDirectory);
 
       fleet.publishMigrations(Workload.LAPTOP_VERSION);
+      fleet.announceAddress(Address.parse(depotAddresses.get(0)));
       SnapshotFile.export(fleet.getSite(), bundle.getSnapshotFile());
-      fleet.publishMigrations(Workload.LATEST_VERSION);
     }
     return 0;
   }

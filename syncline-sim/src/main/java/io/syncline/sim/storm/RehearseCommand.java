@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,10 +66,11 @@ final class RehearseCommand implements Callable<Integer> {
       description = "Kills the last depot at a third of the window, and restarts it at two thirds.")
   private boolean isDepotKilled;
 
-  private final List<Process> processes = new ArrayList<>();
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
 
   @Override
   public Integer call() throws Exception {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::killProcesses));
     try {
       awaitSuccess(
           startStep(
@@ -91,13 +93,19 @@ final class RehearseCommand implements Callable<Integer> {
                   getOutputDirectory("depot", index).resolve(DepotCommand.READY_FILE_NAME)));
       runStorm(depots);
     } finally {
-      processes.forEach(process -> process.destroyForcibly().onExit().join());
+      killProcesses();
     }
     StormReport report =
         new StormReport(
-            StormPlan.read(directory.resolve("bundle")), directory.resolve("output"), Set.of());
+            StormPlan.read(directory.resolve("bundle")),
+            directory.resolve("output"),
+            isDepotKilled ? Set.of(depotCount - 1) : Set.of());
     Files.writeString(directory.resolve("storm.svg"), report.renderPlot());
     return report.print(specification.commandLine().getOut()) ? 0 : 1;
+  }
+
+  private void killProcesses() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
   }
 
   private void runStorm(List<Process> depots) throws Exception {

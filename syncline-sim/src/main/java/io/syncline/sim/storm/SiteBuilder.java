@@ -31,14 +31,16 @@ final class SiteBuilder implements AutoCloseable {
 
   private final Bundle bundle;
   private final Workload workload;
+  private final Path scratchDirectory;
   private final Path baseFile;
   private final NettyRuntime runtime = new NettyRuntime(1);
 
-  SiteBuilder(Bundle bundle, Workload workload, Path scratchDirectory) throws IOException {
+  SiteBuilder(Bundle bundle, Workload workload, Path siteRoot) throws IOException {
     this.bundle = bundle;
     this.workload = workload;
-    baseFile = scratchDirectory.resolve("base.db");
-    Files.deleteIfExists(baseFile);
+    scratchDirectory = siteRoot.resolve("scratch");
+    DurableFiles.deleteRecursively(scratchDirectory);
+    baseFile = Files.createDirectories(scratchDirectory).resolve("base.db");
     BaseDatabase.write(workload, baseFile, BaseDatabase.DEFAULT_PAGE_SIZE);
   }
 
@@ -48,8 +50,9 @@ final class SiteBuilder implements AutoCloseable {
 
   void buildHeadquarters(Path directory, List<Author> backlogWriters) throws IOException {
     SiteFiles.restore(bundle.getHeadquartersDirectory(), directory);
-    try (FleetBuilder fleet = new FleetBuilder(workload, directory, Clock.SYSTEM)) {
-      replaceDatabase(fleet.getSite(), Workload.LATEST_VERSION);
+    try (FleetBuilder fleet = new FleetBuilder(workload, directory, CLOCK)) {
+      replaceDatabase(fleet.getSite(), Workload.LAPTOP_VERSION);
+      fleet.publishMigrations(Workload.LATEST_VERSION);
       fleet.appendBacklog(backlogWriters, Integer.MAX_VALUE);
     }
   }
@@ -89,8 +92,8 @@ final class SiteBuilder implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     runtime.close();
-    Files.delete(baseFile);
+    DurableFiles.deleteRecursively(scratchDirectory);
   }
 }

@@ -17,6 +17,7 @@ import io.syncline.sim.storm.StormRecords.SyncRecord;
 import io.syncline.storage.Replica;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.runtime.Futures;
@@ -87,7 +88,7 @@ final class StormLaptop {
             "the quarantine was empty", SLOW_POLL_INTERVAL, () -> session.countHeldEdits() == 0);
         seconds = (System.currentTimeMillis() - connectMillis) / 1000.0;
       }
-      long acknowledgedMillis = kind == LaptopKind.PINNED ? 0 : session.acknowledgedMillis;
+
       context
           .options()
           .appendRecord(
@@ -96,7 +97,7 @@ final class StormLaptop {
                   kind,
                   context.options().index,
                   connectMillis,
-                  acknowledgedMillis,
+                  session.pushedMillis,
                   seconds,
                   session.failureCount.get()));
       if (kind == LaptopKind.CONNECTED) {
@@ -182,19 +183,18 @@ final class StormLaptop {
     final DeviceNode device =
         new DeviceNode(
             context.runtime().createEnvironment(Clock.SYSTEM), site, StormPlan.SETTINGS, this);
-    long acknowledgedMillis;
+    volatile long pushedMillis;
 
     /** Connects, and returns the seconds until its edits are on a depot and the backlog shows. */
     double pullBacklog() throws Exception {
       try (Visibility visibility = openVisibility(plan.createBacklogAuthors())) {
         long startNanos = System.nanoTime();
         device.watch(plan.listDepots(index));
+        waitUntil("it had the backlog", POLL_INTERVAL, visibility::isComplete);
         waitUntil(
             "its edits were acknowledged",
             POLL_INTERVAL,
             () -> replica.getStatus().pendingEditCount() == 0);
-        acknowledgedMillis = System.currentTimeMillis();
-        waitUntil("it had the backlog", POLL_INTERVAL, visibility::isComplete);
         return Timer.getSecondsSince(startNanos);
       }
     }
@@ -206,6 +206,13 @@ final class StormLaptop {
     void waitUntil(String event, Duration pollInterval, Callable<Boolean> condition)
         throws Exception {
       Timer.waitUntil(event + " on laptop " + index, context.timeout(), pollInterval, condition);
+    }
+
+    @Override
+    public void onProgress(SyncProgress progress) {
+      if (progress.phase() == SyncProgress.Phase.PUSH) {
+        pushedMillis = System.currentTimeMillis();
+      }
     }
 
     @Override

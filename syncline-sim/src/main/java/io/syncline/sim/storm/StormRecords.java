@@ -27,6 +27,7 @@ final class StormRecords {
   /**
    * A laptop's reconnect sync.
    *
+   * @param pushedMillis when its push last made progress; 0 if it had nothing to push
    * @param backlogSeconds until its edits were acknowledged and a query returned the backlog
    * @param failureCount the connections and rounds that failed
    */
@@ -35,7 +36,7 @@ final class StormRecords {
       LaptopKind kind,
       int machineIndex,
       long connectMillis,
-      long acknowledgedMillis,
+      long pushedMillis,
       double backlogSeconds,
       int failureCount) {}
 

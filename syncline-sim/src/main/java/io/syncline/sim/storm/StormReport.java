@@ -60,7 +60,7 @@ final class StormReport {
     StormRecords.readRecords(directory, MachineRecord.class)
         .forEach(machine -> machinesByIndex.put(machine.machineIndex(), machine));
     startMillis = syncs.stream().mapToLong(SyncRecord::connectMillis).min().orElseThrow();
-    lastPushMillis = syncs.stream().mapToLong(SyncRecord::acknowledgedMillis).max().orElseThrow();
+    lastPushMillis = syncs.stream().mapToLong(SyncRecord::pushedMillis).max().orElseThrow();
     depots =
         DepotTimeline.groupByDepot(
             StormRecords.readRecords(directory, DepotRecord.class), startMillis);
