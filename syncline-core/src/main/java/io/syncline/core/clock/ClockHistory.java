@@ -25,19 +25,31 @@ public final class ClockHistory {
 
   private static final long NO_TIME = Long.MIN_VALUE;
 
-  /** An event that ends a range, and the forward pass's state within that range. */
-  private record Boundary(ClockEvent event, long carriedErrorMillis, long floorMillis) {}
+  /**
+   * An event that ends a range, and the forward pass's state within that range.
+   *
+   * @param ceilingMillis a verified time that no earlier edit can truly be later than
+   */
+  private record Boundary(
+      ClockEvent event,
+      long carriedErrorMillis,
+      long floorMillis,
+      long maxEditMillis,
+      long ceilingMillis) {}
 
   private final List<Boundary> boundaries = new ArrayList<>();
   private final List<Long> forwardStepMillis = new ArrayList<>();
   private long carriedErrorMillis;
   private long floorMillis;
+  private long maxEditMillis;
   private long previousWallMillis = NO_TIME;
+  private boolean isAfterLargeBackwardStep;
 
   /** Adds the wall time of the edit at {@code sequence}. Edits and events are added in order. */
   public void addEditTime(long sequence, long wallMillis) {
     if (!isClockSlow(wallMillis)) {
       addWallTime(sequence - 1, wallMillis);
+      maxEditMillis = Math.max(maxEditMillis, wallMillis);
     }
   }
 
@@ -46,16 +58,23 @@ public final class ClockHistory {
       addStep(event);
       return;
     }
-    boolean isSlow = isClockSlow(event.wallMillis());
-    if (!isSlow || event.kind() == Kind.ACCEPTANCE) {
+    boolean isIgnored = event.kind() != Kind.ACCEPTANCE && isClockSlow(event.wallMillis());
+    if (!isIgnored) {
       addWallTime(event.sequence(), event.wallMillis());
     }
-    if (event.kind() != Kind.READING) {
-      addBoundary(event);
-      carriedErrorMillis = event.kind() == Kind.REFUSAL ? Math.max(0, event.amountMillis()) : 0;
-      floorMillis = event.wallMillis() - event.amountMillis();
-      forwardStepMillis.clear();
+    if (event.kind() == Kind.READING) {
+      return;
     }
+    long verifiedMillis = event.wallMillis() - event.amountMillis();
+    // The offset of an ignored reading applies to no earlier edit, but its verified time does.
+    addBoundary(
+        isIgnored ? new ClockEvent(event.sequence(), Kind.READING, event.wallMillis(), 0) : event,
+        event.kind() == Kind.ACCEPTANCE
+            ? event.wallMillis() + ClockSample.MIN_STEP_MILLIS
+            : verifiedMillis + MAX_SKEW_MILLIS);
+    carriedErrorMillis = event.kind() == Kind.REFUSAL ? Math.max(0, event.amountMillis()) : 0;
+    floorMillis = verifiedMillis;
+    forwardStepMillis.clear();
   }
 
   /** Returns corrections in sequence order. The last one covers all remaining sequences. */
@@ -64,9 +83,15 @@ public final class ClockHistory {
     corrections.add(new ClockCorrection(Long.MAX_VALUE, carriedErrorMillis, floorMillis));
     List<Long> unexplainedSteps = new ArrayList<>();
     long errorMillis = 0;
+    long ceilingMillis = Long.MAX_VALUE;
     for (int index = boundaries.size() - 1; index >= 0; index--) {
       Boundary boundary = boundaries.get(index);
       errorMillis = computeEarlierError(boundary, errorMillis, unexplainedSteps);
+      ceilingMillis = Math.min(ceilingMillis, boundary.ceilingMillis);
+      if (boundary.maxEditMillis - Math.max(errorMillis, boundary.carriedErrorMillis)
+          > ceilingMillis) {
+        errorMillis = UNKNOWN_ERROR;
+      }
       corrections.add(
           new ClockCorrection(
               boundary.event.sequence(),
@@ -89,12 +114,13 @@ public final class ClockHistory {
     if (isClockSlow(step.wallMillis() - Math.max(0, amountMillis))) {
       return; // The step starts or ends a slow period, whose readings are ignored too.
     }
-    addBoundary(step);
+    addBoundary(step, Long.MAX_VALUE);
     if (amountMillis > 0) {
       forwardStepMillis.add(amountMillis);
     } else {
       carriedErrorMillis = Math.max(0, carriedErrorMillis + amountMillis);
     }
+    isAfterLargeBackwardStep |= amountMillis < -MAX_SKEW_MILLIS;
     if (previousWallMillis != NO_TIME) {
       previousWallMillis += amountMillis; // What the step leaves unexplained is still a regression.
     }
@@ -105,12 +131,14 @@ public final class ClockHistory {
     if (wallMillis < previousWallMillis) {
       long regressionMillis = previousWallMillis - wallMillis;
       addBoundary(
-          new ClockEvent(sequence, Kind.READING, wallMillis, -estimateStep(regressionMillis)));
+          new ClockEvent(sequence, Kind.READING, wallMillis, -estimateStep(regressionMillis)),
+          Long.MAX_VALUE);
       if (regressionMillis > MAX_SKEW_MILLIS) {
         carriedErrorMillis = 0;
       }
     }
     previousWallMillis = wallMillis;
+    isAfterLargeBackwardStep = false;
   }
 
   /**
@@ -118,7 +146,9 @@ public final class ClockHistory {
    * taken as routine adjustment. A large one needs an earlier measurement of the error.
    */
   private long estimateStep(long regressionMillis) {
-    if (regressionMillis <= MAX_SKEW_MILLIS) {
+    if (isAfterLargeBackwardStep && regressionMillis > ClockSample.MIN_STEP_MILLIS) {
+      return UNKNOWN_ERROR; // The measured step was the sum of several.
+    } else if (regressionMillis <= MAX_SKEW_MILLIS) {
       return regressionMillis;
     } else if (carriedErrorMillis + MATCH_TOLERANCE_MILLIS >= regressionMillis) {
       return carriedErrorMillis;
@@ -132,8 +162,10 @@ public final class ClockHistory {
     return UNKNOWN_ERROR;
   }
 
-  private void addBoundary(ClockEvent event) {
-    boundaries.add(new Boundary(event, carriedErrorMillis, floorMillis));
+  private void addBoundary(ClockEvent event, long ceilingMillis) {
+    boundaries.add(
+        new Boundary(event, carriedErrorMillis, floorMillis, maxEditMillis, ceilingMillis));
+    maxEditMillis = 0;
   }
 
   /** Returns the error before {@code boundary}, given the error after it. Negative means slow. */

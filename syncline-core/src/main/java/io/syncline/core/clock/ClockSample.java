@@ -32,17 +32,15 @@ public record ClockSample(long wallMillis, long monotonicNanos) {
    */
   public int countEditsBeforeStep(ClockSample later, List<Long> editMillis) {
     long stepMillis = measureStep(later);
-    int countBeforeBackwardStep = editMillis.size();
     long previousMillis = wallMillis;
     for (int index = 0; index <= editMillis.size(); index++) {
       long millis = index < editMillis.size() ? editMillis.get(index) : later.wallMillis;
-      if (stepMillis > 0 && millis - previousMillis > stepMillis - MIN_STEP_MILLIS) {
-        return index;
-      } else if (millis < previousMillis) {
-        countBeforeBackwardStep = index;
+      long gapMillis = millis - previousMillis;
+      if (stepMillis > 0 ? gapMillis > stepMillis - MIN_STEP_MILLIS : gapMillis < 0) {
+        return index; // The first one: a later regression is another step, of unknown size.
       }
       previousMillis = millis;
     }
-    return stepMillis > 0 ? 0 : countBeforeBackwardStep;
+    return stepMillis > 0 ? 0 : editMillis.size();
   }
 }

@@ -49,17 +49,21 @@ final class OutboxSql {
     List<String> statements = new ArrayList<>();
     for (int start = 0; start == 0 || start < values.size(); start += SLOT_COUNT) {
       List<String> slots = values.subList(start, Math.min(values.size(), start + SLOT_COUNT));
-      String separator = slots.isEmpty() ? "" : ",";
       long operation = start == 0 ? kind.toOperation(id) : RecordKind.CONTINUATION.code;
-      String row = operation + separator + String.join(",", slots);
-      statements.add(
-          "INSERT INTO %s(operation%s%s) %s"
-              .formatted(
-                  TABLE,
-                  separator,
-                  listSlots(slots.size()),
-                  clauses.isEmpty() ? "VALUES(" + row + ")" : "SELECT " + row + " " + clauses));
+      statements.add(createInsert(Long.toString(operation), slots, clauses));
     }
     return statements;
+  }
+
+  /** Returns the statement that appends one row. All arguments are SQL. */
+  static String createInsert(String operation, List<String> slots, String clauses) {
+    String separator = slots.isEmpty() ? "" : ",";
+    String row = operation + separator + String.join(",", slots);
+    return "INSERT INTO %s(operation%s%s) %s"
+        .formatted(
+            TABLE,
+            separator,
+            listSlots(slots.size()),
+            clauses.isEmpty() ? "VALUES(" + row + ")" : "SELECT " + row + " " + clauses);
   }
 }

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 
 /** Generates the triggers that append one table's writes to the outbox. See {@link RecordKind}. */
 final class RowTriggers {
-  /** The size of the running update's cells, for those that are large enough to need a check. */
+  /** Whether the running update's cells exceed the limit. Only a large cell consults it. */
   static final String CREATE_UPDATE_SIZE_VIEW =
       """
-      CREATE VIEW %1$supdate_size AS SELECT sum(length(CAST(v0 AS BLOB))) AS byte_count FROM %2$s
+      CREATE VIEW %1$soversized AS SELECT sum(length(CAST(v0 AS BLOB))) > %6$d FROM %2$s
       WHERE %3$s = %4$d AND sequence > (
         SELECT sequence FROM %2$s WHERE %5$s ORDER BY sequence DESC LIMIT 1)"""
           .formatted(
@@ -27,11 +27,12 @@ final class RowTriggers {
               OutboxSql.TABLE,
               RecordKind.KIND_SQL,
               RecordKind.CELL.code,
-              RecordKind.IS_START_SQL);
+              RecordKind.IS_START_SQL,
+              Capture.MAX_EDIT_BYTES);
 
   private static final int MAX_UNCHECKED_CELL_BYTES = 512;
   private static final String RAISE_TOO_LARGE =
-      "SELECT RAISE(ABORT,'an edit is limited to %d MiB; split the value across rows') WHERE "
+      "SELECT RAISE(ABORT,'an edit is limited to %d MiB') WHERE "
           .formatted(Capture.MAX_EDIT_BYTES >> 20);
 
   private final CapturedTable table;
@@ -117,11 +118,17 @@ final class RowTriggers {
 
   private List<String> appendInsertStart(List<String> keyValues, String canKeyExist) {
     List<String> body = new ArrayList<>();
-    List<String> sizes =
-        table.table().getColumns().stream()
-            .filter(column -> !column.isDropped())
-            .map(column -> createSizeExpression(qualifyColumn("NEW", column)))
-            .toList();
+    for (Column column : keyColumns) {
+      if (canStoreIntegralReal(column)) {
+        body.add(
+            "SELECT RAISE(ABORT,'a key cannot be the real -2^63') WHERE %1$s=%2$d AND typeof(%1$s)='real'"
+                .formatted(qualifyColumn("NEW", column), Long.MIN_VALUE));
+      }
+    }
+    List<String> sizes = new ArrayList<>();
+    table.getCellValues("NEW").forEach(value -> sizes.add(createSizeExpression(value)));
+    // The canonical encoding can double a key's size.
+    table.getKeyValues("NEW").forEach(value -> sizes.add("2*" + createSizeExpression(value)));
     body.add(RAISE_TOO_LARGE + joinTerms("+", sizes) + ">" + Capture.MAX_EDIT_BYTES);
     body.addAll(append(RecordKind.INSERT_START, concat(List.of("julianday()"), keyValues), ""));
     String priorRow =
@@ -129,6 +136,13 @@ final class RowTriggers {
             .formatted(table.getQuotedName(), canKeyExist, table.matchKey("t", "NEW"));
     body.addAll(append(RecordKind.PRIOR_ROW, table.getCellValues("t"), priorRow));
     return body;
+  }
+
+  /** Numeric affinity leaves one integral real unconverted, and peers would store an integer. */
+  private boolean canStoreIntegralReal(Column keyColumn) {
+    return table.rowidKind() != RowidKind.KEY
+        && !table.table().hasAmbiguousKey()
+        && (keyColumn.affinity() == Affinity.INTEGER || keyColumn.affinity() == Affinity.NUMERIC);
   }
 
   /** REPLACE deletes the row that has the same hidden rowid without firing a trigger. */
@@ -145,30 +159,23 @@ final class RowTriggers {
     String newValue = qualifyColumn("NEW", column);
     String oldValue = qualifyColumn("OLD", column);
     String condition = createChangeTest(column);
-    List<String> values = List.of(newValue);
-    if (column.affinity() == Affinity.BLOB) {
-      condition += " OR " + createRealZeroTest(newValue);
-      values = List.of(newValue, "CASE %1$s WHEN 0 THEN %1$s END".formatted(oldValue));
-    }
-    List<String> body = new ArrayList<>();
+    String operation = Long.toString(RecordKind.CELL.toOperation(column.id()));
+    List<String> values = new ArrayList<>(List.of(newValue));
     if (hasConstraint(column, Constraint.Kind.NOT_NULL)
         && hasConstraint(column, Constraint.Kind.DEFAULT)) {
       // REPLACE turns NULL into the default after this trigger, so the reconciler reads the result.
-      body.addAll(appendCell(RecordKind.CELL, column, values, "WHERE " + newValue + " NOTNULL"));
-      body.addAll(
-          appendCell(
-              RecordKind.PRIOR_CELL, column, List.of(oldValue), "WHERE " + newValue + " ISNULL"));
-    } else {
-      body.addAll(appendCell(RecordKind.CELL, column, values, ""));
+      operation += "+(" + newValue + " ISNULL)"; // PRIOR_CELL
+      values.set(0, "ifnull(" + newValue + "," + oldValue + ")");
     }
+    if (column.affinity() == Affinity.BLOB) {
+      condition += " OR " + createRealZeroTest(newValue);
+      values.add("CASE WHEN %1$s=0 AND %2$s=0 THEN %2$s END".formatted(newValue, oldValue));
+    }
+    List<String> body = new ArrayList<>(List.of(OutboxSql.createInsert(operation, values, "")));
     body.add(
         RAISE_TOO_LARGE
-            + "%s>%d AND (SELECT byte_count FROM %supdate_size)>%d"
-                .formatted(
-                    createSizeExpression(newValue),
-                    MAX_UNCHECKED_CELL_BYTES,
-                    Capture.NAME_PREFIX,
-                    Capture.MAX_EDIT_BYTES));
+            + "%1$s>'' AND length(CAST(%1$s AS BLOB))>%2$d AND 1 IN %3$soversized"
+                .formatted(newValue, MAX_UNCHECKED_CELL_BYTES, Capture.NAME_PREFIX));
     return table.createTrigger(
         "cell_" + column.id(),
         "BEFORE UPDATE OF " + quoteIdentifier(column.name()),
@@ -182,7 +189,8 @@ final class RowTriggers {
         "cell_" + column.id(),
         "BEFORE UPDATE OF " + quoteIdentifier(column.name()),
         createRealZeroTest(qualifyColumn("NEW", column)),
-        appendCell(RecordKind.PRIOR_CELL, column, List.of(qualifyColumn("OLD", column)), ""));
+        OutboxSql.createAppends(
+            RecordKind.PRIOR_CELL, column.id(), List.of(qualifyColumn("OLD", column)), ""));
   }
 
   private static String createRealZeroTest(String value) {
@@ -200,9 +208,9 @@ final class RowTriggers {
         .formatted(qualifyColumn("NEW", column), qualifyColumn("OLD", column));
   }
 
-  /** Only text and blobs sort at or after ''. The test avoids converting numbers to text. */
+  /** Only text and blobs sort after ''. The test avoids converting numbers to text. */
   private static String createSizeExpression(String value) {
-    return "CASE WHEN %1$s>='' THEN length(CAST(%1$s AS BLOB)) ELSE 0 END".formatted(value);
+    return "iif(%1$s>'',length(CAST(%1$s AS BLOB)),0)".formatted(value);
   }
 
   private String getKeyUpdateEvent() {
@@ -223,11 +231,6 @@ final class RowTriggers {
 
   private List<String> append(RecordKind kind, List<String> values, String clauses) {
     return OutboxSql.createAppends(kind, table.getId(), values, clauses);
-  }
-
-  private static List<String> appendCell(
-      RecordKind kind, Column column, List<String> values, String clauses) {
-    return OutboxSql.createAppends(kind, column.id(), values, clauses);
   }
 
   private static String listNames(Stream<String> names) {

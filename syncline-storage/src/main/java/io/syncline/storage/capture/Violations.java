@@ -4,6 +4,8 @@ import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
 
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Collation;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
@@ -143,7 +145,9 @@ public final class Violations {
       values.add(value);
       conditions.add(value + " IS NOT NULL");
       // The unary plus makes the parent's affinity apply, as it does in SQLite's own check.
-      matches.add("parent." + quoteIdentifier(column.parentName) + " = +" + value);
+      matches.add(
+          "parent.%s = +%s COLLATE %s"
+              .formatted(quoteIdentifier(column.parentName), value, findParentCollation(column)));
     }
     if (catalog.findLiveTable(parentTable).isPresent()) {
       conditions.add(
@@ -158,6 +162,15 @@ public final class Violations {
     String clauses =
         "FROM %s AS t WHERE %s".formatted(table.getQuotedName(), String.join(" AND ", conditions));
     return new Query(Kind.FOREIGN_KEY, table, description, values, clauses);
+  }
+
+  private Collation findParentCollation(ForeignKeyColumn column) {
+    return catalog.findLiveTable(column.parentTable).stream()
+        .flatMap(parent -> parent.getKeyColumns().stream())
+        .filter(keyColumn -> SqlText.isSameName(keyColumn.name(), column.parentName))
+        .map(Column::keyCollation)
+        .findFirst()
+        .orElse(Collation.BINARY);
   }
 
   private static Query createCheckQuery(CapturedTable table, Constraint check, String expression) {

@@ -33,6 +33,10 @@ final class WriteReader implements AutoCloseable {
 
   private long operation;
   private int slotIndex;
+
+  /** Of the present row. Sequences are consecutive, so only the first is read. */
+  private long sequence;
+
   private long lastSequence;
   private long wallMillis;
 
@@ -42,6 +46,7 @@ final class WriteReader implements AutoCloseable {
     rows = database.prepare(SELECT_SQL);
     rows.bindAll(afterSequence);
     advanceRow();
+    sequence = operation == END_OF_ROWS ? afterSequence : rows.getLong(0);
   }
 
   /** Returns the next start or end, or null after the last. */
@@ -143,7 +148,7 @@ final class WriteReader implements AutoCloseable {
   }
 
   private List<ColumnValue> readCells(Table table) {
-    int schemaVersion = commitPoints.findPrecedingPoint(rows.getLong(0)).schemaVersion();
+    int schemaVersion = commitPoints.findPrecedingPoint(sequence).schemaVersion();
     List<Column> columns =
         cellColumnsByTableAndVersion.computeIfAbsent(
             (long) table.getId() << Integer.SIZE | schemaVersion,
@@ -167,13 +172,14 @@ final class WriteReader implements AutoCloseable {
   }
 
   private void finishRecord() {
-    lastSequence = rows.getLong(0);
+    lastSequence = sequence;
     advanceRow();
   }
 
   private void advanceRow() {
     operation = rows.step() ? rows.getLong(1) : END_OF_ROWS;
     slotIndex = 0;
+    sequence++;
   }
 
   private static long toEpochMillis(Value julianDay) {

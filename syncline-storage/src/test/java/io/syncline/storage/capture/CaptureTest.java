@@ -228,6 +228,14 @@ class CaptureTest extends CapturedSiteTestBase {
   }
 
   @Test
+  void refusesRealKeyThatPeersWouldStoreAsInteger() {
+    createSite("CREATE TABLE t(k INT PRIMARY KEY NOT NULL)");
+    assertRefused("INSERT INTO t VALUES(-9223372036854775808.0)", "real -2^63");
+    site.execute("INSERT INTO t VALUES(-9223372036854775808)");
+    assertRefused("UPDATE t SET k = -9223372036854775808.0", "real -2^63");
+  }
+
+  @Test
   void refusesOversizedEdit() {
     createSite(JOB);
     String half = "zeroblob(%d)".formatted(Capture.MAX_EDIT_BYTES / 2 + 1);

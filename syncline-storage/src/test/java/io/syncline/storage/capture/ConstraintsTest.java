@@ -65,6 +65,14 @@ class ConstraintsTest extends CapturedSiteTestBase {
   }
 
   @Test
+  void matchesParentByCollationOfItsKey() {
+    createSite(
+        "CREATE TABLE t(k TEXT NOT NULL, f TEXT REFERENCES t, PRIMARY KEY(k COLLATE RTRIM))");
+    site.execute("PRAGMA foreign_keys = ON; INSERT INTO t VALUES('a', NULL), ('b', 'a ')");
+    assertThat(describeViolations()).isEmpty();
+  }
+
+  @Test
   void listsOrphansAndFailedChecks() {
     createSite(
         """

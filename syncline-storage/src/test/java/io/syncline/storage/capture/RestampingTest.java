@@ -135,6 +135,23 @@ class RestampingTest {
     assertThat(sealEdits().get(0)).isLessThanOrEqualTo(trueMillis.get(0));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesEditsWhenOneMeasuredStepIsTheSumOfSeveral(boolean hasEditAtRightTime) {
+    clock.setError(2 * HOUR);
+    outbox.recordClockRefusal(2 * HOUR, true);
+    if (hasEditAtRightTime) {
+      clock.setError(0);
+      commitEdit();
+    }
+    clock.setError(2 * HOUR + 2 * MINUTE);
+    commitEdit();
+    clock.setError(0);
+    clock.advanceTime(MINUTE);
+
+    assertNoEditIsLate(sealEdits(), "several steps");
+  }
+
   @Test
   void recordsStepOnceWhenTwoProcessesSample() {
     Outbox otherProcess = new Outbox(site.database, CapturedSite.SITE_ID, clock);
@@ -187,6 +204,20 @@ class RestampingTest {
     assertThat(sealEdits())
         .containsExactly(trueMillis.get(0), trueMillis.get(0), trueMillis.get(2));
     assertThat(outbox.listRestampings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-SteppableClock.START_MILLIS, -3 * HOUR})
+  void movesFastEditsThatPrecedeSlowPeriod(long slowErrorMillis) {
+    clock.setError(25 * MINUTE);
+    commitEdit();
+    clock.setError(slowErrorMillis);
+    outbox.recordClockRefusal(slowErrorMillis, true);
+    restartProcess();
+    clock.setError(0);
+    commitEdit();
+
+    assertNoEditIsLate(sealEdits(), "fast, then slow");
   }
 
   @Test
@@ -265,12 +296,16 @@ class RestampingTest {
         outbox.recordClockSample();
       }
       clock.setError(0);
-      List<Long> stampedMillis = sealEdits();
-      for (int index = 0; index < stampedMillis.size(); index++) {
-        assertThat(stampedMillis.get(index))
-            .as("seed=%d, index=%d", seed, index)
-            .isLessThanOrEqualTo(trueMillis.get(index));
-      }
+      assertNoEditIsLate(sealEdits(), "seed=" + seed);
+    }
+  }
+
+  private void assertNoEditIsLate(List<Long> stampedMillis, String description) {
+    assertThat(stampedMillis).hasSameSizeAs(trueMillis);
+    for (int index = 0; index < stampedMillis.size(); index++) {
+      assertThat(stampedMillis.get(index))
+          .as("%s, index=%d", description, index)
+          .isLessThanOrEqualTo(trueMillis.get(index));
     }
   }
 
