@@ -31,11 +31,18 @@
       <outputDirectory>bin</outputDirectory>
       <lineEnding>windows</lineEnding>
     </file>
+    <file>
+      <source>${project.build.directory}/bcprov-unsigned.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <scope>runtime</scope>
+      <excludes>
+        <exclude>org.bouncycastle:bcprov-jdk18on</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>syncline-cli</artifactId>
 
+  <properties>
+    <excluded.tests>**/*BrowserTest.java</excluded.tests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.syncline</groupId>
@@ -61,6 +65,14 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <testExcludes>
+            <testExclude>${excluded.tests}</testExclude>
+          </testExcludes>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <archive>
@@ -72,4 +84,30 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Playwright is a 200 MB download, so only a full build on a machine with Chromium gets it. -->
+    <profile>
+      <id>browser</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+        <file>
+          <exists>/usr/bin/chromium</exists>
+        </file>
+      </activation>
+      <properties>
+        <excluded.tests>none</excluded.tests>
+      </properties>
+      <dependencies>
+        <dependency>
+          <groupId>com.microsoft.playwright</groupId>
+          <artifactId>playwright</artifactId>
+          <version>1.64.0</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -44,6 +44,20 @@
         </configuration>
         <executions>
           <execution>
+            <id>unsigned-bcprov</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>${project.basedir}/../distribution/unsigned-bcprov.xml</descriptor>
+              </descriptors>
+              <finalName>bcprov-unsigned</finalName>
+              <formats>jar</formats>
+            </configuration>
+          </execution>
+          <execution>
             <id>directory</id>
             <phase>package</phase>
             <goals>

@@ -5,6 +5,7 @@ import io.syncline.cli.command.ErrorReporter;
 import io.syncline.cli.command.RootCommand;
 import io.syncline.cli.input.EnrolmentRow;
 import io.syncline.cli.output.Logging;
+import io.syncline.cli.process.Preloading;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.runtime.Address;
@@ -20,6 +21,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    Preloading.startPreloading(getCommandName(arguments));
     Logging.configureConsole();
     System.exit(runCommand(ProcessContext.createForSystem(), arguments));
   }
@@ -28,7 +30,7 @@ public final class Main {
   public static int runCommand(ProcessContext context, String... arguments) {
     ErrorReporter errorReporter = new ErrorReporter(context.standardError());
     CommandLine commandLine = new CommandLine(new RootCommand(context));
-    addSubcommands(commandLine, arguments.length == 0 ? "" : arguments[0]);
+    addSubcommands(commandLine, getCommandName(arguments));
     try {
       return commandLine
           .setOut(context.standardOutput())
@@ -46,6 +48,10 @@ public final class Main {
       context.standardOutput().flush();
       context.standardError().flush();
     }
+  }
+
+  private static String getCommandName(String[] arguments) {
+    return arguments.length == 0 ? "" : arguments[0];
   }
 
   /** Makes a parser's failure a usage error. */

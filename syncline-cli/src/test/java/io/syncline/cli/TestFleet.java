@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.cluster.Polling;
 import io.syncline.cli.process.CommandResult;
+import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
@@ -27,7 +28,7 @@ final class TestFleet implements AutoCloseable {
   /** Creates headquarters with {@code schema} as version 1, and starts it. */
   TestFleet(Path root, String schema) throws IOException {
     this.root = root;
-    this.cluster = new LocalCluster(root);
+    this.cluster = new LocalCluster(root, SynclineLauncher.SHORT_RUN_OPTIONS);
     runCommand("init", HEADQUARTERS);
     publishMigration(schema);
     cluster.startDepot(HEADQUARTERS);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +32,17 @@ public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path root;
+  private final List<String> commonJvmOptions;
   private final Map<String, ClusterNode> nodes = new LinkedHashMap<>();
 
   /** Opens the cluster in {@code root}, which need not exist yet. */
   public LocalCluster(Path root) {
+    this(root, List.of());
+  }
+
+  /** Opens the cluster in {@code root}, and starts every process with {@code commonJvmOptions}. */
+  public LocalCluster(Path root, List<String> commonJvmOptions) {
+    this.commonJvmOptions = commonJvmOptions;
     this.root = root.toAbsolutePath().normalize();
     ClusterState.readNodes(root).forEach(node -> nodes.put(node.name(), node));
   }
@@ -60,7 +68,9 @@ public final class LocalCluster {
   /** Runs {@code syncline COMMAND ROOT/NAME ARGUMENTS}, whatever its exit code. */
   public CommandResult tryCommand(
       List<String> jvmOptions, String command, String name, String... arguments) {
-    return SynclineLauncher.runCommand(jvmOptions, listArguments(command, name, arguments));
+    List<String> allJvmOptions =
+        Stream.concat(commonJvmOptions.stream(), jvmOptions.stream()).toList();
+    return SynclineLauncher.runCommand(allJvmOptions, listArguments(command, name, arguments));
   }
 
   /** Runs {@code syncline COMMAND ROOT/NAME ARGUMENTS}, and fails unless it exits with 0. */
@@ -137,7 +147,8 @@ public final class LocalCluster {
       String name, @Nullable String address, String command, String argument) {
     try {
       Process process =
-          SynclineLauncher.createProcessBuilder(List.of(), listArguments(command, name, argument))
+          SynclineLauncher.createProcessBuilder(
+                  commonJvmOptions, listArguments(command, name, argument))
               .redirectErrorStream(true)
               .redirectOutput(getOutputFile(name).toFile())
               .start();

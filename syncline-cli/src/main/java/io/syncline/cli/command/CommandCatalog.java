@@ -29,6 +29,7 @@ public final class CommandCatalog {
           "backup",
           "restore",
           "snapshot",
+          "repair",
           "skip",
           "completion");
 
@@ -60,6 +61,7 @@ public final class CommandCatalog {
       case "restore" -> new RestoreCommand();
       case "snapshot" -> new SnapshotCommand();
 
+      case "repair" -> new RepairCommand();
       case "skip" -> new SkipCommand();
       case "completion" -> new CompletionCommand();
       default -> throw new IllegalArgumentException("unknown command name=" + name);

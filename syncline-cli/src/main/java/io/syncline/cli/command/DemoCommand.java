@@ -3,6 +3,7 @@ package io.syncline.cli.command;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.demo.DemoStory;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.files.DurableFiles;
@@ -25,7 +26,7 @@ final class DemoCommand extends BaseCommand {
     Clock clock = getContext().clock();
     long startNanos = clock.getMonotonicNanos();
     Path root = Files.createTempDirectory("syncline-demo-");
-    LocalCluster cluster = new LocalCluster(root);
+    LocalCluster cluster = new LocalCluster(root, SynclineLauncher.SHORT_RUN_OPTIONS);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes));
     try {
       new DemoStory(cluster, root.resolve("migrations"), getContext().standardOutput()).playStory();

@@ -12,9 +12,9 @@ final class LimitOption {
   @Spec(Spec.Target.MIXEE)
   CommandSpec specification;
 
-  private int limit = 100;
+  private int limit = 50;
 
-  @Option(names = "--limit", paramLabel = "N", description = "List at most N rows. Default: 100.")
+  @Option(names = "--limit", paramLabel = "N", description = "List at most N rows. Default: 50.")
   void setLimit(int limit) {
     if (limit < 1 || limit > MAX_LIMIT) {
       throw new ParameterException(

@@ -6,7 +6,7 @@ import io.syncline.cli.process.ProcessContext;
 import io.syncline.cli.shell.SqlExecutor;
 import io.syncline.cli.shell.SqlShell;
 import io.syncline.core.SynclineException;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.jdbc.SynclineDriver;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,8 +51,7 @@ final class SqlCommand extends SiteCommand {
   @Override
   int runOnSite(Site site) throws IOException, SQLException {
     RowFormat format = isJson ? RowFormat.JSON : isCsv ? RowFormat.CSV : RowFormat.TABLE;
-    try (Connection connection =
-        Database.open(site.getDatabaseFile(), site.getClock()).getConnection()) {
+    try (Connection connection = SynclineDriver.openConnection(directory, site.getClock())) {
       SqlExecutor executor = new SqlExecutor(connection, getContext().standardOutput(), format);
       executeInput(site, executor);
       if (executor.rollBackOpenTransaction()) {

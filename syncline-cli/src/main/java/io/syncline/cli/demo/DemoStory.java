@@ -2,6 +2,8 @@ package io.syncline.cli.demo;
 
 import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.syncline.cli.InProcessCommand;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.cluster.Polling;
 import io.syncline.cli.command.ExitCode;
@@ -11,10 +13,12 @@ import io.syncline.core.SynclineException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Plays the demo through the command line on real processes, and checks each claim it prints. */
 public final class DemoStory {
@@ -79,8 +83,7 @@ public final class DemoStory {
     executeSql(CHO, "UPDATE work_order SET state = 'done', signed_by = 'Cho' WHERE id = 2");
     checkClaim(
         "each laptop has one unsent edit",
-        List.of(ANA, BEN, CHO).parallelStream()
-            .allMatch(name -> readStatus(name, "pending_edit_count") == 1));
+        Stream.of(ANA, BEN, CHO).allMatch(name -> readStatus(name, "pending_edit_count") == 1));
   }
 
   private void holdNewerEdit() {
@@ -127,8 +130,7 @@ public final class DemoStory {
     BooleanSupplier isConverged =
         () -> {
           DEVICES.parallelStream().forEach(this::syncDevice);
-          Set<String> digests =
-              SITES.parallelStream().map(this::readDigest).collect(Collectors.toSet());
+          Set<String> digests = SITES.stream().map(this::readDigest).collect(Collectors.toSet());
           return digests.size() == 1;
         };
     boolean hasEqualDigests = Polling.waitUntil(GOSSIP_TIMEOUT, isConverged);
@@ -165,17 +167,25 @@ public final class DemoStory {
   }
 
   private long readStatus(String name, String field) {
-    return cluster.runCommand("status", name, "--json").parseJson().required(field).asLong();
+    return runReport("status", name).required(field).asLong();
   }
 
   private String readDigest(String name) {
-    return cluster.runCommand("digest", name, "--json").parseJson().required("digest").asText();
+    return runReport("digest", name).required("digest").asText();
   }
 
   private boolean hasValue(String name, String column, int workOrderId, String expectedValue) {
     String query = "SELECT " + column + " FROM work_order WHERE id = " + workOrderId;
-    CommandResult result = cluster.runCommand("sql", name, query, "--json");
-    return result.parseJson().path(0).path(column).asText().equals(expectedValue);
+    return runReport("sql", name, query).path(0).path(column).asText().equals(expectedValue);
+  }
+
+  /** Runs a command that only reads in this JVM, which saves starting a process. */
+  private JsonNode runReport(String command, String name, String... arguments) {
+    List<String> allArguments = new ArrayList<>(cluster.listArguments(command, name, arguments));
+    allArguments.add("--json");
+    return InProcessCommand.runCommand(allArguments.toArray(String[]::new))
+        .checkExitCode(ExitCode.DONE)
+        .parseJson();
   }
 
   /** Repeats the sync until the claim holds, because the depots gossip asynchronously. */

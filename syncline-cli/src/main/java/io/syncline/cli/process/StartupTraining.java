@@ -1,9 +1,9 @@
 package io.syncline.cli.process;
 
+import io.syncline.cli.InProcessCommand;
 import io.syncline.cli.Main;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.output.Logging;
-import io.syncline.core.SynclineException;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,12 +26,14 @@ final class StartupTraining {
   private final Path root;
 
   private StartupTraining(Path root) {
-    this.cluster = new LocalCluster(root);
+    this.cluster = new LocalCluster(root, SynclineLauncher.SHORT_RUN_OPTIONS);
     this.root = root;
   }
 
   public static void main(String[] arguments) throws IOException {
+    Preloading.startPreloading("sync");
     Logging.configureConsole();
+    Main.runCommand(ProcessContext.createForSystem(), "--version");
     StartupTraining training = new StartupTraining(Files.createTempDirectory("syncline-training-"));
     try {
       training.runCommands();
@@ -70,8 +72,6 @@ final class StartupTraining {
 
   private void runCommand(String command, String siteName, String... options) {
     List<String> arguments = cluster.listArguments(command, siteName, options);
-    if (Main.runCommand(ProcessContext.createForSystem(), arguments.toArray(String[]::new)) != 0) {
-      throw new SynclineException("the training command failed: " + arguments);
-    }
+    InProcessCommand.runCommand(arguments.toArray(String[]::new)).checkExitCode(0);
   }
 }

@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Starts {@code syncline} child processes with the JVM options of the launcher scripts. */
 public final class SynclineLauncher {
+  /** Saves the CPU time of the optimizing compiler in a process that handles little data. */
+  public static final List<String> SHORT_RUN_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
   private static final String HOME_PROPERTY = "syncline.home";
   private static final String MAIN_CLASS = "io.syncline.cli.Main";
 

@@ -10,15 +10,15 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** Runs a command in the test's JVM, with redirected standard streams. */
-final class InProcessCommand {
+/** Runs a command in this JVM, with redirected standard streams. */
+public final class InProcessCommand {
   private InProcessCommand() {}
 
-  static CommandResult runCommand(String... arguments) {
+  public static CommandResult runCommand(String... arguments) {
     return runCommand(Clock.SYSTEM, "", arguments);
   }
 
-  static CommandResult runCommand(Clock clock, String standardInput, String... arguments) {
+  public static CommandResult runCommand(Clock clock, String standardInput, String... arguments) {
     StringWriter output = new StringWriter();
     StringWriter error = new StringWriter();
     InputStream input = new ByteArrayInputStream(standardInput.getBytes(StandardCharsets.UTF_8));

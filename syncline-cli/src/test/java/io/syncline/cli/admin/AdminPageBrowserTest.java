@@ -1,0 +1,120 @@
+package io.syncline.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Browser;
+import com.microsoft.playwright.BrowserType;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import io.syncline.core.Clock;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.transport.NettyRuntime;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Drives the page in Chromium ({@code -Dchromium.path}), and writes {@code target/admin-page.png}.
+ */
+class AdminPageBrowserTest {
+  private static Playwright playwright;
+  private static Browser browser;
+
+  private final List<String> problems = new ArrayList<>();
+  private Page page;
+
+  @BeforeAll
+  static void launchBrowser() {
+    playwright =
+        Playwright.create(
+            new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
+    Path executable = Path.of(System.getProperty("chromium.path", "/usr/bin/chromium"));
+    browser =
+        playwright
+            .chromium()
+            .launch(
+                new BrowserType.LaunchOptions()
+                    .setExecutablePath(executable)
+                    .setArgs(List.of("--disable-gpu", "--disable-quic")));
+    PlaywrightAssertions.setDefaultAssertionTimeout(30_000);
+  }
+
+  @AfterAll
+  static void closeBrowser() {
+    playwright.close();
+  }
+
+  @Test
+  void pagesSearchesAndFiltersFourThousandDevices() {
+    try (AdminServer server = openPage(new GeneratedFleet())) {
+      assertText("#page-range", "1 to 50 of 4,000");
+      assertText("#violations", String.valueOf(GeneratedFleet.LARGE_KEY));
+      assertText("#clock-refusals", "2 h fast");
+      assertThat(page.locator("#devices tbody tr").count()).isEqualTo(50);
+      assertThat(page.locator("#sync-chart circle").count()).isEqualTo(180);
+      page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/admin-page.png")));
+
+      page.click("#next-page");
+      assertText("#page-range", "51 to 100 of 4,000");
+      page.selectOption("#device-filter", "pinned");
+      assertText("#page-range", "1 to 50 of 400");
+      page.selectOption("#device-filter", "all");
+      page.fill("#device-search", "laptop-0007");
+      assertText("#devices", GeneratedFleet.MARKUP);
+      assertThat(problems).as("page at %s", server.getAddress()).isEmpty();
+    }
+    assertText("#readiness", "unreachable");
+  }
+
+  @Test
+  void showsARealDepot(@TempDir Path directory) {
+    try (Site site = Headquarters.init(directory, "north", null, Clock.SYSTEM, new SecureRandom());
+        NettyRuntime runtime = new NettyRuntime(1);
+        DepotNode depot =
+            Futures.awaitResult(
+                DepotNode.start(
+                    runtime.createEnvironment(Clock.SYSTEM),
+                    site,
+                    SyncSettings.DEFAULT,
+                    new Address("127.0.0.1", 0),
+                    null));
+        AdminServer server = openPage(new DepotAdminSource(site, depot::getStats))) {
+      assertText("#site-name", "north");
+      assertText("#violation-summary", "0 found");
+      assertText("#devices", "None");
+      assertThat(problems).as("page at %s", server.getAddress()).isEmpty();
+    }
+  }
+
+  private AdminServer openPage(AdminSource source) {
+    AdminServer server = new AdminServer(new Address("127.0.0.1", 0));
+    server.startServing("unused-on-loopback", source);
+    String origin = "http://" + server.getAddress() + "/";
+    page = browser.newPage(new Browser.NewPageOptions().setViewportSize(1280, 1100));
+    page.onPageError(problems::add);
+    page.onRequest(
+        request -> {
+          if (!request.url().startsWith(origin)) {
+            problems.add("outside request: " + request.url());
+          }
+        });
+    page.navigate(origin);
+    return server;
+  }
+
+  private void assertText(String selector, String expectedText) {
+    PlaywrightAssertions.assertThat(page.locator(selector)).containsText(expectedText);
+  }
+}

@@ -1,0 +1,110 @@
+package io.syncline.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.Headers;
+import io.syncline.sync.runtime.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdminServerTest {
+  private static final String TOKEN = "0123456789abcdef";
+  private static final String[] PROXY_HEADER = {"X-Forwarded-For", "192.0.2.1"};
+
+  private final GeneratedFleet fleet = new GeneratedFleet();
+  private final AdminServer server = new AdminServer(new Address("127.0.0.1", 0));
+
+  @BeforeEach
+  void startServer() {
+    server.startServing(TOKEN, fleet);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void publishesMetricsWithoutALabelPerDevice() throws Exception {
+    assertThat(sendRequest(createRequest("/metrics")).body())
+        .contains("syncline_sync_rounds_total 180.0", "syncline_quarantined_edits 37.0")
+        .contains("syncline_fleet_devices{schema_version=\"14\"} 3600.0", "jvm_memory_used_bytes")
+        .doesNotContain("laptop-");
+  }
+
+  @Test
+  void probesNeedNoTokenAndFollowReadiness() throws Exception {
+    assertThat(getProxiedStatusCode("/readyz")).isEqualTo(200);
+    fleet.setReady(false);
+    assertThat(getProxiedStatusCode("/readyz")).isEqualTo(503);
+    assertThat(getProxiedStatusCode("/healthz")).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/", "/fleet.json", "/metrics"})
+  void proxiedRequestNeedsTheToken(String path) throws Exception {
+    assertThat(getProxiedStatusCode(path)).isEqualTo(401);
+    HttpRequest.Builder request =
+        createRequest(path).headers(PROXY_HEADER).header("Authorization", "Bearer " + TOKEN);
+    assertThat(sendRequest(request).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void refusesWrites() throws Exception {
+    assertThat(sendRequest(createRequest("/fleet.json").DELETE()).statusCode()).isEqualTo(405);
+  }
+
+  @Test
+  void networkBindingAndForeignHostNeedTheToken() {
+    String basic =
+        Base64.getEncoder().encodeToString(("admin:" + TOKEN).getBytes(StandardCharsets.UTF_8));
+    assertThat(isAuthorized(true, "localhost:7401", "")).isTrue();
+    assertThat(isAuthorized(true, "localhost.example.com", "")).isFalse();
+    assertThat(isAuthorized(false, "localhost:7401", "")).isFalse();
+    assertThat(isAuthorized(false, "depot", "Bearer wrong")).isFalse();
+    assertThat(isAuthorized(false, "depot", "Basic !")).isFalse();
+    assertThat(isAuthorized(false, "depot", "Basic " + basic)).isTrue();
+  }
+
+  @Test
+  void tokenIsStableAndMustNotBeWeak(@TempDir Path directory) throws IOException {
+    String token = AdminToken.loadOrCreate(directory);
+    assertThat(AdminToken.loadOrCreate(directory)).isEqualTo(token).hasSize(32);
+    Files.writeString(directory.resolve("admin-token"), "\n");
+    assertThatThrownBy(() -> AdminToken.loadOrCreate(directory)).hasMessageContaining("fewer than");
+  }
+
+  private static boolean isAuthorized(
+      boolean isBoundToLoopback, String host, String authorization) {
+    Headers headers = new Headers();
+    headers.set("Host", host);
+    headers.set("Authorization", authorization);
+    return new AdminAuthenticator(TOKEN, isBoundToLoopback).isAuthorized(headers);
+  }
+
+  private int getProxiedStatusCode(String path) throws Exception {
+    return sendRequest(createRequest(path).headers(PROXY_HEADER)).statusCode();
+  }
+
+  private HttpRequest.Builder createRequest(String path) {
+    return HttpRequest.newBuilder(URI.create("http://" + server.getAddress() + path));
+  }
+
+  private static HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
+    return HttpClient.newHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

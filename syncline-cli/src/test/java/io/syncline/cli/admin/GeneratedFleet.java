@@ -1,0 +1,147 @@
+package io.syncline.cli.admin;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.FleetMember;
+import io.syncline.cli.report.ViolationReport;
+import io.syncline.core.Clock;
+import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sync.depot.DepotStats;
+import io.syncline.sync.depot.SiteStatus;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.security.SiteIdentity;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A seeded fleet of full size, as a depot observes it. */
+final class GeneratedFleet implements AdminSource {
+  static final int DEVICE_COUNT = 4000;
+  static final String MARKUP = "<b>bold</b>";
+  static final long LARGE_KEY = 475_416_752_549_811_115L;
+
+  private static final int DEPOT_COUNT = 120;
+  private static final long NOW_MILLIS = Instant.parse("2027-01-11T08:10:00Z").toEpochMilli();
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final List<FleetMember> members = new ArrayList<>();
+  private final List<DepotStats.Peer> peers = new ArrayList<>();
+  private final DepotObservation observation;
+  private final DepotMetrics metrics;
+  private volatile boolean isReady = true;
+
+  GeneratedFleet() {
+    IntStream.rangeClosed(2, DEPOT_COUNT).forEach(this::addDepot);
+    IntStream.rangeClosed(1, DEVICE_COUNT).forEach(this::addDevice);
+    DepotStats.Counters counters = new DepotStats.Counters(180, 3, 0, 9, 9, 0, 9, 9, 0, 9, 9, 9);
+    List<DepotStats.Round> rounds = Stream.generate(this::generateRound).limit(180).toList();
+    observation =
+        new DepotObservation(
+            "headquarters",
+            Instant.ofEpochMilli(NOW_MILLIS),
+            new DepotStats(
+                null, false, null, 25, 6, 1 << 30, 840_000, 120, counters, peers, rounds),
+            new ReplicaStatus(1, 14, 14, 0, 37, 212, List.of(), List.of()),
+            List.of(
+                createGroup("predecessor", 14, "laptop-0912", 37),
+                createGroup("dropped", 13, "laptop-2207", 212)),
+            members);
+    metrics = new DepotMetrics(Path.of("."), observation);
+  }
+
+  void setReady(boolean isReady) {
+    this.isReady = isReady;
+  }
+
+  @Override
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public String scrapeMetrics() {
+    return metrics.scrapeMetrics(observation);
+  }
+
+  @Override
+  public Report createFleetReport() {
+    List<Report> violations =
+        List.of(
+            createViolation("unique", "meter", "serial", LARGE_KEY, "S-20931"),
+            createViolation("unique", "meter", "serial", LARGE_KEY + 4096, "S-20931"),
+            createViolation("foreign_key", "part", "work_order_id", 88_123, 4711));
+    return new ViolationMonitor(() -> new ViolationReport(violations, 3), Clock.SYSTEM)
+        .addViolations(observation.createReport())
+        .addField("violation_check_time", observation.time().minusSeconds(8));
+  }
+
+  private void addDepot(int siteId) {
+    String name = "depot-%03d".formatted(siteId);
+    boolean isConnected = siteId % 20 == 2;
+    long lagEntryCount = isConnected ? random.nextInt(40) : 0;
+    peers.add(
+        new DepotStats.Peer(siteId, name, new Address(name, 7400), isConnected, 0, lagEntryCount));
+    long syncMillis = NOW_MILLIS - random.nextInt(60_000);
+    SiteStatus.Sync sync = new SiteStatus.Sync(syncMillis, siteId, 0, 14, null, 0, 0, 0, null);
+    members.add(
+        new FleetMember(new SiteIdentity(siteId, name, Role.DEPOT), false, sync, name, null));
+  }
+
+  private void addDevice(int number) {
+    long syncMillis =
+        NOW_MILLIS
+            - (long) (Math.exp(2.2 * random.nextGaussian() - 0.5) * HOUR_MILLIS)
+                % (500 * HOUR_MILLIS);
+    Integer pin = number % 10 == 0 ? Integer.valueOf(11 + random.nextInt(3)) : null;
+    SiteStatus.Sync sync =
+        new SiteStatus.Sync(
+            syncMillis,
+            1,
+            0,
+            pin == null ? 14 : pin,
+            pin,
+            0,
+            pin == null ? 0 : random.nextInt(90_000),
+            0,
+            number == 7 ? MARKUP : null);
+    SiteStatus.ClockRefusal refusal =
+        number % 1000 == 333
+            ? new SiteStatus.ClockRefusal(
+                NOW_MILLIS - random.nextLong(HOUR_MILLIS), 1, 2 * HOUR_MILLIS)
+            : null;
+    SiteIdentity identity =
+        new SiteIdentity(DEPOT_COUNT + number, "laptop-%04d".formatted(number), Role.DEVICE);
+    String depotName = peers.get(number % peers.size()).name();
+    members.add(new FleetMember(identity, false, sync, depotName, refusal));
+  }
+
+  private DepotStats.Round generateRound() {
+    long durationMillis = (long) (2000 * Math.exp(0.35 * random.nextGaussian()));
+    return new DepotStats.Round(1, NOW_MILLIS - random.nextInt(600_000), durationMillis);
+  }
+
+  private static Report createGroup(String reason, int schemaVersion, String author, int count) {
+    return new Report()
+        .addField("reason", reason)
+        .addField("schema_version", schemaVersion)
+        .addField("author", author)
+        .addField("count", count);
+  }
+
+  private static Report createViolation(
+      String kind, String table, String constraint, long key, Object value) {
+    return new Report()
+        .addField("kind", kind)
+        .addField("table", table)
+        .addField("constraint", constraint)
+        .addField("key", List.of(key))
+        .addField("values", List.of(value));
+  }
+}
