@@ -47,6 +47,12 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
   @Option(names = "--trace", description = "Print every step of each seed.")
   boolean printsTrace;
 
+  @Option(
+      names = "--stop-at",
+      paramLabel = "PROMISE",
+      description = "Start no further seed once PROMISE, such as P3, is violated.")
+  String stopPromiseName = "";
+
   @Mixin ScratchOption scratch = new ScratchOption();
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -104,6 +110,11 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
         .violations()
         .forEach(violation -> output.printf("seed=%d %s%n", result.seed(), violation));
     result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
+    if (result.violations().stream()
+        .map(Violation::promiseName)
+        .anyMatch(stopPromiseName::equals)) {
+      startedSeedCount.set(seedCount);
+    }
     failedSeedCount += result.violations().isEmpty() ? 0 : 1;
     if (++finishedSeedCount % SEEDS_PER_PROGRESS_LINE == 0) {
       output.printf(
@@ -115,8 +126,7 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
   private synchronized int printTotals() {
     PrintWriter output = spec.commandLine().getOut();
     totals.forEach((name, count) -> output.printf("%12d %s%n", count, name));
-    output.printf(
-        "seeds %d to %d: %d failed%n", firstSeed, firstSeed + seedCount - 1, failedSeedCount);
+    output.printf("%d seeds from %d: %d failed%n", finishedSeedCount, firstSeed, failedSeedCount);
     output.flush();
     return failedSeedCount == 0 ? 0 : 1;
   }

@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.fleet;
 
+import io.syncline.core.SynclineException;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
@@ -30,6 +31,8 @@ final class SiteProcess {
   private final CompletableFuture<Site> site;
   private final CompletableFuture<Node> node;
   private final List<CompletableFuture<?>> operations = new ArrayList<>();
+
+  private boolean hasCrashed;
 
   /** Exactly one of the two is not null. */
   private record Node(@Nullable DeviceNode device, @Nullable DepotNode depot) {
@@ -73,6 +76,7 @@ final class SiteProcess {
   }
 
   void disconnect(boolean resetsPeers) {
+    hasCrashed = true;
     environment.delegate().disconnect(resetsPeers);
   }
 
@@ -89,10 +93,17 @@ final class SiteProcess {
             environment.getEventLoop());
   }
 
+  /** A result that the process computes after its crash never reaches the caller. */
   private <T> CompletableFuture<T> trackOperation(CompletableFuture<T> operation) {
     operations.removeIf(CompletableFuture::isDone);
     operations.add(operation);
-    return operation;
+    return operation.thenApply(
+        result -> {
+          if (hasCrashed) {
+            throw new SynclineException("the process has crashed");
+          }
+          return result;
+        });
   }
 
   private CompletableFuture<Site> openSite(Path directory, CredentialsFile credentials) {
