@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation;
 
 import io.syncline.cli.CommandProvider;
+import io.syncline.sim.simulation.check.Violation;
 import io.syncline.sim.simulation.fleet.ScratchOption;
 import io.syncline.sim.simulation.scale.ScaleCommand;
 import io.syncline.sync.files.DurableFiles;

@@ -1,8 +1,10 @@
 package io.syncline.sim.simulation.fault;
 
+import io.syncline.sim.simulation.fleet.Frames;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.NetworkSettings;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
+import io.syncline.sync.protocol.wire.Message.BodyCase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,22 +24,29 @@ final class NetworkFaults implements FaultGroup {
   private final FaultContext context;
   private final SimulatedNetwork network;
   private boolean isActive;
+  private boolean losesNextReceipt;
 
   NetworkFaults(FaultContext context) {
     this.context = context;
     network = context.fleet.getNetwork();
+    network.addObserver(this::dropReceiptIfArmed);
   }
 
   @Override
   public Map<Fault, BooleanSupplier> getInjectors() {
     return Map.of(
-        Fault.PARTITION, () -> partitionSites(false),
-        Fault.ONE_WAY_PARTITION, () -> partitionSites(true),
+        Fault.PARTITION,
+        () -> partitionSites(false),
+        Fault.ONE_WAY_PARTITION,
+        () -> partitionSites(true),
         Fault.CONNECTION_RESET,
-            () -> context.applyToSite(SimulatedSite::isRunning, this::resetConnections),
-        Fault.NETWORK_DELAY, this::slowNetwork,
+        () -> context.applyToSite(SimulatedSite::isRunning, this::resetConnections),
+        Fault.NETWORK_DELAY,
+        this::slowNetwork,
+        Fault.DUPLICATE_PUSH,
+        this::armReceiptLoss,
         Fault.MALFORMED_FRAMES,
-            () -> context.applyToSite(site -> !site.isDepot(), this::corruptFrames));
+        () -> context.applyToSite(site -> !site.isDepot(), this::corruptFrames));
   }
 
   @Override
@@ -74,6 +83,21 @@ final class NetworkFaults implements FaultGroup {
   private void resetConnections(SimulatedSite site) {
     context.recordStep("reset the connections of " + site);
     network.resetConnections(site.getName());
+  }
+
+  private boolean armReceiptLoss() {
+    boolean wasArmed = losesNextReceipt;
+    losesNextReceipt = true;
+    return !wasArmed;
+  }
+
+  /** The depot has stored the batches, and the device pushes them again. */
+  private void dropReceiptIfArmed(String sourceHost, String destinationHost, byte[] frame) {
+    if (losesNextReceipt && Frames.getKind(frame) == BodyCase.RECEIPT) {
+      losesNextReceipt = false;
+      context.recordStep("a receipt from " + sourceHost + " to " + destinationHost + " is lost");
+      network.resetConnections(destinationHost);
+    }
   }
 
   private boolean slowNetwork() {

@@ -1,16 +1,15 @@
 package io.syncline.sim.simulation.scale;
 
+import io.syncline.sim.simulation.fleet.Frames;
 import io.syncline.sim.simulation.runtime.FrameObserver;
 import io.syncline.sync.protocol.wire.Message.BodyCase;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Adds up the delivered frames by kind, from the tag of a message's only field. */
+/** Adds up the delivered frames by kind. */
 final class TrafficMeter implements FrameObserver {
-  private static final int WIRE_TYPE_BITS = 3;
 
   private final Set<String> depotNames;
   private final Map<BodyCase, Long> depotByteCounts = new EnumMap<>(BodyCase.class);
@@ -20,12 +19,9 @@ final class TrafficMeter implements FrameObserver {
     this.depotNames = depotNames;
   }
 
-  /** Frames of the control sub-protocol start with 0 and count as {@code BODY_NOT_SET}. */
   @Override
   public void observeFrame(String sourceHost, String destinationHost, byte[] frame) {
-    BodyCase kind =
-        Objects.requireNonNullElse(
-            BodyCase.forNumber((frame[0] & 0x7F) >> WIRE_TYPE_BITS), BodyCase.BODY_NOT_SET);
+    BodyCase kind = Frames.getKind(frame);
     if (depotNames.contains(sourceHost) && depotNames.contains(destinationHost)) {
       depotByteCounts.merge(kind, (long) frame.length, Long::sum);
     } else {
