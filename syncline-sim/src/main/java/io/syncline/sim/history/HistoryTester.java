@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs histories one after another in one directory and shrinks those that fail. */
 final class HistoryTester {
   private static final int FAILURE_KIND_LENGTH = 24;
+  private static final int LONG_SCHEMA_INTERVAL = 16;
 
   private final Path directory;
   private @Nullable PublishedSchema cachedSchema;
@@ -63,7 +64,8 @@ final class HistoryTester {
 
   private PublishedSchema loadSchema(long schemaSeed, HistoryLog log) {
     RandomSource random = new RandomSource(new RandomSource(schemaSeed).nextSeed());
-    List<SchemaVersion> versions = SchemaGenerator.generateVersions(random);
+    List<SchemaVersion> versions =
+        SchemaGenerator.generateVersions(random, schemaSeed % LONG_SCHEMA_INTERVAL == 0);
     for (SchemaVersion version : versions) {
       log.addTraceLine("-- version " + version.version() + "\n" + version.migrationSql());
     }

@@ -24,11 +24,11 @@ final class SchemaGenerator {
     triggerGenerator = new TriggerGenerator(random, draft);
   }
 
-  /** Returns versions 1 to n in order. One schema in 16 has more than ten migrations. */
-  static List<SchemaVersion> generateVersions(RandomSource random) {
+  /** Returns versions 1 to n in order. A long schema has more than ten migrations. */
+  static List<SchemaVersion> generateVersions(RandomSource random, boolean isLong) {
     SchemaGenerator generator = new SchemaGenerator(random);
     List<SchemaVersion> versions = new ArrayList<>(List.of(generator.generateInitialVersion()));
-    int migrationCount = random.nextInt(1, 16) == 1 ? random.nextInt(11, 12) : random.nextInt(0, 3);
+    int migrationCount = isLong ? random.nextInt(11, 12) : random.nextInt(0, 3);
     for (int index = 0; index < migrationCount; index++) {
       versions.add(generator.generateMigration());
     }

@@ -13,11 +13,14 @@ import org.junit.jupiter.api.io.TempDir;
 class GeneratedHistoryTest {
   private static final int HISTORY_COUNT = 100;
 
+  /** Runs two histories per schema instead of all, so that the quick set has more schemas. */
+  private static final int SEED_INCREMENT = History.SEEDS_PER_SCHEMA / 2;
+
   @Test
   void matchesReferenceModelAndReachesEveryCountedCase(@TempDir Path directory) {
     HistoryTester tester = new HistoryTester(directory);
     Set<Counter> unreachedCounters = EnumSet.allOf(Counter.class);
-    for (long seed = 0; seed < HISTORY_COUNT; seed++) {
+    for (long seed = 0; seed < HISTORY_COUNT * SEED_INCREMENT; seed += SEED_INCREMENT) {
       History history = History.generateHistory(seed);
       HistoryLog log = new HistoryLog();
       assertThat(
@@ -33,15 +36,15 @@ class GeneratedHistoryTest {
   @Test
   void generatesIdenticalInputForSameSeed() {
     assertThat(History.generateHistory(7)).isEqualTo(History.generateHistory(7));
-    assertThat(SchemaGenerator.generateVersions(new RandomSource(7)))
-        .isEqualTo(SchemaGenerator.generateVersions(new RandomSource(7)));
+    assertThat(SchemaGenerator.generateVersions(new RandomSource(7), true))
+        .isEqualTo(SchemaGenerator.generateVersions(new RandomSource(7), true));
   }
 
   @Test
   void shrinksHistoryToTheStepsThatCauseTheFailure() {
     History history = History.generateHistory(7);
     List<Long> requiredSeeds =
-        List.of(history.steps().get(2).seed(), history.steps().get(11).seed());
+        List.of(history.steps().get(2).seed(), history.steps().get(8).seed());
 
     History smallest =
         HistoryShrinker.shrinkHistory(

@@ -13,7 +13,7 @@ import org.sqlite.ProgressHandler;
 
 /** A copy of the database and its WAL taken during a statement is what {@code kill -9} leaves. */
 class InterruptedMigrationScenarioTest extends ScenarioFixture {
-  private static final int INSTRUCTIONS_PER_IMAGE = 1_500;
+  private static final int INSTRUCTIONS_PER_IMAGE = 200;
   private static final List<String> COLUMNS_BY_VERSION =
       List.of("'code,status,telex'", "'code,status,email'", "'code,phase,email'");
 
@@ -44,7 +44,8 @@ class InterruptedMigrationScenarioTest extends ScenarioFixture {
       assertThat(second.getReplica().getSchema().getVersion()).isEqualTo(3);
       assertThat(second.getReplica().getOutbox().getEditCount()).isEqualTo(2);
     }
-    assertThat(versions).contains(1, 2);
+    assertThat(crashImages).hasSizeGreaterThan(20);
+    assertThat(versions).contains(1, 3);
     assertConvergedRows(
         "SELECT code, phase FROM ticket WHERE code >= 'a'", "'after', NULL", "'before', 'unsent'");
   }
@@ -63,14 +64,19 @@ class InterruptedMigrationScenarioTest extends ScenarioFixture {
         new ProgressHandler() {
           @Override
           protected int progress() {
-            Path image = directory.resolve("image" + crashImages.size() + ".db");
-            Directories.copyFile(second.getFile(), image);
-            Directories.copyFile(Path.of(second.getFile() + "-wal"), Path.of(image + "-wal"));
-            crashImages.add(image);
+            copyCrashImage();
             return 0;
           }
         });
     second.getReplica().getSchema().applyPendingMigrations();
     ProgressHandler.clearHandler(second.getReplica().getDatabase().getConnection());
+    copyCrashImage();
+  }
+
+  private void copyCrashImage() {
+    Path image = directory.resolve("image" + crashImages.size() + ".db");
+    Directories.copyFile(second.getFile(), image);
+    Directories.copyFile(Path.of(second.getFile() + "-wal"), Path.of(image + "-wal"));
+    crashImages.add(image);
   }
 }
