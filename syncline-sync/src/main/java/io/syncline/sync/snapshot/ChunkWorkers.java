@@ -11,9 +11,10 @@ import java.util.stream.Stream;
 
 /** The workers that hash, compress and decompress chunks in parallel. */
 final class ChunkWorkers {
-  static final int WORKER_COUNT = 4;
+  static final int WORKER_COUNT = 8;
 
   private final List<Worker> workers = new ArrayList<>();
+  private int nextIndex;
 
   ChunkWorkers(Environment environment) {
     for (int index = 0; index < WORKER_COUNT; index++) {
@@ -21,8 +22,9 @@ final class ChunkWorkers {
     }
   }
 
-  Worker getWorker(int chunkIndex) {
-    return workers.get(chunkIndex % WORKER_COUNT);
+  Worker getNextWorker() {
+    nextIndex = (nextIndex + 1) % WORKER_COUNT;
+    return workers.get(nextIndex);
   }
 
   /** Returns the hash of each chunk that {@code file} holds, and an empty one for the others. */

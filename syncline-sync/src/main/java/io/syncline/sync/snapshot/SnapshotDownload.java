@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * without any record of its progress. Confined to the event loop.
  */
 public final class SnapshotDownload {
-  static final int WINDOW_CHUNK_COUNT = 16;
+  static final int WINDOW_CHUNK_COUNT = 24;
   private static final long HEARTBEAT_INTERVAL_MILLIS = 3000;
   private static final int MAX_SILENT_INTERVAL_COUNT = 5;
 
@@ -149,6 +149,8 @@ public final class SnapshotDownload {
       sendRequest(SnapshotRequest.newBuilder().setChunkIndex(index));
     }
     if (requestedIndexes.isEmpty() && writingCount == 0) {
+      heartbeatTimer.cancel();
+      sendRequest(SnapshotRequest.newBuilder().setIsFinished(true));
       runTask(
           syncFile(),
           unused -> {
@@ -167,7 +169,7 @@ public final class SnapshotDownload {
     ChunkedFile target = getFile();
     ByteString expectedHash = getExpectedHash(index);
     runTask(
-        chunkWorkers.getWorker(index).submitAction(() -> target.writeChunk(chunk, expectedHash)),
+        chunkWorkers.getNextWorker().submitAction(() -> target.writeChunk(chunk, expectedHash)),
         unused -> {
           writingCount--;
           doneByteCount += target.getChunkLength(index);

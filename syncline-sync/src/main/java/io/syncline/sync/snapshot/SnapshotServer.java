@@ -38,6 +38,7 @@ public final class SnapshotServer implements AutoCloseable {
   private final Function<Path, CompletableFuture<Void>> snapshotWriter;
   private final Worker buildWorker;
   private final ChunkWorkers chunkWorkers;
+  private final UploadSlots uploadSlots = new UploadSlots();
 
   /** Oldest first. */
   private final List<ServedSnapshot> snapshots = new ArrayList<>();
@@ -81,11 +82,18 @@ public final class SnapshotServer implements AutoCloseable {
     return environment;
   }
 
+  UploadSlots getUploadSlots() {
+    return uploadSlots;
+  }
+
   ChunkWorkers getChunkWorkers() {
     return chunkWorkers;
   }
 
   CompletableFuture<ServedSnapshot> acquireSnapshot(boolean isResuming) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(createShutdownError());
+    }
     if (cachedSnapshot != null
         && (isResuming
             || snapshots.size() >= MAX_SNAPSHOT_COUNT
@@ -149,7 +157,7 @@ public final class SnapshotServer implements AutoCloseable {
   private ServedSnapshot addSnapshot(ChunkedFile file, List<ByteString> hashes) {
     if (isClosed) {
       file.closeFile();
-      throw new SynclineException("the depot is shutting down");
+      throw createShutdownError();
     }
     if (snapshots.size() >= MAX_SNAPSHOT_COUNT) {
       ServedSnapshot oldest = snapshots.get(0);
@@ -184,6 +192,10 @@ public final class SnapshotServer implements AutoCloseable {
     } catch (IOException e) {
       throw FileFailures.describeFailure("list", directory, e);
     }
+  }
+
+  private static SynclineException createShutdownError() {
+    return new SynclineException("the depot is shutting down");
   }
 
   private long getNowNanos() {

@@ -16,17 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The depot's end of a snapshot transfer. It compresses only while the connection is writable, so a
- * stalled peer costs a few chunks of memory, and it releases the file when the peer falls silent.
+ * stalled peer costs a few chunks of memory, and it releases the file when the peer stops taking
+ * chunks.
  */
 public final class SnapshotUpload {
-  private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+  private static final long STALL_TIMEOUT_MILLIS = 300_000;
 
   private final SnapshotServer server;
   private final Connection connection;
   private final Consumer<SnapshotResponse> sender;
   private final Queue<Integer> requestedIndexes = new ArrayDeque<>();
   private @Nullable ServedSnapshot snapshot;
-  private Timer idleTimer = () -> {};
+  private Timer stallTimer = () -> {};
   private int compressingCount;
 
   /** Changes when a transfer ends, so that its late results are discarded. */
@@ -43,6 +44,7 @@ public final class SnapshotUpload {
     switch (request.getKindCase()) {
       case MANIFEST -> startTransfer(request.getManifest().getIsResuming());
       case CHUNK_INDEX -> queueChunk(request.getChunkIndex());
+      case IS_FINISHED -> releaseSnapshot();
       case IS_HEARTBEAT -> {
         if (connection.isWritable()) {
           sender.accept(SnapshotResponse.newBuilder().setIsHeartbeat(true).build());
@@ -50,15 +52,12 @@ public final class SnapshotUpload {
       }
       case KIND_NOT_SET -> throw new MalformedDataException("unknown kind of snapshot request");
     }
-    idleTimer.cancel();
-    EventLoop eventLoop = server.getEnvironment().getEventLoop();
-    idleTimer = eventLoop.schedule(IDLE_TIMEOUT_MILLIS, () -> failUpload("the receiver stalled"));
   }
 
   public void sendChunks() {
     while (snapshot != null
         && !requestedIndexes.isEmpty()
-        && compressingCount < ChunkWorkers.WORKER_COUNT
+        && compressingCount < server.getUploadSlots().getChunkAllowance()
         && connection.isWritable()) {
       compressChunk(snapshot.file(), requestedIndexes.remove());
     }
@@ -66,13 +65,14 @@ public final class SnapshotUpload {
 
   public void releaseSnapshot() {
     transferNumber++;
-    idleTimer.cancel();
+    stallTimer.cancel();
     requestedIndexes.clear();
     if (snapshot != null) {
       snapshot.uploads().remove(this);
       snapshot = null;
       server.deleteUnusedSnapshots();
     }
+    server.getUploadSlots().releaseSlot(this);
   }
 
   void failUpload(String reason) {
@@ -83,11 +83,14 @@ public final class SnapshotUpload {
   private void startTransfer(boolean isResuming) {
     releaseSnapshot();
     handleIfCurrent(
-        server.acquireSnapshot(isResuming),
+        server
+            .getUploadSlots()
+            .acquireSlot(this)
+            .thenCompose(unused -> server.acquireSnapshot(isResuming)),
         acquired -> {
           snapshot = acquired;
           acquired.uploads().add(this);
-          sender.accept(SnapshotResponse.newBuilder().setManifest(acquired.manifest()).build());
+          sendProgress(SnapshotResponse.newBuilder().setManifest(acquired.manifest()));
         });
   }
 
@@ -112,13 +115,20 @@ public final class SnapshotUpload {
     handleIfCurrent(
         server
             .getChunkWorkers()
-            .getWorker(index)
+            .getNextWorker()
             .submit(() -> file.compressChunk(index))
             .whenComplete((compressed, failure) -> compressingCount--),
         compressed -> {
           Chunk.Builder chunk = Chunk.newBuilder().setIndex(index).setCompressedBytes(compressed);
-          sender.accept(SnapshotResponse.newBuilder().setChunk(chunk).build());
+          sendProgress(SnapshotResponse.newBuilder().setChunk(chunk));
         });
+  }
+
+  private void sendProgress(SnapshotResponse.Builder response) {
+    sender.accept(response.build());
+    stallTimer.cancel();
+    EventLoop eventLoop = server.getEnvironment().getEventLoop();
+    stallTimer = eventLoop.schedule(STALL_TIMEOUT_MILLIS, () -> failUpload("the receiver stalled"));
   }
 
   private <T> void handleIfCurrent(CompletableFuture<T> task, Consumer<T> onSuccess) {

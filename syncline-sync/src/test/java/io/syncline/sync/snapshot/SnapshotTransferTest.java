@@ -103,6 +103,18 @@ class SnapshotTransferTest extends ControlFleetFixture {
   }
 
   @Test
+  void queuesUploadsBeyondSlotCount() {
+    UploadSlots slots = new UploadSlots();
+    for (int upload = 0; upload < UploadSlots.SLOT_COUNT; upload++) {
+      assertThat(slots.acquireSlot(upload)).isDone();
+    }
+    CompletableFuture<Void> waiting = slots.acquireSlot("waiting");
+    assertThat(waiting).isNotDone();
+    slots.releaseSlot(0);
+    assertThat(waiting).isDone();
+  }
+
+  @Test
   void reportsFailureOfSnapshotWriter() {
     serveSnapshots(
         file -> {
