@@ -50,7 +50,7 @@ final class CaptureAuditor {
       return;
     }
     GeneratedStatement statement = effect.statement();
-    edits.forEach(edit -> checkOnlyChangesAreWritten(edit, effect));
+    checkOnlyChangesAreWritten(effect, edits);
     if (!mayNeedRepair(effect)) {
       checkReplay(effect.before(), edits, effect.after());
     }
@@ -76,18 +76,22 @@ final class CaptureAuditor {
                 .anyMatch(rowId -> rowId.key().contains(SqlValue.of(0))));
   }
 
-  /** A multi-row INSERT can write one row twice, so only UPDATE and DELETE are checked. */
-  private static void checkOnlyChangesAreWritten(Edit edit, StatementEffect effect) {
-    Map<Integer, SqlValue> row = effect.before().rows().get(edit.rowId());
-    boolean writesUnchangedValue =
-        edit.kind() == Edit.Kind.UPDATE
-            && (row == null
-                || edit.values().entrySet().stream().anyMatch(row.entrySet()::contains));
-    if (!effect.statement().sql().startsWith("INSERT")
-        && (writesUnchangedValue || effect.before().equals(effect.after()))) {
-      throw new PropertyViolationException(
-          "captured a write that changed nothing: %s on %s by %s"
-              .formatted(edit, row, effect.statement().sql()));
+  /** One statement can write a row twice, so each edit is compared with the row just before it. */
+  private static void checkOnlyChangesAreWritten(StatementEffect effect, List<Edit> edits) {
+    String sql = effect.statement().sql();
+    boolean isNoOp = !sql.startsWith("INSERT") && effect.before().equals(effect.after());
+    Map<RowId, Map<Integer, SqlValue>> rows = new LinkedHashMap<>(effect.before().rows());
+    for (Edit edit : edits) {
+      Map<Integer, SqlValue> row = rows.get(edit.rowId());
+      boolean writesUnchangedValue =
+          edit.kind() == Edit.Kind.UPDATE
+              && (row == null
+                  || edit.values().entrySet().stream().anyMatch(row.entrySet()::contains));
+      if (isNoOp || writesUnchangedValue) {
+        throw new PropertyViolationException(
+            "captured a write that changed nothing: %s on %s by %s".formatted(edit, row, sql));
+      }
+      applyEdit(edit, rows);
     }
   }
 
