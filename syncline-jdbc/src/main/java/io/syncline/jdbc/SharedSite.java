@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.WriterSignal;
 import io.syncline.sync.site.Site;
@@ -106,7 +107,9 @@ final class SharedSite {
     return key.clock;
   }
 
-  /** Pins the site, and runs the migrations up to the pin that it has already received. */
+  /**
+   * Pins the site, then applies the migrations and held edits up to the pin that it has received.
+   */
   synchronized void pinSchema(int version) {
     ReplicaSchema schema = replica.getSchema();
     schema.setPin(version);
@@ -115,6 +118,10 @@ final class SharedSite {
         site.installMigrations(replica);
       }
       schema.applyPendingMigrations();
+      MergeResult result;
+      do {
+        result = replica.replay();
+      } while (result.hasProgress());
     }
   }
 

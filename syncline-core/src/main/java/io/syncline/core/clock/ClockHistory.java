@@ -70,7 +70,7 @@ public final class ClockHistory {
     addBoundary(
         isIgnored ? new ClockEvent(event.sequence(), Kind.READING, event.wallMillis(), 0) : event,
         event.kind() == Kind.ACCEPTANCE
-            ? event.wallMillis() + ClockSample.MIN_STEP_MILLIS
+            ? Math.max(event.wallMillis(), verifiedMillis) + ClockSample.MIN_STEP_MILLIS
             : verifiedMillis + MAX_SKEW_MILLIS);
     carriedErrorMillis = event.kind() == Kind.REFUSAL ? Math.max(0, event.amountMillis()) : 0;
     floorMillis = verifiedMillis;

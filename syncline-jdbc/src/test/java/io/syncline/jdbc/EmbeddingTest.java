@@ -1,0 +1,112 @@
+package io.syncline.jdbc;
+
+import static io.syncline.jdbc.TestFleet.executeSql;
+import static io.syncline.jdbc.TestFleet.queryColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.sync.device.SyncProgress;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class EmbeddingTest extends FleetTestBase {
+  private static final String SELECT_STATUS =
+      """
+      SELECT printf('version=%d/%d pending=%d held=%d pin=%d depot=%s', schema_version,
+        latest_schema_version, pending_edit_count, quarantined_edit_count, is_pin_holding_data,
+        last_sync_depot) FROM syncline_status""";
+
+  @Test
+  void namesChangedTablesAndKeysToListener() throws Exception {
+    Path writerDirectory = fleet.joinDevice("writer");
+    BlockingQueue<ChangeSet> changeSets = new LinkedBlockingQueue<>();
+    CompletableFuture<SyncProgress> firstProgress = new CompletableFuture<>();
+    try (Syncline reader = Syncline.open(fleet.joinDevice("reader"));
+        Connection readerConnection = reader.openConnection();
+        Connection writer =
+            DriverManager.getConnection("jdbc:syncline:" + writerDirectory + "?sync=true")) {
+      reader.addListener(
+          new SiteListener() {
+            @Override
+            public void onChange(ChangeSet changes) {
+              changeSets.add(changes);
+            }
+
+            @Override
+            public void onProgress(SyncProgress progress) {
+              firstProgress.complete(progress);
+            }
+          });
+      reader.startSync();
+      List<String> ids = queryColumn(writer, INSERT + " RETURNING id");
+
+      ChangeSet changes = changeSets.take();
+      assertThat(changes.getTableNames()).containsExactly("work_order");
+      assertThat(changes.findKeys("work_order"))
+          .contains(List.of(List.of(Long.valueOf(ids.get(0)))));
+      assertThat(queryColumn(readerConnection, SELECT_IDS)).isEqualTo(ids);
+
+      reader.stopSync();
+      executeSql(readerConnection, "DELETE FROM work_order");
+      assertThat(reader.getStatus().pendingEditCount()).isOne();
+      assertThat(reader.syncOnce().get().pushedEditCount()).isOne();
+      assertThat(firstProgress.get().totalCount()).isNotNegative();
+    }
+  }
+
+  @Test
+  void holdsNewerDataUntilPinIsRaised() throws Exception {
+    Path pinnedDirectory = fleet.joinDevice("pinned");
+    Path currentDirectory = fleet.joinDevice("current");
+    fleet.publishMigration("ALTER TABLE work_order ADD COLUMN urgency INTEGER");
+    try (Syncline current = Syncline.open(currentDirectory);
+        Connection connection = current.openConnection()) {
+      current.syncOnce().get();
+      executeSql(connection, "INSERT INTO work_order(title, urgency) VALUES('fan', 3)");
+      current.syncOnce().get();
+    }
+
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:syncline:" + pinnedDirectory + "?schemaVersion=1");
+        Syncline pinned = Syncline.open(pinnedDirectory)) {
+      executeSql(connection, INSERT);
+      assertThat(queryColumn(connection, SELECT_STATUS))
+          .containsExactly("version=1/1 pending=1 held=0 pin=0 depot=");
+      pinned.syncOnce().get();
+      assertThat(queryColumn(connection, SELECT_STATUS))
+          .containsExactly("version=1/2 pending=0 held=1 pin=1 depot=hq");
+      assertThat(queryColumn(connection, "SELECT reason || edit_count FROM syncline_quarantine"))
+          .containsExactly("schema_version1");
+    }
+
+    fleet.stopDepot();
+    try (Syncline upgraded = Syncline.open(pinnedDirectory, 2);
+        Connection connection = upgraded.openConnection()) {
+      assertThat(queryColumn(connection, "SELECT max(urgency) FROM work_order"))
+          .containsExactly("3");
+    }
+  }
+
+  @Test
+  void showsClockRefusalToPlainSqliteClient() throws SQLException {
+    Path file = fleet.getHeadquartersDirectory().resolve("data.db");
+    try (Replica replica = Replica.open(file, Clock.SYSTEM);
+        Connection plain = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+      replica.getOutbox().recordClockRefusal(7_200_000, true);
+      executeSql(plain, "PRAGMA trusted_schema = OFF");
+      assertThat(queryColumn(plain, "SELECT clock_offset_millis FROM syncline_status"))
+          .containsExactly("7200000");
+      assertThat(queryColumn(plain, "SELECT * FROM syncline_restamping")).isEmpty();
+    }
+  }
+}

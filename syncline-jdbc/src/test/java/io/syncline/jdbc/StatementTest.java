@@ -1,0 +1,171 @@
+package io.syncline.jdbc;
+
+import static io.syncline.jdbc.TestFleet.executeSql;
+import static io.syncline.jdbc.TestFleet.queryColumn;
+import static io.syncline.jdbc.TestFleet.readColumn;
+import static java.sql.Statement.RETURN_GENERATED_KEYS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StatementTest extends FleetTestBase {
+  private Connection connection;
+  private Statement statement;
+
+  @BeforeEach
+  void openConnection() throws SQLException {
+    connection = DriverManager.getConnection(url);
+    statement = connection.createStatement();
+  }
+
+  @AfterEach
+  void closeConnection() throws SQLException {
+    connection.close();
+  }
+
+  @Test
+  void hasSafeDefaults() throws SQLException {
+    assertThat(queryColumn(connection, "PRAGMA synchronous")).containsExactly("2");
+    assertThat(queryColumn(connection, "PRAGMA busy_timeout")).containsExactly("600000");
+    assertThatThrownBy(() -> statement.execute("INSERT INTO part VALUES('p', 1)"))
+        .hasMessageContaining("FOREIGN KEY");
+  }
+
+  @Test
+  void countsOnlyRowsOfStatementItself() throws SQLException {
+    assertThat(statement.executeUpdate(INSERT + ", ('fan')")).isEqualTo(2);
+    assertThat(statement.executeUpdate("UPDATE work_order SET hours = 1; DELETE FROM part"))
+        .isEqualTo(2);
+    assertThat(statement.executeLargeUpdate("UPDATE work_order SET hours = 2 RETURNING id"))
+        .isEqualTo(2);
+    assertThat(statement.executeUpdate("CREATE TABLE local_note(text)")).isZero();
+    statement.addBatch("INSERT OR IGNORE INTO work_order(title) VALUES('pump')");
+    statement.addBatch("DELETE FROM work_order WHERE title = 'fan'");
+    assertThat(statement.executeBatch()).containsExactly(0, 1);
+    try (PreparedStatement update =
+        connection.prepareStatement("UPDATE work_order SET hours = ?")) {
+      update.setInt(1, 3);
+      assertThat(update.executeUpdate()).isOne();
+    }
+  }
+
+  @Test
+  void returnsKeyOfEveryInsertedRow() throws SQLException {
+    assertThat(statement.executeUpdate(INSERT + ", ('fan'); -- two rows", RETURN_GENERATED_KEYS))
+        .isEqualTo(2);
+    assertThat(readColumn(statement.getGeneratedKeys()))
+        .isEqualTo(queryColumn(connection, SELECT_IDS));
+
+    assertThat(statement.execute("INSERT INTO part(code) VALUES('p1')", RETURN_GENERATED_KEYS))
+        .isFalse();
+    assertThat(statement.getUpdateCount()).isOne();
+    assertThat(readColumn(statement.getGeneratedKeys())).containsExactly("p1");
+
+    statement.executeUpdate("INSERT INTO work_order(title) VALUES('coil')", new int[] {3});
+    assertThat(readColumn(statement.getGeneratedKeys())).containsExactly("open");
+  }
+
+  @Test
+  void returnsKeyThatWasNotRequested() throws SQLException {
+    statement.executeUpdate(INSERT);
+    assertThat(readColumn(statement.getGeneratedKeys()))
+        .isEqualTo(queryColumn(connection, SELECT_IDS));
+  }
+
+  @Test
+  void returnsKeysOfBatchWithoutIgnoredRows() throws SQLException {
+    try (PreparedStatement insert =
+        connection.prepareStatement(
+            "INSERT OR IGNORE INTO work_order(title) VALUES(?)", RETURN_GENERATED_KEYS)) {
+      for (String title : List.of("pump", "pump", "fan", "coil")) {
+        insert.setString(1, title);
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).containsExactly(1, 0, 1, 1);
+      assertThat(readColumn(insert.getGeneratedKeys()))
+          .isEqualTo(queryColumn(connection, SELECT_IDS));
+
+      ResultSet keys = insert.getGeneratedKeys();
+      assertThat(keys.next()).isTrue();
+      assertThat(keys.getLong("id")).isGreaterThan(Integer.MAX_VALUE);
+      assertThatThrownBy(() -> keys.getInt(1)).isInstanceOf(SQLException.class);
+    }
+  }
+
+  @Test
+  void reportsCompletedPartOfFailedBatch() throws SQLException {
+    statement.addBatch(INSERT);
+    statement.addBatch(INSERT);
+    assertThatThrownBy(statement::executeBatch)
+        .isInstanceOfSatisfying(
+            BatchUpdateException.class, e -> assertThat(e.getUpdateCounts()).containsExactly(1));
+  }
+
+  @Test
+  void refusesStatementsThatWouldDamageReplica() throws SQLException {
+    List<String> schema = queryColumn(connection, "SELECT sql FROM sqlite_schema");
+    for (String sql :
+        List.of(
+            "ALTER TABLE work_order ADD COLUMN x",
+            "/* comment */ drop table \"part\"",
+            INSERT + "; CREATE TABLE van(id INTEGER PRIMARY KEY)",
+            "CREATE INDEX by_state ON work_order(state)",
+            "CREATE UNIQUE INDEX local_by_state ON work_order(state)",
+            "DROP TRIGGER _syncline_capture_1_insert_end",
+            "DELETE FROM _syncline_outbox",
+            "PRAGMA journal_mode = DELETE",
+            "PRAGMA main.writable_schema(1)",
+            "restore from other.db",
+            "SELECT 'unterminated;")) {
+      assertThatThrownBy(() -> statement.executeUpdate(sql), sql).isInstanceOf(SQLException.class);
+      assertThatThrownBy(() -> connection.prepareStatement(sql).execute(), sql)
+          .isInstanceOf(SQLException.class);
+    }
+    assertThatThrownBy(() -> statement.execute("DROP TABLE part"))
+        .hasMessageContaining("syncline migrate");
+    assertThat(queryColumn(connection, "SELECT sql FROM sqlite_schema")).isEqualTo(schema);
+    assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
+  }
+
+  @Test
+  void permitsLocalAndTemporaryObjects() throws SQLException {
+    executeSql(
+        connection,
+        """
+        CREATE TABLE local_audit(title); CREATE INDEX local_by_state ON work_order(state);
+        CREATE TRIGGER local_log AFTER INSERT ON work_order BEGIN
+          INSERT INTO local_audit VALUES(NEW.title);
+        END;
+        CREATE TEMP TABLE scratch(x);
+        PRAGMA journal_mode = WAL;"""
+            + INSERT);
+    executeSql(connection, "CREATE INDEX scratch_x ON scratch(x); DROP TABLE scratch");
+    assertThat(queryColumn(connection, "SELECT * FROM local_audit")).containsExactly("pump");
+  }
+
+  @Test
+  void refusesInvalidUrl() {
+    for (String suffix : List.of("?schemaversion=1", "?schemaVersion=x", "?sync=yes", "?sync")) {
+      assertThatThrownBy(() -> DriverManager.getConnection(url + suffix))
+          .hasMessageContaining("invalid");
+    }
+    assertThatThrownBy(() -> DriverManager.getConnection(url + "?schemaVersion=0"))
+        .hasMessageContaining("cannot pin");
+    assertThatThrownBy(
+            () -> DriverManager.getConnection("jdbc:syncline:" + root.resolve("missing")))
+        .isInstanceOf(SQLException.class)
+        .hasMessageContaining("not a Syncline site");
+    assertThat(root.resolve("missing")).doesNotExist();
+  }
+}

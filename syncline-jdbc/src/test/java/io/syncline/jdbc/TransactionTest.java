@@ -1,0 +1,209 @@
+package io.syncline.jdbc;
+
+import static io.syncline.jdbc.TestFleet.executeSql;
+import static io.syncline.jdbc.TestFleet.queryColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.storage.capture.EditCursor;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.WriterSignal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest extends FleetTestBase {
+  private Connection connection;
+
+  /** Fails at once if the write lock is taken. */
+  private Connection other;
+
+  @BeforeEach
+  void openConnections() throws SQLException {
+    connection = DriverManager.getConnection(url);
+    other = DriverManager.getConnection(url + "?busyTimeout=0");
+  }
+
+  @AfterEach
+  void closeConnections() throws SQLException {
+    connection.close();
+    other.close();
+  }
+
+  @Test
+  void holdsWriteLockOnlyFromFirstStatementToCommit() throws SQLException {
+    connection.setAutoCommit(false);
+    assertThat(connection.isValid(1)).isTrue();
+    assertThat(isWriteLockFree()).isTrue();
+    queryColumn(connection, SELECT_IDS);
+    assertThat(isWriteLockFree()).isFalse();
+    executeSql(connection, INSERT);
+    connection.commit();
+    assertThat(isWriteLockFree()).isTrue();
+    assertThat(queryColumn(other, SELECT_IDS)).hasSize(1);
+  }
+
+  @Test
+  void readsSnapshotWithoutLockWhenReadOnly() throws SQLException {
+    connection.setReadOnly(true);
+    connection.setAutoCommit(false);
+    queryColumn(connection, SELECT_IDS);
+    executeSql(other, INSERT);
+    assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
+    assertThatThrownBy(() -> executeSql(connection, INSERT)).hasMessageContaining("read-only");
+  }
+
+  @Test
+  void locksAtFirstWriteUnderReadCommitted() throws SQLException {
+    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    connection.setAutoCommit(false);
+    queryColumn(connection, SELECT_IDS);
+    executeSql(other, INSERT);
+    executeSql(connection, "DELETE FROM work_order");
+    assertThat(isWriteLockFree()).isFalse();
+    connection.setAutoCommit(true);
+    assertThat(queryColumn(other, SELECT_IDS)).isEmpty();
+  }
+
+  @Test
+  void acceptsTransactionStatementsInAutoCommitMode() throws SQLException {
+    executeSql(connection, "BEGIN");
+    assertThat(isWriteLockFree()).isFalse();
+    executeSql(connection, INSERT + "; SAVEPOINT s; DELETE FROM work_order; ROLLBACK TO s; COMMIT");
+    assertThat(queryColumn(other, SELECT_IDS)).hasSize(1);
+  }
+
+  @Test
+  void rollsBackToSavepointAndToStart() throws SQLException {
+    connection.setAutoCommit(false);
+    Savepoint savepoint = connection.setSavepoint();
+    executeSql(connection, INSERT);
+    connection.rollback(savepoint);
+    executeSql(connection, INSERT);
+    connection.releaseSavepoint(savepoint);
+    connection.rollback();
+    assertThat(queryColumn(other, "SELECT pending_edit_count FROM syncline_status"))
+        .containsExactly("0");
+  }
+
+  @Test
+  void refusesToContinueTransactionThatSqliteRolledBack() throws SQLException {
+    connection.setAutoCommit(false);
+    executeSql(connection, INSERT);
+    assertThatThrownBy(() -> executeSql(connection, INSERT.replace("INSERT", "INSERT OR ROLLBACK")))
+        .hasMessageContaining("UNIQUE");
+    assertThatThrownBy(() -> executeSql(connection, INSERT))
+        .isInstanceOf(SQLTransactionRollbackException.class);
+    assertThatThrownBy(connection::commit).isInstanceOf(SQLTransactionRollbackException.class);
+    connection.rollback();
+    assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
+  }
+
+  @Test
+  void signalsAndWaitsWhileAnotherWriterHoldsLock() throws Exception {
+    WriterSignal signal = new WriterSignal(getDatabaseFile(), Clock.SYSTEM);
+    FutureTask<List<String>> write =
+        new FutureTask<>(() -> queryColumn(connection, INSERT + " RETURNING id"));
+    try (Database merger = Database.open(getDatabaseFile(), Clock.SYSTEM)) {
+      merger.execute("BEGIN IMMEDIATE");
+      merger.execute("INSERT INTO part(code) VALUES('p1')");
+      new Thread(write).start();
+      // Outlasts sqlite-jdbc's default busy timeout of three seconds.
+      assertThatThrownBy(() -> write.get(3_500, TimeUnit.MILLISECONDS))
+          .isInstanceOf(java.util.concurrent.TimeoutException.class);
+      assertThat(signal.getLastSignalMillis()).isPositive();
+      merger.execute("COMMIT");
+    }
+    assertThat(write.get(1, TimeUnit.MINUTES)).hasSize(1);
+  }
+
+  @Test
+  void recordsCommitPointsOnlyBetweenTransactions() throws SQLException {
+    int rowsPerTransaction = 700;
+    for (int index = 0; index < 4 * rowsPerTransaction; index++) {
+      if (index % rowsPerTransaction == 0) {
+        executeSql(connection, "SAVEPOINT outer_transaction");
+      }
+      executeSql(connection, "INSERT INTO part(code) VALUES('" + index + "')");
+      if ((index + 1) % rowsPerTransaction == 0) {
+        executeSql(connection, "RELEASE outer_transaction");
+      }
+    }
+    connection.setAutoCommit(false);
+    for (int index = 0; index < 3; index++) {
+      executeSql(
+          connection,
+          "UPDATE part SET code = code || 'x' WHERE rowid <= " + rowsPerTransaction / 2);
+      connection.commit();
+    }
+
+    List<Integer> commitCounts = new ArrayList<>();
+    try (Replica replica = Replica.open(getDatabaseFile(), Clock.SYSTEM);
+        EditCursor edits = replica.getOutbox().readEdits(0, replica.getSchema().getCatalog())) {
+      for (int count = 1; edits.hasNext(); count++) {
+        if (edits.next().isCommitPoint()) {
+          commitCounts.add(count);
+        }
+      }
+    }
+    assertThat(commitCounts)
+        .hasSizeGreaterThan(2)
+        .allMatch(count -> count % rowsPerTransaction == 0);
+  }
+
+  @Test
+  void recordsClockStepThatHappensWhileOpen() throws SQLException {
+    AtomicLong errorMillis = new AtomicLong(TimeUnit.HOURS.toMillis(2));
+    Clock clock =
+        new Clock() {
+          @Override
+          public long getEpochMillis() {
+            return Clock.SYSTEM.getEpochMillis() + errorMillis.get();
+          }
+
+          @Override
+          public long getMonotonicNanos() {
+            return Clock.SYSTEM.getMonotonicNanos();
+          }
+        };
+    long startMillis = Clock.SYSTEM.getEpochMillis();
+    try (Connection fastConnection =
+        SynclineDriver.openConnection(fleet.getHeadquartersDirectory(), clock)) {
+      executeSql(fastConnection, INSERT);
+      errorMillis.set(0);
+    }
+
+    try (Replica replica = Replica.open(getDatabaseFile(), Clock.SYSTEM);
+        EditCursor edits = replica.getOutbox().readEdits(0, replica.getSchema().getCatalog())) {
+      assertThat(edits.next().change().insertTime().getEpochMillis())
+          .isBetween(startMillis - 1_000, Clock.SYSTEM.getEpochMillis() + 1_000);
+    }
+  }
+
+  private Path getDatabaseFile() {
+    return fleet.getHeadquartersDirectory().resolve("data.db");
+  }
+
+  private boolean isWriteLockFree() {
+    try {
+      executeSql(other, "BEGIN; ROLLBACK");
+      return true;
+    } catch (SQLException e) {
+      assertThat(e.getMessage()).contains("busyTimeout");
+      return false;
+    }
+  }
+}
