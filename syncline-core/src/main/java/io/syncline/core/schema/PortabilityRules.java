@@ -3,12 +3,9 @@ package io.syncline.core.schema;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.Expressions.Call;
 import io.syncline.core.sql.SqlStatement;
-import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.Token;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -20,9 +17,6 @@ import java.util.regex.Pattern;
  */
 public final class PortabilityRules {
   private static final int MAX_ARGUMENT_COUNT = 127;
-
-  /** SQLite 3.40's parser stack has 100 entries, of which the enclosing statement takes some. */
-  private static final int MAX_PARSER_DEPTH = 84;
 
   private static final Set<String> PORTABLE_FUNCTIONS =
       Set.of(
@@ -56,7 +50,7 @@ public final class PortabilityRules {
       String object, SqlStatement statement, Predicate<String> isFunction) {
     List<Obstacle> obstacles = new ArrayList<>();
     List<Token> tokens = statement.getTokens();
-    if (estimateParserDepth(tokens) > MAX_PARSER_DEPTH) {
+    if (ParserDepth.exceedsOldParserStack(tokens)) {
       return List.of(
           new Obstacle(
               object,
@@ -121,39 +115,6 @@ public final class PortabilityRules {
     return isFormat
         ? NEWER_TIME_FORMAT.matcher(argument.getName().replace("%%", "")).find()
         : NEWER_TIME_MODIFIER.matcher(argument.getName()).matches();
-  }
-
-  /** Sums an upper estimate of the parser stack entries of each open parenthesis and CASE. */
-  private static int estimateParserDepth(List<Token> tokens) {
-    Deque<Integer> enclosingDepths = new ArrayDeque<>();
-    int depth = 0;
-    int maxDepth = 0;
-    for (int index = 1; index + 1 < tokens.size(); index++) {
-      Token token = tokens.get(index);
-      if (token.matchesAny("(", "CASE")) {
-        enclosingDepths.push(depth);
-        depth += estimateEntryCount(tokens, index);
-        maxDepth = Math.max(maxDepth, depth);
-      } else if (token.matchesAny(")", "END") && !enclosingDepths.isEmpty()) {
-        depth = enclosingDepths.pop();
-      }
-    }
-    return maxDepth;
-  }
-
-  private static int estimateEntryCount(List<Token> tokens, int index) {
-    if (tokens.get(index + 1).matchesAny("SELECT", "WITH")) {
-      return 11;
-    }
-    Token previous = tokens.get(index - 1);
-    if (tokens.get(index).matches("(") && previous.matches("(")) {
-      return 1;
-    }
-    boolean isCallInFirstArgument =
-        index > 1
-            && tokens.get(index - 2).matches("(")
-            && PORTABLE_FUNCTIONS.contains(SqlText.foldCase(previous.text()));
-    return isCallInFirstArgument ? 3 : 7;
   }
 
   private static Obstacle createObstacle(String object, String feature, String fix) {

@@ -124,6 +124,11 @@ public final class Adoption {
   }
 
   private Migration planFirstVersion(long createdAtMillis) {
+    if (SchemaObject.find(source, "table", "_syncline_migration").isPresent()) {
+      throw new SynclineException(
+          source.getFile()
+              + " is already a Syncline replica; use `syncline join` or `syncline restore`");
+    }
     checkEncoding();
     List<SchemaObject> objects = SchemaObject.readAll(source);
     Set<String> shadowTables =

@@ -10,7 +10,6 @@ import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** Executes a migration on a replica. The DDL runs without capture, so it generates no edits. */
 final class MigrationRunner {
@@ -30,12 +29,12 @@ final class MigrationRunner {
    * Runs {@code work} in one write transaction. Foreign keys are enforced only for data statements,
    * and the pragma has no effect inside a transaction.
    */
-  <T> T callInTransaction(boolean hasDataStatements, Supplier<T> work) {
+  void runInTransaction(boolean hasDataStatements, Runnable work) {
     long foreignKeys = database.queryLong("PRAGMA foreign_keys");
     long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
     database.executeScript("PRAGMA foreign_keys = " + hasDataStatements);
     try {
-      return database.callInTransaction(work);
+      database.runInTransaction(work);
     } catch (RuntimeException | Error e) {
       SchemaObject.reloadSchema(database); // It may have been parsed while capture was suspended.
       throw e;

@@ -53,7 +53,11 @@ final class MigrationScript {
     for (SqlStatement statement : statements) {
       findings.setLocation("line " + statement.getLine());
       StatementKind kind = statement.getKind();
-      if (kind.isDefinition() || kind == StatementKind.DATA_CHANGE) {
+      if (statement.getTokens().stream().anyMatch(MigrationScript::hasInvisibleCharacter)) {
+        findings.addObstacle(
+            "the statement has a non-breaking or zero-width space, which SQLite reads as part of a name",
+            "replace it with an ordinary space");
+      } else if (kind.isDefinition() || kind == StatementKind.DATA_CHANGE) {
         selected.add(statement);
       } else if (isTransactionBoundary(statement)) {
         isInTransaction = kind == StatementKind.BEGIN;
@@ -72,6 +76,17 @@ final class MigrationScript {
       findings.addObstacle("BEGIN has no COMMIT, so the file may be truncated", "add COMMIT");
     }
     return selected;
+  }
+
+  private static boolean hasInvisibleCharacter(Token token) {
+    return token.type() == Token.Type.WORD
+        && token
+            .text()
+            .chars()
+            .anyMatch(
+                character ->
+                    Character.isSpaceChar(character)
+                        || Character.getType(character) == Character.FORMAT);
   }
 
   /** A BEGIN without its semicolon would otherwise hide the statement that follows it. */

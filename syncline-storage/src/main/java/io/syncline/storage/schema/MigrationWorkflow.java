@@ -178,14 +178,15 @@ public final class MigrationWorkflow {
     try {
       schema
           .getRunner()
-          .callInTransaction(
+          .runInTransaction(
               true,
               () -> {
                 database.executeScript("SAVEPOINT rehearsal");
-                schema.runMigrations(List.of(plan.migration()), plan.dataStatements());
+                schema
+                    .getPendingMigrations()
+                    .runMigrations(List.of(plan.migration()), plan.dataStatements());
                 database.executeScript("ROLLBACK TO rehearsal");
                 SchemaObject.reloadSchema(database);
-                return true;
               });
     } catch (SynclineException e) {
       if (e instanceof StorageException storageError && !storageError.isStatementError()) {

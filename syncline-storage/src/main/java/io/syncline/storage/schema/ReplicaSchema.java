@@ -6,12 +6,9 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +18,15 @@ import org.jspecify.annotations.Nullable;
  * connection must see every trigger.
  */
 public final class ReplicaSchema {
-  /** A failing migration holds the write lock for at most a tenth of the time. */
-  private static final int RETRY_DELAY_FACTOR = 10;
 
   private final Database database;
   private final int siteId;
   private final Clock clock;
   private final MigrationStore store;
   private final MigrationRunner runner;
+  private final PendingMigrations pendingMigrations;
   private @Nullable SchemaInspection inspection;
   private long inspectedSchemaCookie;
-  private long failedSchemaCookie = -1;
-  private long retryTimeNanos;
 
   public ReplicaSchema(Database database, int siteId, Clock clock) {
     this.database = database;
@@ -40,6 +34,7 @@ public final class ReplicaSchema {
     this.clock = clock;
     this.store = new MigrationStore(database);
     this.runner = new MigrationRunner(database, siteId, clock);
+    this.pendingMigrations = new PendingMigrations(this);
   }
 
   /** Creates the internal tables of a replica at version 0. */
@@ -87,14 +82,7 @@ public final class ReplicaSchema {
   /** Stores the next migration without applying it. A known migration is ignored. */
   public void addMigration(Migration migration) {
     if (!store.findHash(migration.getVersion()).equals(Optional.of(migration.getHash()))) {
-      callWithDurability(
-          false,
-          () ->
-              database.callInTransaction(
-                  () -> {
-                    store.addMigration(migration);
-                    return true;
-                  }));
+      store.runWithoutFsync(() -> database.runInTransaction(() -> store.addMigration(migration)));
     }
   }
 
@@ -105,13 +93,7 @@ public final class ReplicaSchema {
    */
   public int applyPendingMigrations() {
     int startVersion = getVersion();
-    boolean isProgressing = isRetryDue();
-    while (isProgressing) {
-      List<Migration> group = findNextGroup();
-      isProgressing =
-          !group.isEmpty()
-              && (tryMigrations(group) || (group.size() > 1 && tryEachMigration(group)));
-    }
+    pendingMigrations.applyAll();
     if (needsTriggerReordering()) {
       database.runInTransaction(this::reorderTriggers);
     }
@@ -149,7 +131,7 @@ public final class ReplicaSchema {
 
   /** Returns why the next migration failed, with the remedy, while it is still due. */
   public Optional<String> getMigrationFailure() {
-    return findNextMigration().flatMap(migration -> readFailure());
+    return pendingMigrations.findFailure();
   }
 
   /** Returns the schema changes made outside migrations. While there are any, nothing may merge. */
@@ -189,6 +171,10 @@ public final class ReplicaSchema {
     return store;
   }
 
+  PendingMigrations getPendingMigrations() {
+    return pendingMigrations;
+  }
+
   MigrationRunner getRunner() {
     return runner;
   }
@@ -197,7 +183,7 @@ public final class ReplicaSchema {
   SchemaInspection inspectSchema() {
     return database.callInSnapshot(
         () -> {
-          long schemaCookie = readSchemaCookie();
+          long schemaCookie = SchemaObject.readSchemaCookie(database);
           if (inspection == null || inspectedSchemaCookie != schemaCookie) {
             inspection = new SchemaInspection(database, getCatalog());
             inspectedSchemaCookie = schemaCookie;
@@ -211,116 +197,6 @@ public final class ReplicaSchema {
     inspection = null;
   }
 
-  /** Applies the next {@code migrations} in the caller's transaction. */
-  void runMigrations(List<Migration> migrations, List<DataStatement> dataStatements) {
-    Catalog previous = getCatalog();
-    if (previous.getVersion() > 0 && !findDrift().isEmpty()) {
-      throw new SynclineException(
-          "the schema was changed outside a migration: " + findDrift().get(0));
-    }
-    runner.runMigrations(previous, migrations, dataStatements);
-    migrations.forEach(migration -> store.markApplied(migration.getVersion()));
-    database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
-  }
-
-  private Optional<Migration> findNextMigration() {
-    int nextVersion = getVersion() + 1;
-    return nextVersion > getPin().orElse(nextVersion)
-        ? Optional.empty()
-        : store.findMigration(nextVersion);
-  }
-
-  /**
-   * Migrations share a transaction, and so the cost of reinstalling capture, unless one has data.
-   */
-  private List<Migration> findNextGroup() {
-    List<Migration> group = new ArrayList<>();
-    int lastVersion = Math.min(getLatestVersion(), getPin().orElse(Integer.MAX_VALUE));
-    for (int version = getVersion() + 1; version <= lastVersion; version++) {
-      Migration migration = store.findMigration(version).orElseThrow();
-      if (!store.readStagedStatements(migration).isEmpty()) {
-        return group.isEmpty() ? List.of(migration) : group;
-      }
-      group.add(migration);
-    }
-    return group;
-  }
-
-  private boolean tryEachMigration(List<Migration> migrations) {
-    return migrations.stream().allMatch(migration -> tryMigrations(List.of(migration)));
-  }
-
-  private boolean tryMigrations(List<Migration> group) {
-    List<DataStatement> dataStatements = store.readStagedStatements(group.get(0));
-    boolean hasData = !dataStatements.isEmpty();
-    long startNanos = clock.getMonotonicNanos();
-    try {
-      return callWithDurability(
-          hasData,
-          () ->
-              runner.callInTransaction(
-                  hasData,
-                  () -> {
-                    // Another process may have migrated, or set a pin, before this one had the
-                    // lock.
-                    List<Migration> nextGroup = findNextGroup();
-                    if (nextGroup.containsAll(group) && nextGroup.get(0).equals(group.get(0))) {
-                      runMigrations(group, dataStatements);
-                    }
-                    return true;
-                  }));
-    } catch (SynclineException e) {
-      if (e instanceof StorageException storageError && storageError.isBusy()) {
-        throw e;
-      }
-      long endNanos = clock.getMonotonicNanos();
-      retryTimeNanos = endNanos + RETRY_DELAY_FACTOR * (endNanos - startNanos);
-      failedSchemaCookie = readSchemaCookie();
-      if (group.size() == 1) {
-        recordFailure(group.get(0), e);
-      }
-      return false;
-    }
-  }
-
-  /** A power loss may undo a commit that only stores or runs DDL: the site then repeats it. */
-  private boolean callWithDurability(boolean isDurable, BooleanSupplier work) {
-    if (isDurable || database.isInTransaction()) {
-      return work.getAsBoolean();
-    }
-    database.setDurable(false);
-    try {
-      return work.getAsBoolean();
-    } finally {
-      database.setDurable(true);
-    }
-  }
-
-  private boolean isRetryDue() {
-    return failedSchemaCookie != readSchemaCookie()
-        || clock.getMonotonicNanos() - retryTimeNanos >= 0;
-  }
-
-  private void recordFailure(Migration migration, SynclineException error) {
-    String cause =
-        error instanceof StorageException storageError && storageError.isStatementError()
-            ? Findings.describeError(storageError)
-            : error.getMessage();
-    String failure =
-        "migration %s failed on this site: %s. Correct or drop the object that causes this; the"
-                .formatted(migration, cause)
-            + " next sync tries again";
-    if (!readFailure().equals(Optional.of(failure))) {
-      database.execute("UPDATE _syncline_schema_state SET migration_failure = ?", failure);
-    }
-  }
-
-  private Optional<String> readFailure() {
-    return database.queryFirst(
-        "SELECT migration_failure FROM _syncline_schema_state WHERE migration_failure IS NOT NULL",
-        row -> row.getString(0));
-  }
-
   private boolean needsTriggerReordering() {
     SchemaInspection current = inspectSchema();
     return current.hasTriggerAheadOfCapture() && current.getDrift().isEmpty();
@@ -331,9 +207,5 @@ public final class ReplicaSchema {
       runner.reconcileOutbox(getCatalog());
       runner.reinstallCapture(getCatalog());
     }
-  }
-
-  private long readSchemaCookie() {
-    return database.queryLong("PRAGMA schema_version");
   }
 }

@@ -133,15 +133,15 @@ final class RowRecovery {
             ? empty
             : referenceRows.loadValues(
                 key, ClockCursor.findClock(referenceDatabase, referenceTable, key));
-    RowState expected =
-        Objects.requireNonNullElse(ClockCursor.findClock(database, table, key), empty)
-            .join(unsealedRows.getOrDefault(key, empty));
+    RowState clock = Objects.requireNonNullElse(ClockCursor.findClock(database, table, key), empty);
+    RowState expected = clock.join(unsealedRows.getOrDefault(key, empty));
     List<Value> values = rows.findValues(key);
-    if (reference.withCells(List.of()).getMaxClock() > expected.getMaxClock()) {
-      keepIfPresent(key, values); // A later INSERT or DELETE replaces the whole row.
+    if (expected.equals(empty) && reference.withCells(List.of()).getMaxClock() > 0) {
+      keepIfPresent(
+          key, values); // An INSERT or DELETE that has not arrived replaces the whole row.
       return;
     }
-    if (expected.insertTime() == null && isAdopted(expected, reference, values != null)) {
+    if (expected.insertTime() == null && isAdopted(clock, reference)) {
       expected = expected.withInsertTime(Timestamp.ZERO);
     }
     if (values == null) {
@@ -153,12 +153,11 @@ final class RowRecovery {
     }
   }
 
-  /** Once the reference has replaced an adopted row, only the site's own state can tell. */
-  private static boolean isAdopted(RowState expected, RowState reference, boolean isPresent) {
+  /** A row without an INSERT is adopted if it was in the table when an UPDATE reached it. */
+  private boolean isAdopted(RowState clock, RowState reference) {
     return Timestamp.ZERO.equals(reference.insertTime())
-        || (isPresent
-            && !expected.cells().isEmpty()
-            && reference.withCells(List.of()).getMaxClock() > 0);
+        || unsealedRows.containsKey(clock.key())
+        || clock.cells().stream().anyMatch(cell -> cell.value() == null);
   }
 
   private void recoverAbsentRow(RowState expected, RowState reference) {
@@ -220,7 +219,10 @@ final class RowRecovery {
     Cell referenceCell =
         Objects.requireNonNullElse(
             reference.findCell(column.id()),
-            new Cell(column.id(), Timestamp.ZERO, column.defaultValue()));
+            new Cell(
+                column.id(),
+                Objects.requireNonNullElse(reference.deleteTime(), Timestamp.ZERO),
+                column.defaultValue()));
     int order =
         referenceCell.timestamp().compareTo(cell == null ? Timestamp.ZERO : cell.timestamp());
     return new ExpectedCell(order >= 0 ? referenceCell.value() : null, order > 0);
@@ -233,7 +235,10 @@ final class RowRecovery {
           "cannot restore %s.%s: the reference lacks a write that this site had; sync, then repair with a newer reference"
               .formatted(table.getName(), column.name()));
     }
-    return value;
+    // The reference has no value for a row that it has deleted; the merge deletes it here too.
+    return value.equals(Value.NULL) && column.isNotNull()
+        ? TableRestoration.createPlaceholder(column)
+        : value;
   }
 
   private List<Cell> createCells(List<Value> values) {

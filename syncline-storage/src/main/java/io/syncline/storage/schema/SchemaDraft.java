@@ -94,9 +94,9 @@ final class SchemaDraft {
 
   /** Runs a CREATE statement and returns the new object; IF NOT EXISTS can make it a no-op. */
   private Optional<SchemaObject> executeCreate(String type, SqlStatement statement) {
-    long schemaCookie = database.queryLong("PRAGMA schema_version");
+    long schemaCookie = SchemaObject.readSchemaCookie(database);
     database.executeScript(statement.getSql());
-    return database.queryLong("PRAGMA schema_version") == schemaCookie
+    return SchemaObject.readSchemaCookie(database) == schemaCookie
         ? Optional.empty()
         : SchemaObject.find(database, type, statement.getObjectName());
   }
@@ -156,8 +156,10 @@ final class SchemaDraft {
     }
     index.drop(database);
     Token indexKeyword = index.parseSql().getTokens().get(2);
-    createObject(
-        "index", SqlStatement.parse("CREATE " + index.sql().substring(indexKeyword.start())));
+    String plainSql = "CREATE " + index.sql().substring(indexKeyword.start());
+    database.executeScript(plainSql);
+    statements.add(plainSql);
+    findings.addChange("create unique " + index.getKey());
     uniqueIndexes.addIndex(index.name(), onConflict);
     findings.addNote(
         "UNIQUE %s on %s is enforced by triggers. OR IGNORE and OR REPLACE work;"

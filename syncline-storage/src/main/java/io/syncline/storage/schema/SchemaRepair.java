@@ -64,9 +64,9 @@ public final class SchemaRepair {
   private List<String> runRepair(ReferenceReplica reference, boolean canRecoverRows) {
     try (Database emptyCopy =
         MigrationPlanner.createEmptyCopy(schema.getMigrations().subList(0, schema.getVersion()))) {
-      return schema
+      schema
           .getRunner()
-          .callInTransaction(
+          .runInTransaction(
               false,
               () -> {
                 List<String> gapTables = findTablesNeedingReference();
@@ -78,8 +78,8 @@ public final class SchemaRepair {
                 if (!schema.findDrift().isEmpty()) {
                   repairObjects(emptyCopy, gapTables, reference);
                 }
-                return List.copyOf(report);
               });
+      return List.copyOf(report);
     } finally {
       schema.discardInspection();
     }

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.schema.TableInfo.ColumnInfo;
@@ -102,9 +103,10 @@ final class TableRestoration {
     List<String> sources = new ArrayList<>();
     for (Column column : table.getColumns()) {
       boolean isLost = lostColumns.contains(column);
-      if (!column.isDropped() && (!isLost || column.isNotNull())) {
+      if (!column.isDropped()
+          && (!isLost || (column.isNotNull() && column.defaultValue().equals(Value.NULL)))) {
         names.add(quoteIdentifier(column.name()));
-        sources.add(isLost ? createPlaceholder(column) : quoteIdentifier(column.name()));
+        sources.add(isLost ? createPlaceholder(column).toString() : quoteIdentifier(column.name()));
       }
     }
     try {
@@ -126,12 +128,12 @@ final class TableRestoration {
     }
   }
 
-  /** Returns a value for a NOT NULL column until the reference supplies the real one. */
-  private static String createPlaceholder(Column column) {
+  /** Returns a value for a NOT NULL column until the reference or a merge supplies the real one. */
+  static Value createPlaceholder(Column column) {
     return switch (column.affinity()) {
-      case TEXT -> "''";
-      case BLOB -> "x''";
-      default -> "0";
+      case TEXT -> Value.ofText("");
+      case BLOB -> Value.ofBlob(new byte[0]);
+      default -> Value.ofInteger(0);
     };
   }
 

@@ -43,6 +43,7 @@ class AdoptionTest {
         "CREATE TABLE t(id INTEGER PRIMARY KEY, u TEXT UNIQUE, v)",
         "CREATE TABLE t(id INTEGER NOT NULL UNIQUE, u, v, PRIMARY KEY(id DESC), UNIQUE(u))",
         "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, u UNIQUE, v UNIQUE -- last\n)",
+        "PRAGMA auto_vacuum = FULL; VACUUM; CREATE TABLE t(id INTEGER PRIMARY KEY, u UNIQUE, v)",
         "CREATE TABLE t(id INTEGER PRIMARY KEY DESC, u UNIQUE, v)",
         "CREATE TABLE t(id, u UNIQUE, v UNIQUE, UNIQUE(v, u DESC) PRIMARY KEY(id) UNIQUE(u))",
         "CREATE TABLE t(id UNIQUE PRIMARY KEY, u COLLATE nocase CONSTRAINT named UNIQUE, v)",
@@ -119,6 +120,13 @@ class AdoptionTest {
       site.workflow.planDirectory(directory).forEach(site::publishPlan);
       assertThat(site.schema.getVersion()).isEqualTo(4);
     }
+  }
+
+  @Test
+  void refusesExistingReplica() {
+    adoptFile(createSource("CREATE TABLE t(id TEXT PRIMARY KEY)"), 1).close();
+    assertThatThrownBy(() -> Adoption.findObstacles(directory.resolve("data.db")))
+        .hasMessageContaining("already a Syncline replica");
   }
 
   @Test

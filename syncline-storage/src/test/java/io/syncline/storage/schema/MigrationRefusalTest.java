@@ -143,6 +143,12 @@ class MigrationRefusalTest {
   }
 
   @Test
+  void refusesNonBreakingSpaceThatWouldJoinNameAndType() {
+    assertThatThrownBy(() -> planSql("ALTER TABLE job ADD mail" + (char) 0xA0 + "TEXT"))
+        .hasMessageContaining("non-breaking");
+  }
+
+  @Test
   void reportsEveryObstacleWithItsLine() {
     assertThatThrownBy(
             () -> planSql("-- note\nCREATE TABLE t(a);\n\nALTER TABLE job ADD c NOT NULL"))

@@ -68,7 +68,7 @@ class SchemaRepairTest {
     return TestSite.queryRows(replica.getDatabase(), sql);
   }
 
-  private void dropCaptureTriggers() {
+  static void dropCaptureTriggers(Replica device) {
     SchemaObject.readAll(device.getDatabase()).stream()
         .filter(object -> object.isTrigger() && SchemaBaseline.isCaptureObject(object.getKey()))
         .forEach(trigger -> trigger.drop(device.getDatabase()));
@@ -87,7 +87,7 @@ class SchemaRepairTest {
     return report;
   }
 
-  private static void sendEdits(Replica source, Replica target) {
+  static void sendEdits(Replica source, Replica target) {
     source.seal();
     target.merge(source.getSealedBatches().listBatches(0, 100), Map.of());
     target.replay();
@@ -174,7 +174,7 @@ class SchemaRepairTest {
     executeSql(
         device,
         "UPDATE job SET state = 'captured' WHERE id = 3; INSERT INTO job VALUES (7, 'new', 7)");
-    dropCaptureTriggers();
+    dropCaptureTriggers(device);
     executeSql(
         device,
         """
@@ -220,6 +220,16 @@ class SchemaRepairTest {
   }
 
   @Test
+  void restoresDroppedTableWhoseRowsAnotherSiteHasChanged() {
+    executeSql(device, "DROP TABLE job");
+    executeSql(
+        depot,
+        "DELETE FROM job WHERE id IN (1, 4, 5); UPDATE job SET hours = 9 WHERE id = 2; INSERT INTO job VALUES (6, 'new', 6)");
+    repairDevice(writeReference());
+    assertConvergedOn("2,'new',9", "3,'new',3", "6,'new',6");
+  }
+
+  @Test
   void changesNothingWhenReferenceCannotRestoreDroppedData() {
     Path oldReference = writeReference();
     executeSql(device, "UPDATE job SET state = 'sealed' WHERE id = 1");
@@ -232,7 +242,7 @@ class SchemaRepairTest {
 
   @Test
   void recordsEveryRowWhenNoReferenceExists() {
-    dropCaptureTriggers();
+    dropCaptureTriggers(device);
     executeSql(
         device, "UPDATE job SET state = 'missed' WHERE id = 1; DELETE FROM job WHERE id = 5");
     new SchemaRepair(device.getSchema()).repairFromLocalRows();

@@ -1,0 +1,140 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Applies a replica's known migrations up to its pin, and records why one fails. */
+final class PendingMigrations {
+  /** A failing migration holds the write lock for at most about a tenth of the time. */
+  private static final int RETRY_DELAY_FACTOR = 10;
+
+  private final ReplicaSchema schema;
+  private final Database database;
+  private final MigrationStore store;
+  private final MigrationRunner runner;
+  private final Clock clock;
+  private long failedSchemaCookie = -1;
+  private long retryTimeNanos;
+
+  PendingMigrations(ReplicaSchema schema) {
+    this.schema = schema;
+    database = schema.getDatabase();
+    store = schema.getStore();
+    runner = schema.getRunner();
+    clock = schema.getClock();
+  }
+
+  void applyAll() {
+    boolean isProgressing = isRetryDue();
+    while (isProgressing) {
+      List<Migration> group = findNextGroup();
+      isProgressing = !group.isEmpty() && (tryGroup(group) || (group.size() > 1 && tryEach(group)));
+    }
+  }
+
+  /** Returns the recorded failure, unless a pin now excludes that migration. */
+  Optional<String> findFailure() {
+    return schema.getVersion() < getTargetVersion() ? readFailure() : Optional.empty();
+  }
+
+  /** Applies the next {@code migrations} in the caller's transaction. */
+  void runMigrations(List<Migration> migrations, List<DataStatement> dataStatements) {
+    Catalog previous = schema.getCatalog();
+    List<Obstacle> drift = previous.getVersion() == 0 ? List.of() : schema.findDrift();
+    if (!drift.isEmpty()) {
+      throw new SynclineException("the schema has drifted (" + drift.get(0) + ")");
+    }
+    runner.runMigrations(previous, migrations, dataStatements);
+    migrations.forEach(migration -> store.markApplied(migration.getVersion()));
+    database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
+  }
+
+  private int getTargetVersion() {
+    return Math.min(schema.getLatestVersion(), schema.getPin().orElse(Integer.MAX_VALUE));
+  }
+
+  /** Migrations share a transaction, and the cost of reinstalling capture, unless one has data. */
+  private List<Migration> findNextGroup() {
+    List<Migration> group = new ArrayList<>();
+    int targetVersion = getTargetVersion();
+    for (int version = schema.getVersion() + 1; version <= targetVersion; version++) {
+      Migration migration = store.findMigration(version).orElseThrow();
+      if (!store.readStagedStatements(migration).isEmpty()) {
+        return group.isEmpty() ? List.of(migration) : group;
+      }
+      group.add(migration);
+    }
+    return group;
+  }
+
+  private boolean tryEach(List<Migration> migrations) {
+    return migrations.stream().allMatch(migration -> tryGroup(List.of(migration)));
+  }
+
+  private boolean tryGroup(List<Migration> group) {
+    List<DataStatement> dataStatements = store.readStagedStatements(group.get(0));
+    long startNanos = clock.getMonotonicNanos();
+    try {
+      if (dataStatements.isEmpty()) {
+        store.runWithoutFsync(
+            () -> runner.runInTransaction(false, () -> runIfNext(group, dataStatements)));
+      } else {
+        runner.runInTransaction(true, () -> runIfNext(group, dataStatements));
+      }
+      return true;
+    } catch (SynclineException e) {
+      if (e instanceof StorageException storageError && storageError.isBusy()) {
+        throw e;
+      }
+      long endNanos = clock.getMonotonicNanos();
+      retryTimeNanos = endNanos + RETRY_DELAY_FACTOR * (endNanos - startNanos);
+      failedSchemaCookie = SchemaObject.readSchemaCookie(database);
+      if (group.size() == 1) {
+        recordFailure(group.get(0), e);
+      }
+      return false;
+    }
+  }
+
+  /** Another process may have migrated, or set a pin, before this one had the lock. */
+  private void runIfNext(List<Migration> group, List<DataStatement> dataStatements) {
+    int firstVersion = group.get(0).getVersion();
+    if (firstVersion == schema.getVersion() + 1
+        && firstVersion + group.size() - 1 <= getTargetVersion()) {
+      runMigrations(group, dataStatements);
+    }
+  }
+
+  private boolean isRetryDue() {
+    return failedSchemaCookie != SchemaObject.readSchemaCookie(database)
+        || clock.getMonotonicNanos() - retryTimeNanos >= 0;
+  }
+
+  private void recordFailure(Migration migration, SynclineException error) {
+    String cause =
+        error instanceof StorageException storageError && storageError.isStatementError()
+            ? Findings.describeError(storageError)
+            : error.getMessage();
+    String failure =
+        "migration %s failed on this site: %s. Correct or drop the object that causes this; the"
+                .formatted(migration, cause)
+            + " next sync tries again";
+    if (!readFailure().equals(Optional.of(failure))) {
+      database.execute("UPDATE _syncline_schema_state SET migration_failure = ?", failure);
+    }
+  }
+
+  private Optional<String> readFailure() {
+    return database.queryFirst(
+        "SELECT migration_failure FROM _syncline_schema_state WHERE migration_failure IS NOT NULL",
+        row -> row.getString(0));
+  }
+}
