@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ControlChannel implements Connection, ConnectionHandler {
   private static final long INCOMING_IDLE_TIMEOUT_MILLIS = 120_000;
   private static final long OUTGOING_IDLE_TIMEOUT_MILLIS = 20_000;
+  private static final int MAX_REFUSAL_LENGTH = 1000;
 
   private final ControlService service;
   private final RecordExchange exchange;
@@ -113,9 +114,7 @@ final class ControlChannel implements Connection, ConnectionHandler {
   void abortChannel(RuntimeException cause) {
     if (!isClosing) {
       sendControlFrame(ControlFrame.newBuilder().setRefusal(String.valueOf(cause.getMessage())));
-      if (handler == null && handlerFactory != null) {
-        service.logFailure("serve " + getRemoteAddress(), cause);
-      }
+
       closeWithFailure(cause);
     }
   }
@@ -319,7 +318,11 @@ final class ControlChannel implements Connection, ConnectionHandler {
   }
 
   private void onRefusal(String reason) {
-    closeWithFailure(createRefusal(getRemoteAddress() + " refused the connection: " + reason));
+    String printable =
+        reason
+            .substring(0, Math.min(reason.length(), MAX_REFUSAL_LENGTH))
+            .replaceAll("\\p{Cc}", " ");
+    closeWithFailure(createRefusal(getRemoteAddress() + " refused the connection: " + printable));
   }
 
   private void closeWithFailure(RuntimeException cause) {
@@ -338,6 +341,8 @@ final class ControlChannel implements Connection, ConnectionHandler {
     try {
       if (handler != null) {
         handler.onClose(failure);
+      } else if (handlerFactory != null && !TransportException.isUnreachable(cause)) {
+        service.logFailure("serve " + getPeer(), cause);
       }
     } finally {
       exchange.failWaiters(cause);

@@ -4,9 +4,12 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.syncline.core.SynclineException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -45,6 +48,23 @@ public final class DurableFiles {
       }
     } catch (IOException e) {
       throw FileFailures.describeFailure("write", file, e);
+    }
+  }
+
+  /** Refuses to let a command replace a file with content, unless it starts with {@code magic}. */
+  public static void checkReplaceable(Path file, String magic) {
+    if (!Files.isRegularFile(file)) {
+      return;
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      String start = new String(input.readNBytes(magic.length()), StandardCharsets.ISO_8859_1);
+      if (!start.isEmpty() && !start.equals(magic)) {
+        throw new SynclineException(
+            "%s exists and is not a %s file; choose another path or delete it"
+                .formatted(file, magic.strip()));
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("read", file, e);
     }
   }
 

@@ -23,6 +23,10 @@ public final class TransportException extends SynclineException {
     this.reason = reason;
   }
 
+  public static boolean isUnreachable(Throwable failure) {
+    return failure instanceof TransportException cause && cause.reason == Reason.UNREACHABLE;
+  }
+
   public Reason getReason() {
     return reason;
   }

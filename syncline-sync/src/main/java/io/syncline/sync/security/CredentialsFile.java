@@ -72,6 +72,7 @@ public record CredentialsFile(
 
   /** Writes the file durably and atomically, readable by its owner only. */
   public void write(Path file) {
+    DurableFiles.checkReplaceable(file, MAGIC);
     byte[] message = toProto().toByteArray();
     ByteBuffer body = ByteBuffer.allocate(Integer.BYTES + message.length);
     body.putInt(computeChecksum(ByteBuffer.wrap(message))).put(message);

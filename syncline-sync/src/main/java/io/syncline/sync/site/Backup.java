@@ -28,7 +28,7 @@ public final class Backup {
   public static void create(Site site, Path file) {
     SiteLayout layout = site.getLayout();
     site.openReplica().close(); // A backup without data.db must not look like a success.
-    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site, file)) {
+    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       ArchiveWriter.writeArchive(
           file,
           ArchiveKind.BACKUP,

@@ -1,29 +1,32 @@
 package io.syncline.sync.site;
 
-import io.syncline.core.SynclineException;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A private directory for one export's copies of the databases, on the site's own disk. */
 record ScratchDirectory(Path path) implements AutoCloseable {
-  private static final String PREFIX = "export-";
+  /** The number is the id of the process that uses the directory. */
+  private static final Pattern NAME = Pattern.compile("export-([0-9]{1,18})-.*");
 
-  /** Refuses an {@code outputFile} that would replace one of the site's own files. */
-  static ScratchDirectory createForExport(Site site, Path outputFile) {
-    SiteLayout layout = site.getLayout();
+  /** Also deletes what killed exports have left. */
+  static ScratchDirectory createForExport(Site site) {
+    Path parent = site.getSnapshotDirectory();
     try {
-      if (Files.exists(outputFile)
-          && Files.isSameFile(DurableFiles.getParentDirectory(outputFile), layout.directory())) {
-        throw new SynclineException(
-            outputFile + " is a file of the site; choose a path outside " + layout.directory());
+      for (Path entry : DurableFiles.listDirectory(Files.createDirectories(parent))) {
+        Matcher name = NAME.matcher(entry.getFileName().toString());
+        if (name.matches() && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()) {
+          DurableFiles.deleteRecursively(entry);
+        }
       }
-      Files.createDirectories(layout.getSnapshotDirectory());
-      return new ScratchDirectory(Files.createTempDirectory(layout.getSnapshotDirectory(), PREFIX));
+      String prefix = "export-" + ProcessHandle.current().pid() + "-";
+      return new ScratchDirectory(Files.createTempDirectory(parent, prefix));
     } catch (IOException e) {
-      throw FileFailures.describeFailure("create", layout.getSnapshotDirectory(), e);
+      throw FileFailures.describeFailure("create", parent, e);
     }
   }
 

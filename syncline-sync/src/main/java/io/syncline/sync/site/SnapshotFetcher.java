@@ -87,7 +87,7 @@ final class SnapshotFetcher {
             .collect(Collectors.joining("; "));
     return new TransportException(
         Reason.UNREACHABLE,
-        "no depot is reachable (%s); start one with 'syncline serve' and join again"
+        "no depot is reachable (%s); start one with 'syncline serve' and try again"
             .formatted(failures.isEmpty() ? "the credentials name none" : details));
   }
 }

@@ -4,9 +4,11 @@ import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 
 /** A snapshot with the fleet's control records and no private key, for joining without a depot. */
 public final class SnapshotFile {
@@ -18,7 +20,7 @@ public final class SnapshotFile {
 
   /** Exports a snapshot of a depot, which may be running. Blocks. */
   public static void export(Site site, Path file) {
-    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site, file)) {
+    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
       ArchiveWriter.writeArchive(
           file,
@@ -30,6 +32,15 @@ public final class SnapshotFile {
             writer.addFile(DATABASE_ENTRY, snapshot);
           });
     }
+  }
+
+  /** Downloads a snapshot from the first depot that serves one. Callable from any thread. */
+  public static CompletableFuture<Path> downloadSnapshot(
+      Environment environment, Site site, TransferProgress progress) {
+    SnapshotFetcher fetcher =
+        new SnapshotFetcher(
+            environment, site.getControlStore(), site.getSnapshotDownloadFile(), progress);
+    return environment.getEventLoop().startOperation(fetcher::fetchSnapshot);
   }
 
   /** Stores the file's records in {@code store} and writes its database to {@code target}. */

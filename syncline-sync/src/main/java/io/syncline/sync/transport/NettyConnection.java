@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** One TLS connection, from the attempt to the close. Confined to its event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
@@ -210,8 +209,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     if (target != null) {
       eventLoop.execute(() -> target.onClose(failure));
     } else if (failure != null && byteCounter.getReceivedByteCount() > 0) {
-      LoggerFactory.getLogger(NettyConnection.class)
-          .warn("rejected a connection: {}", failure.getMessage());
+      RejectionLog.logRejection(failure);
     }
   }
 }

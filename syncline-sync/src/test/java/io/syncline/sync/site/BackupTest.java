@@ -64,9 +64,9 @@ class BackupTest extends ControlFleetFixture {
   }
 
   @Test
-  void refusesToOverwriteOwnDatabase() {
+  void refusesToReplaceFileThatIsNoBackup() {
     assertThatThrownBy(() -> fleet.createBackup(headquarters, "hq/data.db"))
-        .hasMessageContaining("is a file of the site");
+        .hasMessageContaining("is not a syncline-backup file");
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
-import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.security.CredentialsFile;
@@ -141,11 +140,9 @@ class JoinTest extends ControlFleetFixture {
     ControlNode depot = fleet.addVoter("depot");
     Files.delete(depot.site.getDatabaseFile());
     assertThatThrownBy(depot.site::openReplica).hasMessageContaining("is missing");
-    Connection connection = depot.connectTo(headquarters);
-    Path file = depot.site.getSnapshotDownloadFile();
     depot.site.installSnapshot(
-        depot.runOperation(
-            () -> depot.getService().downloadSnapshot(connection, file, TransferProgress.NONE)));
+        ControlFleet.awaitResult(
+            SnapshotFile.downloadSnapshot(depot.environment, depot.site, TransferProgress.NONE)));
     assertThat(depot.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
   }
 

@@ -87,7 +87,7 @@ class SiteTest extends ControlFleetFixture {
   @Test
   @DisabledOnOs(OS.WINDOWS)
   void keepsFilesWithPrivateKeysOwnerOnly() throws IOException {
-    Path credentialsFile = Files.writeString(root.resolve("laptop.credentials"), "replaced");
+    Path credentialsFile = Files.writeString(root.resolve("laptop.credentials"), "");
     fleet.enrollSite("laptop", Role.DEVICE).write(credentialsFile);
     Path backupFile = fleet.createBackup(headquarters, "hq.backup");
     for (Path file : List.of(root.resolve("hq/identity"), credentialsFile, backupFile)) {

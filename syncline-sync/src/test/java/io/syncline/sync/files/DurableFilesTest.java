@@ -1,0 +1,45 @@
+package io.syncline.sync.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.AclEntry;
+import java.nio.file.attribute.AclFileAttributeView;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DurableFilesTest {
+  @TempDir Path root;
+
+  @Test
+  void grantsAccessToOwnerOnlyOnFileSystemWithAccessControlLists() throws IOException {
+    Configuration windows =
+        Configuration.windows().toBuilder().setAttributeViews("basic", "owner", "acl").build();
+    try (FileSystem fileSystem = Jimfs.newFileSystem(windows)) {
+      Path file = Files.createDirectory(fileSystem.getPath("C:\\site")).resolve("identity");
+      DurableFiles.writePrivateFile(file, output -> output.write(1));
+      AclFileAttributeView view = Files.getFileAttributeView(file, AclFileAttributeView.class);
+      assertThat(view.getAcl()).extracting(AclEntry::principal).containsExactly(view.getOwner());
+    }
+  }
+
+  @Test
+  void keepsOldContentAndNoTemporaryFileAfterFailedWrite() throws IOException {
+    Path file = Files.writeString(root.resolve("file"), "old");
+    DurableFiles.ContentWriter failingWriter =
+        output -> {
+          output.write(1);
+          throw new IOException("No space left on device");
+        };
+    assertThatThrownBy(() -> DurableFiles.writePrivateFile(file, failingWriter))
+        .hasMessage("cannot write " + file + ": No space left on device");
+    assertThat(file).hasContent("old");
+    assertThat(DurableFiles.listDirectory(root)).containsExactly(file);
+  }
+}
