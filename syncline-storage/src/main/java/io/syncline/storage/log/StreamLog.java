@@ -126,8 +126,7 @@ public final class StreamLog implements AutoCloseable {
   }
 
   /**
-   * Moves a stream's floor and head to {@code offset}, for a site whose {@code data.db} has exactly
-   * or at least the entries before it. Records after it are kept, and count again once they adjoin.
+   * Moves a stream's floor and head to {@code offset}, for a site whose {@code data.db} has the entries before it. Records after it are kept, and count again once they adjoin.
    */
   public void restartStream(long streamId, long offset) {
     database.runInTransaction(
@@ -180,6 +179,37 @@ public final class StreamLog implements AutoCloseable {
         });
   }
 
+  /**
+   * Moves a stream's head to at least {@code offset}, for a site whose {@code data.db} has the entries
+   * before it. The floor rises only as far as records are missing.
+   */
+  public void skipStream(long streamId, long offset) {
+    database.runInTransaction(
+        () -> {
+          long headOffset = getHeadOffset(streamId);
+          long floorOffset = offset;
+          while (floorOffset > headOffset) {
+            long startOffset = getReader().findRecordStart(streamId, floorOffset - 1);
+            if (startOffset >= floorOffset) {
+              restartStream(streamId, floorOffset);
+              return;
+            }
+            floorOffset = startOffset;
+          }
+        });
+  }
+
+  /** Stores a range that need not adjoin the head. It counts once it does. */
+  void addDetachedRange(Range range) {
+    long streamId = range.streamId();
+    if (range.getEndOffset() > getHeadOffset(streamId)) {
+      long startByte = database.queryLong("SELECT end_byte FROM stream_range WHERE stream_id = ? ORDER BY end_offset DESC LIMIT 1", streamId);
+      insertRecord(range, startByte);
+      database.execute("INSERT OR IGNORE INTO stream(stream_id, head_offset, batch_end_offset) VALUES(?, 0, 0)", streamId);
+      linkLaterRecords(streamId);
+    }
+  }
+
   /** Returns when this depot's clock last agreed with its peers, or 0. */
   public long getClockAgreementMillis() {
     return database.queryLong("SELECT epoch_millis FROM clock_agreement");
@@ -206,9 +236,8 @@ public final class StreamLog implements AutoCloseable {
     return suffix;
   }
 
-  private void insertRange(Range range, long startByte) {
+  private void insertRecord(Range range, long startByte) {
     long streamId = range.streamId();
-    long endByte = startByte + range.countBytes();
     database.execute(
         "DELETE FROM stream_range WHERE stream_id = ? AND end_offset > ? AND end_offset <= ?",
         streamId,
@@ -219,19 +248,16 @@ public final class StreamLog implements AutoCloseable {
         streamId,
         range.startOffset(),
         range.getEndOffset(),
-        startByte,
-        endByte,
-        clock.getEpochMillis(),
-        RangeRecord.encodeRange(range));
+        startByte, startByte + range.countBytes(), clock.getEpochMillis(), RangeRecord.encodeRange(range));
+  }
+
+  private void insertRange(Range range, long startByte) {
+    insertRecord(range, startByte);
     database.execute(
         """
         INSERT INTO stream VALUES(?1, 0, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET head_offset = ?2,
           batch_end_offset = max(batch_end_offset, ?3), head_hash = ?4, head_byte = ?5""",
-        streamId,
-        range.getEndOffset(),
-        range.findLastBatchEnd(),
-        range.endHash(),
-        endByte);
+        range.streamId(), range.getEndOffset(), range.findLastBatchEnd(), range.endHash(), startByte + range.countBytes());
   }
 
   /** Moves the head over the adjoining records that a repair has left beyond it. */

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.sync.protocol.ClockComparison;
@@ -57,11 +58,16 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final DepotStatistics statistics;
   private final StatusSchedule statusSchedule;
   private final SnapshotServer snapshotServer;
-  private final StorageWorker<Replica> digestWorker;
+  
+/** Reads the whole replica, for digests and snapshots, without delaying merges. */
+private final StorageWorker<Replica> fullReader;
+
+
   private final List<Link> links = new ArrayList<>();
   private final Set<DeviceSession> devices = new LinkedHashSet<>();
   private final List<CompletableFuture<Boolean>> readyWaiters = new ArrayList<>();
-  private final List<PeriodicTask> periodicTasks = new ArrayList<>();
+  private final List<CompletableFuture<Boolean>> verdictWaiters = new ArrayList<>();
+private final List<PeriodicTask> periodicTasks = new ArrayList<>();
   private final Throttle statsPublisher;
   private volatile DepotStats stats;
   private @Nullable CompactVector replicatedVector;
@@ -83,21 +89,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
     retention = new Retention(services, gossip, this::handleRaisedFloor);
     statistics = new DepotStatistics(services);
     statusSchedule = new StatusSchedule(services);
-    snapshotServer =
-        new SnapshotServer(
-            services.getEnvironment(),
-            site.getSnapshotDirectory(),
-            file ->
-                services
-                    .getEnvironment()
-                    .createWorker("snapshot")
-                    .submitAction(
-                        () -> {
-                          try (Replica replica = site.openReplica()) {
-                            replica.writeSnapshot(file);
-                          }
-                        }));
-    digestWorker = services.createReplicaWorker("digest");
+    fullReader = services.createReplicaWorker("full-read");
+snapshotServer = new SnapshotServer(services.getEnvironment(), site.getSnapshotDirectory(), new SnapshotBuilder(this, services, fullReader)::writeSnapshot);
     statsPublisher =
         new Throttle(
             services.getEnvironment().getEventLoop(),
@@ -128,14 +121,15 @@ final class Depot implements Gossip.Host, LogService.Listener {
     periodicTasks.add(
         new PeriodicTask(
             eventLoop, services.getSettings().localPollMillis(), localWriter::pushNewEdits));
-    applyControlRecords();
+gossip.start();
+applyControlRecords();
   }
 
   CompletableFuture<Void> stop() {
     isRunning = false;
     periodicTasks.forEach(PeriodicTask::cancel);
     closeLinks();
-    return CompletableFuture.allOf(localWriter.close(), digestWorker.close(), services.close());
+    return CompletableFuture.allOf(localWriter.close(), fullReader.close(), services.close());
   }
 
   ConnectionHandler acceptConnection() {
@@ -176,7 +170,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
       return "the depot's clock is %s most other depots; correct it"
           .formatted(ClockComparison.describeOffset(majority.offsetMillis()));
     }
-    return isCaughtUp ? null : "the depot is catching up with its peers";
+    return isServing() ? null : "the depot is catching up with its peers";
   }
 
   /** Returns a failure that needs an operator, or null. */
@@ -197,8 +191,22 @@ final class Depot implements Gossip.Host, LogService.Listener {
     updateState();
   }
 
-  boolean isFull() {
-    return devices.size() >= services.getSettings().maxDeviceCount();
+  /** Completes once the depot has compared its clock with its peers, and fails if it is outvoted. */
+  CompletableFuture<Void> awaitClockVerdict() {
+    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+    verdictWaiters.add(verdict);
+    updateState();
+    return verdict.thenAccept(
+        unused -> {
+          if (clockMonitor.getMajority() != null) {
+            throw new SynclineException(Objects.requireNonNull(getUnavailableReason()));
+          }
+        });
+  }
+
+  /** Counts only rounds, so that watching devices cannot keep the others out. */
+boolean isFull() {
+return devices.stream().filter(DeviceSession::isInRound).count() >= services.getSettings().maxDeviceCount();
   }
 
   int countDevices() {
@@ -223,7 +231,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   }
 
   CompletableFuture<DigestReply> computeDigest() {
-    return digestWorker.submit(ReplicaDigests::computeDigest);
+    return fullReader.submit(ReplicaDigests::computeDigest);
   }
 
   /** Takes the peer's time minus the depot's. Only a verified depot blames the peer. */
@@ -261,7 +269,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
     isUpdating = true; // Closing a link calls this method again.
     try {
       judgeClock();
-      isCaughtUp |= gossip.isCaughtUp();
+      gapFiller.fillGaps();
+isCaughtUp |= gossip.isCaughtUp() || gapFiller.getProblem() != null;
     } finally {
       isUpdating = false;
     }
@@ -281,9 +290,9 @@ final class Depot implements Gossip.Host, LogService.Listener {
     devices.forEach(device -> device.forwardAdvances(intervals));
     services.getApplier().requestStep();
     statistics.invalidateLogSize();
-    if (!isCaughtUp) {
-      updateState();
-    }
+    if (!isServing()) {
+updateState();
+}
   }
 
   @Override
@@ -303,8 +312,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     updateState();
     links.removeIf(Link::isClosed);
     List.copyOf(links).forEach(link -> link.tick(MAX_SILENT_TICK_COUNT));
-    gossip.getDialer().tick();
-    gossip.getScheduler().tick();
+    gossip.tick();
     gapFiller.tick();
     localWriter.pushAllBatches();
     services.getApplier().requestStep();
@@ -315,13 +323,18 @@ final class Depot implements Gossip.Host, LogService.Listener {
     runInBackground(statusSchedule.pollStatus().thenCompose(this::publishOwnStatus));
   }
 
-  private void applyControlRecords() {
+  @Override
+public void applyControlRecords() {
     if (isRunning) {
       gossip.updatePeers();
       gossip.getDialer().dialNeighbours();
       services.getApplier().requestStep();
       updateState();
     }
+  }
+
+  private boolean isServing() {
+    return isCaughtUp && (gossip.isIsolated() || !gapFiller.isLogBehindReplica());
   }
 
   private void judgeClock() {
@@ -331,7 +344,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
       restartCatchUp();
     }
     clockMonitor.updateVerdict(
-        gossip.getPeerIds().isEmpty(), gossip.countConnectedDepots(), !gossip.isConnecting());
+        gossip.isOnlyDepot(), gossip.countConnectedDepots(), !gossip.isConnecting());
     ClockMonitor.Disagreement majority = clockMonitor.getMajority();
     if (majority != null
         && (recordedMajority == null
@@ -355,7 +368,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
   /** New handshakes replace everything that the peers believed about this depot. */
   private void restartCatchUp() {
     isCaughtUp = false;
-    localWriter.stop();
+gapFiller.expectGaps();
+localWriter.stop();
     closeLinks();
     gossip.getDialer().resetBackoff();
     gossip.getDialer().dialNeighbours();
@@ -367,19 +381,27 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   private void releaseReadyWaiters() {
     readyWaiters.removeIf(CompletableFuture::isDone);
-    if (isCaughtUp || clockMonitor.getMajority() != null) {
-      List<CompletableFuture<Boolean>> released = List.copyOf(readyWaiters);
-      readyWaiters.clear();
-      released.forEach(waiter -> waiter.complete(getUnavailableReason() == null));
+    if (isServing() || clockMonitor.getMajority() != null) {
+      releaseWaiters(readyWaiters);
     }
+    if (!gossip.isConnecting()) {
+      releaseWaiters(verdictWaiters);
+    }
+  }
+
+  private void releaseWaiters(List<CompletableFuture<Boolean>> waiters) {
+    List<CompletableFuture<Boolean>> released = List.copyOf(waiters);
+    waiters.clear();
+    released.forEach(waiter -> waiter.complete(getUnavailableReason() == null));
   }
 
   private void handleRaisedFloor() {
     snapshotServer.invalidateSnapshot();
     statistics.invalidateLogSize();
-  }
+updateState();
+}
 
-  private CompletableFuture<Void> publishOwnStatus(Optional<Status> status) {
+private CompletableFuture<Void> publishOwnStatus(Optional<Status> status) {
     return status.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : gossip.publishSiteRecord(

@@ -35,6 +35,7 @@ final class DeviceSession implements Link.Listener {
   private final Set<Long> relayedStreamIds = new HashSet<>();
   private boolean acceptsPushes;
   private boolean isWatching;
+private boolean isInRound = true;
 
   DeviceSession(Depot depot, NodeServices services, Link link) {
     this.depot = depot;
@@ -78,7 +79,12 @@ final class DeviceSession implements Link.Listener {
     return link;
   }
 
-  void forwardAdvances(List<Interval> advances) {
+  /** Returns false once a watching device has finished its first round. */
+boolean isInRound() {
+return isInRound;
+}
+
+void forwardAdvances(List<Interval> advances) {
     if (isWatching) {
       rangeSender.appendIntervals(advances);
     }
@@ -141,13 +147,13 @@ final class DeviceSession implements Link.Listener {
     link.send(Message.newBuilder().setWelcome(welcome));
   }
 
-  /** Whoever stole a revoked depot's key could sign ranges, so only depots pass those on. */
+  /** A revoked depot's ranges count too: a device may hold the last copy of a destroyed one's. */
   private boolean isRelayNeeded(Interval interval) {
     FleetView view = services.getControl().getView();
     int depotId = StreamIds.getDepotId(interval.streamId());
     return interval.endOffset() > depot.getGossip().getReachableOffset(interval.streamId())
         && view.findDepotKey(depotId).isPresent()
-        && !view.isRevoked(depotId);
+        ;
   }
 
   private void receivePush(Message message) {
@@ -178,6 +184,7 @@ final class DeviceSession implements Link.Listener {
     Report report = message.getReport();
     int siteId = link.getPeer().siteId();
     if (report.getIsRoundEnd()) {
+isInRound = false;
       depot.getStatistics().recordRound(siteId, report.getStatus().getDurationMillis());
     }
     link.processMessage(

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import java.util.LinkedHashSet;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchScheduler {
   private static final int MAX_STALLED_TICKS = 3;
+
+/** A stalled source that no other can replace is disconnected after this long. */
+private static final int MAX_SOLE_SOURCE_TICKS = 30;
 
   private final VersionVector heads;
   private final Collection<? extends Source> sources;
@@ -46,6 +50,9 @@ final class FetchScheduler {
 
     /** Requests intervals. An end of {@code Long.MAX_VALUE} includes future entries. */
     void fetchIntervals(List<Interval> intervals);
+
+/** Ends the link, because the source does not send what it announced. */
+void disconnect();
   }
 
   /** A stream's missing entries that every source with newer ones has truncated. */
@@ -77,14 +84,20 @@ final class FetchScheduler {
   /** Replaces the sources that have stalled. */
   void tick() {
     Map<Source, List<Interval>> requests = new LinkedHashMap<>();
+    Set<Source> failedSources = new LinkedHashSet<>();
     for (long streamId : List.copyOf(laggingStreamIds)) {
       Assignment assignment = assignments.get(streamId);
-      boolean isStalled =
-          assignment != null && assignment.countStalledTicks(streamId) >= MAX_STALLED_TICKS;
-      scheduleStream(
-          streamId, isStalled && assignment != null ? assignment.source : null, requests);
+      Source stalledSource = null;
+      if (assignment != null && assignment.countStalledTicks(streamId) >= MAX_STALLED_TICKS) {
+        stalledSource = assignment.source;
+        if (assignment.stalledTickCount >= MAX_SOLE_SOURCE_TICKS) {
+          failedSources.add(stalledSource);
+        }
+      }
+      scheduleStream(streamId, stalledSource, requests);
     }
     requests.forEach(Source::fetchIntervals);
+    failedSources.forEach(Source::disconnect);
   }
 
   /** Returns, for each stream that cannot be fetched, the lowest floor among the sources. */

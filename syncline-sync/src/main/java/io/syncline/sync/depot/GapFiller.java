@@ -25,11 +25,12 @@ final class GapFiller {
   private final Gossip gossip;
   private final Runnable floorListener;
   private boolean isWorking;
+private boolean isLogBehindReplica = true;
   private int delayTickCount;
   private int attemptCount;
   private @Nullable String problem;
 
-  /** Calls {@code floorListener} after it has raised a floor. */
+  /** Calls {@code floorListener} after each step, which may have raised a floor. */
   GapFiller(NodeServices services, Gossip gossip, Runnable floorListener) {
     this.services = services;
     this.gossip = gossip;
@@ -46,6 +47,17 @@ final class GapFiller {
     return problem;
   }
 
+  /** Returns whether {@code data.db} may show entries that the log cannot offer a device yet. */
+  boolean isLogBehindReplica() {
+    isLogBehindReplica &= isWorking || !services.getLog().getHeads().covers(services.getApplier().getApplied());
+    return isLogBehindReplica;
+  }
+
+  /** Call when a head has moved back. */
+  void expectGaps() {
+    isLogBehindReplica = true;
+  }
+
   void fillGaps() {
     if (isWorking || delayTickCount > 0 || gossip.isConnecting()) {
       return;
@@ -53,9 +65,10 @@ final class GapFiller {
     List<FetchScheduler.Gap> gaps = gossip.getScheduler().listGaps();
     VersionVector skipped = findSkippedOffsets(gaps);
     if (!skipped.isEmpty()) {
-      runTask(services.getLog().update(log -> skipEntries(log, skipped)).thenRun(floorListener));
+      runTask(services.getLog().update(log -> skipEntries(log, skipped)));
     } else if (!gaps.isEmpty()) {
-      runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
+      expectGaps();
+runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
     } else {
       problem = null;
     }
@@ -86,7 +99,7 @@ final class GapFiller {
   private static void skipEntries(StreamLog log, VersionVector skipped) {
     log.getHeads()
         .listMissing(skipped)
-        .forEach(gap -> log.restartStream(gap.streamId(), gap.endOffset()));
+        .forEach(gap -> log.skipStream(gap.streamId(), gap.endOffset()));
   }
 
   private CompletableFuture<Boolean> loadSnapshot(FetchScheduler.Gap gap) {
@@ -106,7 +119,11 @@ final class GapFiller {
     isWorking = true;
     Futures.handleOutcome(
         task,
-        unused -> isWorking = false,
+        unused -> {
+isWorking = false;
+delayTickCount = isLogBehindReplica() ? 0 : 1;
+floorListener.run();
+},
         failure -> {
           problem = "cannot catch up from a snapshot: " + failure.getMessage();
           LOGGER.warn("{}", problem);

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.sync.security.Role;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
@@ -46,6 +47,7 @@ final class Gossip implements NeighbourDialer.Network {
   private final Host host;
   private final List<GossipSession> sessions = new ArrayList<>();
   private final FetchScheduler scheduler;
+private final SeedDialer seedDialer;
   private final NeighbourDialer dialer;
   private final VersionVector unannouncedHeads = new VersionVector();
   private final Throttle announcer;
@@ -59,7 +61,10 @@ final class Gossip implements NeighbourDialer.Network {
 
     /** Called when a neighbour has connected, failed or left. */
     void updateState();
-  }
+
+/** Called when the control records may have changed. */
+void applyControlRecords();
+}
 
   Gossip(NodeServices services, ClockMonitor clockMonitor, Host host) {
     this.services = services;
@@ -68,7 +73,8 @@ final class Gossip implements NeighbourDialer.Network {
     EventLoop eventLoop = services.getEnvironment().getEventLoop();
     scheduler = new FetchScheduler(services.getLog().getHeads(), sessions);
     dialer = new NeighbourDialer(this, services.getEnvironment().getRandom());
-    announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announceHeads);
+    seedDialer = new SeedDialer(services, host::applyControlRecords);
+announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announceHeads);
     recordSender =
         new Throttle(
             eventLoop,
@@ -115,7 +121,7 @@ final class Gossip implements NeighbourDialer.Network {
 
   /** Returns whether first attempts to reach neighbours are still worth waiting for. */
   boolean isConnecting() {
-    return dialer.hasYoungAttempt(sessions.isEmpty() ? LONE_WAIT_TICKS : CONNECTED_WAIT_TICKS);
+    return seedDialer.isConnecting() || dialer.hasYoungAttempt(sessions.isEmpty() ? LONE_WAIT_TICKS : CONNECTED_WAIT_TICKS);
   }
 
   /**
@@ -125,8 +131,28 @@ final class Gossip implements NeighbourDialer.Network {
     return !isConnecting() && sessions.stream().allMatch(GossipSession::isCaughtUp);
   }
 
+  /** Any other depot has headquarters as a peer, even if it does not know its address yet. */
+  boolean isOnlyDepot() {
+    return peerAddresses.isEmpty() && services.getSite().getIdentity().role() == Role.HEADQUARTERS;
+  }
+
+  void start() {
+    updatePeers();
+    if (peerAddresses.isEmpty()) {
+      seedDialer.dialNextSeed();
+    }
+  }
+
+  void tick() {
+    dialer.tick();
+    scheduler.tick();
+    if (sessions.isEmpty()) {
+      seedDialer.tick();
+    }
+  }
+
   boolean isIsolated() {
-    return !peerAddresses.isEmpty() && sessions.stream().noneMatch(GossipSession::isCaughtUp);
+    return !isOnlyDepot() && sessions.stream().noneMatch(GossipSession::isCaughtUp);
   }
 
   int countConnectedDepots() {
@@ -148,7 +174,7 @@ final class Gossip implements NeighbourDialer.Network {
   VersionVector computeReplicatedVector() {
     List<VersionVector> holdings = new ArrayList<>(List.of(services.getLog().getHeads()));
     listDistinctSessions().forEach(session -> holdings.add(session.getPeerHeads()));
-    int copyCount = Math.min(REQUIRED_COPY_COUNT, peerAddresses.size() + 1);
+    int copyCount = Math.min(REQUIRED_COPY_COUNT, isOnlyDepot() ? 1 : Math.max(1, peerAddresses.size()) + 1);
     VersionVector replicated = new VersionVector();
     for (long streamId : services.getLog().getHeads().getStreamIds()) {
       long[] offsets =

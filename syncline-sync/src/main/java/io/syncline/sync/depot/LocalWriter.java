@@ -48,7 +48,11 @@ final class LocalWriter {
     }
   }
 
-  void stop() {
+  boolean isRunning() {
+return session != null;
+}
+
+void stop() {
     if (session != null) {
       session.sender.stop();
       session = null;

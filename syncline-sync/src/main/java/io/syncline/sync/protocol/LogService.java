@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogService {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
-  private static final int READER_COUNT = 4;
+  
 
   private final StorageWorker<StreamLog> writer;
   private final List<StorageWorker<StreamLog>> readers = new ArrayList<>();
@@ -46,9 +46,9 @@ public final class LogService {
     default void onRewind() {}
   }
 
-  LogService(Environment environment, Supplier<StreamLog> opener) {
+  LogService(Environment environment, Supplier<StreamLog> opener, int readerCount) {
     writer = new StorageWorker<>(environment.createWorker("log-writer"), opener, StreamLog::close);
-    for (int index = 0; index < READER_COUNT; index++) {
+    for (int index = 0; index < readerCount; index++) {
       readers.add(
           new StorageWorker<>(environment.createWorker("log-reader"), opener, StreamLog::close));
     }

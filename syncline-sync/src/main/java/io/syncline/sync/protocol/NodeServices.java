@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.core.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
@@ -42,7 +43,7 @@ public final class NodeServices {
     this.settings = settings;
     Supplier<StreamLog> logOpener = () -> StreamLog.open(site.getLogFile(), environment.getClock());
     control = new ControlService(environment, site.getControlStore(), settings.heartbeatMillis());
-    log = new LogService(environment, logOpener);
+    log = new LogService(environment, logOpener, settings.logReaderCount());
     replica = createReplicaWorker("replica");
     applier = new Applier(environment, log, replica, new MergeStepper(site, logOpener));
     clockRecorder = new ClockRecorder(environment.getClock(), replica);
@@ -131,9 +132,9 @@ public final class NodeServices {
    */
   public CompletableFuture<Boolean> alignLog(boolean skipsApplied) {
     CompletableFuture<Boolean> logOpened = log.flush();
-    return replica
-        .submit(opened -> new VersionVector(opened.getAppliedVector()))
-        .thenCombine(logOpened, (applied, unused) -> applied)
+    return replica.submit(opened -> SnapshotRanges.hasRanges(opened.getDatabase()))
+.thenCompose(hasRanges -> hasRanges ? moveSnapshotRanges() : CompletableFuture.completedFuture(true))
+.thenCompose(unused -> replica.submit(opened -> new VersionVector(opened.getAppliedVector()))).thenCombine(logOpened, (applied, unused) -> applied)
         .thenCompose(
             applied -> log.update(streamLog -> alignStreams(streamLog, applied, skipsApplied)));
   }
@@ -142,7 +143,8 @@ public final class NodeServices {
   public CompletableFuture<MergeResult> loadSnapshot(Link link, TransferProgress progress) {
     return control
         .downloadSnapshot(link.getConnection(), site.getSnapshotDownloadFile(), progress)
-        .thenCompose(file -> replica.submit(opened -> mergeSnapshot(opened, file)));
+        .thenCompose(file -> log.update(streamLog -> SnapshotRanges.importRanges(file, streamLog)).thenApply(unused -> file))
+.thenCompose(file -> replica.submit(opened -> mergeSnapshot(opened, file)));
   }
 
   /**
@@ -190,6 +192,11 @@ public final class NodeServices {
     return CompletableFuture.allOf(applier.close(), log.close());
   }
 
+  private CompletableFuture<Boolean> moveSnapshotRanges() {
+    return log.update(streamLog -> SnapshotRanges.importRanges(site.getDatabaseFile(), streamLog))
+        .thenCompose(unused -> replica.execute(opened -> SnapshotRanges.deleteRanges(opened.getDatabase())));
+  }
+
   private boolean installSnapshot(Path file) {
     site.installSnapshot(file);
     return true;
@@ -214,7 +221,7 @@ public final class NodeServices {
     if (skipsApplied) {
       log.getHeads()
           .listMissing(applied)
-          .forEach(gap -> log.restartStream(gap.streamId(), gap.endOffset()));
+          .forEach(gap -> log.skipStream(gap.streamId(), gap.endOffset()));
     }
   }
 

@@ -16,7 +16,8 @@ import java.time.Duration;
  * @param ringCount the number of gossip rings; a depot has about twice as many neighbours, and a
  *     fleet of at most {@code 2 * ringCount + 1} depots is a full mesh
  * @param maxRangeBytes the size at which a range or a fragment of a batch ends
- * @param maxDeviceCount the number of devices that a depot serves at once
+ * @param maxDeviceCount the number of devices whose rounds a depot serves at once
+ * @param logReaderCount the most threads and connections that read the log
  * @param minSnapshotBacklogBytes the smallest backlog for which a snapshot can replace the log
  */
 public record SyncSettings(
@@ -27,7 +28,7 @@ public record SyncSettings(
     long ownBatchRetentionMillis,
     int ringCount,
     int maxRangeBytes,
-    int maxDeviceCount,
+int maxDeviceCount, int logReaderCount,
     long minSnapshotBacklogBytes) {
   private static final int MAX_RANGE_BYTES = 256 << 10;
 
@@ -41,7 +42,7 @@ public record SyncSettings(
           3,
           MAX_RANGE_BYTES,
           1_000,
-          64 << 20);
+          4, 64 << 20);
 
   public SyncSettings {
     checkBounds("heartbeatMillis", heartbeatMillis, 1, Integer.MAX_VALUE);
@@ -52,7 +53,8 @@ public record SyncSettings(
     checkBounds("ringCount", ringCount, 1, 1 << 20);
     checkBounds("maxRangeBytes", maxRangeBytes, 16, MAX_RANGE_BYTES);
     checkBounds("maxDeviceCount", maxDeviceCount, 1, Integer.MAX_VALUE);
-    checkBounds("minSnapshotBacklogBytes", minSnapshotBacklogBytes, 0, Long.MAX_VALUE);
+    checkBounds("logReaderCount", logReaderCount, 1, 64);
+checkBounds("minSnapshotBacklogBytes", minSnapshotBacklogBytes, 0, Long.MAX_VALUE);
   }
 
   public Builder toBuilder() {
@@ -75,6 +77,7 @@ public record SyncSettings(
     private int ringCount;
     private int maxRangeBytes;
     private int maxDeviceCount;
+private int logReaderCount;
     private long minSnapshotBacklogBytes;
 
     private Builder(SyncSettings settings) {
@@ -86,6 +89,7 @@ public record SyncSettings(
       ringCount = settings.ringCount;
       maxRangeBytes = settings.maxRangeBytes;
       maxDeviceCount = settings.maxDeviceCount;
+logReaderCount = settings.logReaderCount;
       minSnapshotBacklogBytes = settings.minSnapshotBacklogBytes;
     }
 
@@ -129,7 +133,12 @@ public record SyncSettings(
       return this;
     }
 
-    public Builder setMinSnapshotBacklogBytes(long value) {
+    public Builder setLogReaderCount(int value) {
+logReaderCount = value;
+return this;
+}
+
+public Builder setMinSnapshotBacklogBytes(long value) {
       minSnapshotBacklogBytes = value;
       return this;
     }
@@ -143,7 +152,7 @@ public record SyncSettings(
           ownBatchRetentionMillis,
           ringCount,
           maxRangeBytes,
-          maxDeviceCount,
+maxDeviceCount, logReaderCount,
           minSnapshotBacklogBytes);
     }
   }

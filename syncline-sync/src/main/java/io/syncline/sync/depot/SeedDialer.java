@@ -1,0 +1,60 @@
+package io.syncline.sync.depot;
+
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.Futures;
+import java.util.HashSet;
+import java.util.List;
+import io.syncline.sync.protocol.NodeServices;
+import java.util.Set;
+
+/**
+ * While a depot reaches no peer, exchanges control records with the addresses given at its
+ * enrolment. It may know no announced address yet, or only outdated ones.
+ */
+final class SeedDialer {
+  private static final int RETRY_TICK_COUNT = 5;
+
+  private final NodeServices services;
+  private final Runnable listener;
+  private int attemptCount;
+  private int tickCount;
+  private boolean isDialing;
+
+  /** Calls {@code listener} after each attempt. */
+  SeedDialer(NodeServices services, Runnable listener) {
+    this.services = services;
+    this.listener = listener;
+  }
+
+  /** Call once per heartbeat while the depot is isolated. */
+  void tick() {
+    if (++tickCount >= RETRY_TICK_COUNT) {
+      dialNextSeed();
+    }
+  }
+
+  /** Returns whether the first attempt is still worth waiting for. */
+  boolean isConnecting() {
+    return isDialing && attemptCount == 1 && tickCount < RETRY_TICK_COUNT;
+  }
+
+  void dialNextSeed() {
+    Set<Address> announced = new HashSet<>();
+    services.getControl().getView().getDepots().forEach(depot -> announced.add(depot.address()));
+    List<Address> seeds = services.getSite().getDepotAddresses().stream().filter(address -> !announced.contains(address)).toList();
+    if (!isDialing && !seeds.isEmpty()) {
+      isDialing = true;
+      tickCount = 0;
+      Futures.handleOutcome(
+          services.getControl().openSession(seeds.get(attemptCount++ % seeds.size())).thenAccept(Connection::close),
+          unused -> finishAttempt(),
+          failure -> finishAttempt());
+    }
+  }
+
+  private void finishAttempt() {
+    isDialing = false;
+    listener.run();
+  }
+}
