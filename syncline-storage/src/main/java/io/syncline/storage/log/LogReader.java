@@ -55,16 +55,28 @@ public final class LogReader {
     return queryNextRecord("id", interval.streamId(), interval.startOffset());
   }
 
-  /** Returns where the first record that ends after {@code offset} starts; the maximum if none does. */
+  /**
+   * Returns where the first record that ends after {@code offset} starts; the maximum if none does.
+   */
   long findRecordStart(long streamId, long offset) {
-    return database.queryFirst("SELECT start_offset" + NEXT_RECORDS + " LIMIT 1", row -> row.getLong(0), streamId, offset).orElse(Long.MAX_VALUE);
+    return database
+        .queryFirst(
+            "SELECT start_offset" + NEXT_RECORDS + " LIMIT 1",
+            row -> row.getLong(0),
+            streamId,
+            offset)
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns {@code heads} without the records that arrived last, up to {@code maxByteCount}. */
   VersionVector findRecentStart(long maxByteCount, VersionVector heads) {
     VersionVector start = heads.createCopy();
-    try (Statement row = database.prepare("SELECT stream_id, start_offset, end_byte - start_byte FROM stream_range ORDER BY id DESC")) {
-      for (long byteCount = 0; byteCount < maxByteCount && row.step(); byteCount += row.getLong(2)) {
+    try (Statement row =
+        database.prepare(
+            "SELECT stream_id, start_offset, end_byte - start_byte FROM stream_range ORDER BY id DESC")) {
+      for (long byteCount = 0;
+          byteCount < maxByteCount && row.step();
+          byteCount += row.getLong(2)) {
         start.setOffset(row.getLong(0), Math.min(start.getOffset(row.getLong(0)), row.getLong(1)));
       }
     }

@@ -1,14 +1,14 @@
 package io.syncline.storage.log;
 
-import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.core.Clock;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.sqlite.Database;
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
- * Carries signed ranges inside a snapshot file. A site can hand only ranges back to a depot that has
- * lost them, never rows; so a snapshot includes the ranges that too few depots hold.
+ * Carries signed ranges inside a snapshot file. A site can hand only ranges back to a depot that
+ * has lost them, never rows; so a snapshot includes the ranges that too few depots hold.
  */
 public final class SnapshotRanges {
   private static final String TABLE = "_syncline_snapshot_range";
@@ -19,16 +19,23 @@ public final class SnapshotRanges {
 
   private SnapshotRanges() {}
 
-  /** Adds to a finished snapshot the ranges that it reflects and that are recent or not replicated. */
-  public static void addRanges(Path snapshotFile, StreamLog log, VersionVector replicated, Clock clock) {
-    VersionVector start = replicated.intersectWith(log.getReader().findRecentStart(RECENT_BYTES, log.getHeads()));
+  /**
+   * Adds to a finished snapshot the ranges that it reflects and that are recent or not replicated.
+   */
+  public static void addRanges(
+      Path snapshotFile, StreamLog log, VersionVector replicated, Clock clock) {
+    VersionVector start =
+        replicated.intersectWith(log.getReader().findRecentStart(RECENT_BYTES, log.getHeads()));
     start.advanceTo(log.getFloors());
     try (Database snapshot = Database.open(snapshotFile, clock)) {
       VersionVector applied = new VersionVector(new AppliedBatches(snapshot).getVector());
       snapshot.runInTransaction(
           () -> {
-            snapshot.executeScript("CREATE TABLE IF NOT EXISTS " + TABLE + "(stream_id, start_offset, record)");
-            start.listMissing(applied).forEach(interval -> copyInterval(log.getReader(), interval, snapshot));
+            snapshot.executeScript(
+                "CREATE TABLE IF NOT EXISTS " + TABLE + "(stream_id, start_offset, record)");
+            start
+                .listMissing(applied)
+                .forEach(interval -> copyInterval(log.getReader(), interval, snapshot));
           });
       snapshot.executeScript("PRAGMA journal_mode = DELETE");
     }
@@ -46,7 +53,10 @@ public final class SnapshotRanges {
             if (hasRanges(source)) {
               source.forEachRow(
                   "SELECT record, stream_id, start_offset FROM " + TABLE + " ORDER BY rowid",
-                  row -> log.addDetachedRange(RangeRecord.decodeRange(row.getBytes(0), row.getLong(1), row.getLong(2))));
+                  row ->
+                      log.addDetachedRange(
+                          RangeRecord.decodeRange(
+                              row.getBytes(0), row.getLong(1), row.getLong(2))));
             }
             return true;
           });
@@ -62,7 +72,11 @@ public final class SnapshotRanges {
     Optional<Range> next = reader.readRange(interval, RANGE_BYTES);
     while (next.isPresent()) {
       Range range = next.get();
-      snapshot.execute("INSERT INTO " + TABLE + " VALUES(?, ?, ?)", range.streamId(), range.startOffset(), RangeRecord.encodeRange(range));
+      snapshot.execute(
+          "INSERT INTO " + TABLE + " VALUES(?, ?, ?)",
+          range.streamId(),
+          range.startOffset(),
+          RangeRecord.encodeRange(range));
       next = reader.readRange(interval.skipTo(range.getEndOffset()), RANGE_BYTES);
     }
   }

@@ -126,7 +126,8 @@ public final class StreamLog implements AutoCloseable {
   }
 
   /**
-   * Moves a stream's floor and head to {@code offset}, for a site whose {@code data.db} has the entries before it. Records after it are kept, and count again once they adjoin.
+   * Moves a stream's floor and head to {@code offset}, for a site whose {@code data.db} has the
+   * entries before it. Records after it are kept, and count again once they adjoin.
    */
   public void restartStream(long streamId, long offset) {
     database.runInTransaction(
@@ -180,8 +181,8 @@ public final class StreamLog implements AutoCloseable {
   }
 
   /**
-   * Moves a stream's head to at least {@code offset}, for a site whose {@code data.db} has the entries
-   * before it. The floor rises only as far as records are missing.
+   * Moves a stream's head to at least {@code offset}, for a site whose {@code data.db} has the
+   * entries before it. The floor rises only as far as records are missing.
    */
   public void skipStream(long streamId, long offset) {
     database.runInTransaction(
@@ -203,9 +204,14 @@ public final class StreamLog implements AutoCloseable {
   void addDetachedRange(Range range) {
     long streamId = range.streamId();
     if (range.getEndOffset() > getHeadOffset(streamId)) {
-      long startByte = database.queryLong("SELECT end_byte FROM stream_range WHERE stream_id = ? ORDER BY end_offset DESC LIMIT 1", streamId);
+      long startByte =
+          database.queryLong(
+              "SELECT end_byte FROM stream_range WHERE stream_id = ? ORDER BY end_offset DESC LIMIT 1",
+              streamId);
       insertRecord(range, startByte);
-      database.execute("INSERT OR IGNORE INTO stream(stream_id, head_offset, batch_end_offset) VALUES(?, 0, 0)", streamId);
+      database.execute(
+          "INSERT OR IGNORE INTO stream(stream_id, head_offset, batch_end_offset) VALUES(?, 0, 0)",
+          streamId);
       linkLaterRecords(streamId);
     }
   }
@@ -248,7 +254,10 @@ public final class StreamLog implements AutoCloseable {
         streamId,
         range.startOffset(),
         range.getEndOffset(),
-        startByte, startByte + range.countBytes(), clock.getEpochMillis(), RangeRecord.encodeRange(range));
+        startByte,
+        startByte + range.countBytes(),
+        clock.getEpochMillis(),
+        RangeRecord.encodeRange(range));
   }
 
   private void insertRange(Range range, long startByte) {
@@ -257,7 +266,11 @@ public final class StreamLog implements AutoCloseable {
         """
         INSERT INTO stream VALUES(?1, 0, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET head_offset = ?2,
           batch_end_offset = max(batch_end_offset, ?3), head_hash = ?4, head_byte = ?5""",
-        range.streamId(), range.getEndOffset(), range.findLastBatchEnd(), range.endHash(), startByte + range.countBytes());
+        range.streamId(),
+        range.getEndOffset(),
+        range.findLastBatchEnd(),
+        range.endHash(),
+        startByte + range.countBytes());
   }
 
   /** Moves the head over the adjoining records that a repair has left beyond it. */

@@ -58,16 +58,15 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final DepotStatistics statistics;
   private final StatusSchedule statusSchedule;
   private final SnapshotServer snapshotServer;
-  
-/** Reads the whole replica, for digests and snapshots, without delaying merges. */
-private final StorageWorker<Replica> fullReader;
 
+  /** Reads the whole replica, for digests and snapshots, without delaying merges. */
+  private final StorageWorker<Replica> fullReader;
 
   private final List<Link> links = new ArrayList<>();
   private final Set<DeviceSession> devices = new LinkedHashSet<>();
   private final List<CompletableFuture<Boolean>> readyWaiters = new ArrayList<>();
   private final List<CompletableFuture<Boolean>> verdictWaiters = new ArrayList<>();
-private final List<PeriodicTask> periodicTasks = new ArrayList<>();
+  private final List<PeriodicTask> periodicTasks = new ArrayList<>();
   private final Throttle statsPublisher;
   private volatile DepotStats stats;
   private @Nullable CompactVector replicatedVector;
@@ -90,7 +89,11 @@ private final List<PeriodicTask> periodicTasks = new ArrayList<>();
     statistics = new DepotStatistics(services);
     statusSchedule = new StatusSchedule(services);
     fullReader = services.createReplicaWorker("full-read");
-snapshotServer = new SnapshotServer(services.getEnvironment(), site.getSnapshotDirectory(), new SnapshotBuilder(this, services, fullReader)::writeSnapshot);
+    snapshotServer =
+        new SnapshotServer(
+            services.getEnvironment(),
+            site.getSnapshotDirectory(),
+            new SnapshotBuilder(this, services, fullReader)::writeSnapshot);
     statsPublisher =
         new Throttle(
             services.getEnvironment().getEventLoop(),
@@ -121,8 +124,8 @@ snapshotServer = new SnapshotServer(services.getEnvironment(), site.getSnapshotD
     periodicTasks.add(
         new PeriodicTask(
             eventLoop, services.getSettings().localPollMillis(), localWriter::pushNewEdits));
-gossip.start();
-applyControlRecords();
+    gossip.start();
+    applyControlRecords();
   }
 
   CompletableFuture<Void> stop() {
@@ -191,7 +194,9 @@ applyControlRecords();
     updateState();
   }
 
-  /** Completes once the depot has compared its clock with its peers, and fails if it is outvoted. */
+  /**
+   * Completes once the depot has compared its clock with its peers, and fails if it is outvoted.
+   */
   CompletableFuture<Void> awaitClockVerdict() {
     CompletableFuture<Boolean> verdict = new CompletableFuture<>();
     verdictWaiters.add(verdict);
@@ -205,8 +210,9 @@ applyControlRecords();
   }
 
   /** Counts only rounds, so that watching devices cannot keep the others out. */
-boolean isFull() {
-return devices.stream().filter(DeviceSession::isInRound).count() >= services.getSettings().maxDeviceCount();
+  boolean isFull() {
+    return devices.stream().filter(DeviceSession::isInRound).count()
+        >= services.getSettings().maxDeviceCount();
   }
 
   int countDevices() {
@@ -270,7 +276,7 @@ return devices.stream().filter(DeviceSession::isInRound).count() >= services.get
     try {
       judgeClock();
       gapFiller.fillGaps();
-isCaughtUp |= gossip.isCaughtUp() || gapFiller.getProblem() != null;
+      isCaughtUp |= gossip.isCaughtUp() || gapFiller.getProblem() != null;
     } finally {
       isUpdating = false;
     }
@@ -291,8 +297,8 @@ isCaughtUp |= gossip.isCaughtUp() || gapFiller.getProblem() != null;
     services.getApplier().requestStep();
     statistics.invalidateLogSize();
     if (!isServing()) {
-updateState();
-}
+      updateState();
+    }
   }
 
   @Override
@@ -324,7 +330,7 @@ updateState();
   }
 
   @Override
-public void applyControlRecords() {
+  public void applyControlRecords() {
     if (isRunning) {
       gossip.updatePeers();
       gossip.getDialer().dialNeighbours();
@@ -368,8 +374,8 @@ public void applyControlRecords() {
   /** New handshakes replace everything that the peers believed about this depot. */
   private void restartCatchUp() {
     isCaughtUp = false;
-gapFiller.expectGaps();
-localWriter.stop();
+    gapFiller.expectGaps();
+    localWriter.stop();
     closeLinks();
     gossip.getDialer().resetBackoff();
     gossip.getDialer().dialNeighbours();
@@ -398,10 +404,10 @@ localWriter.stop();
   private void handleRaisedFloor() {
     snapshotServer.invalidateSnapshot();
     statistics.invalidateLogSize();
-updateState();
-}
+    updateState();
+  }
 
-private CompletableFuture<Void> publishOwnStatus(Optional<Status> status) {
+  private CompletableFuture<Void> publishOwnStatus(Optional<Status> status) {
     return status.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : gossip.publishSiteRecord(

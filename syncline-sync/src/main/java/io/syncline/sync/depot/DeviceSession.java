@@ -35,7 +35,7 @@ final class DeviceSession implements Link.Listener {
   private final Set<Long> relayedStreamIds = new HashSet<>();
   private boolean acceptsPushes;
   private boolean isWatching;
-private boolean isInRound = true;
+  private boolean isInRound = true;
 
   DeviceSession(Depot depot, NodeServices services, Link link) {
     this.depot = depot;
@@ -80,11 +80,11 @@ private boolean isInRound = true;
   }
 
   /** Returns false once a watching device has finished its first round. */
-boolean isInRound() {
-return isInRound;
-}
+  boolean isInRound() {
+    return isInRound;
+  }
 
-void forwardAdvances(List<Interval> advances) {
+  void forwardAdvances(List<Interval> advances) {
     if (isWatching) {
       rangeSender.appendIntervals(advances);
     }
@@ -152,8 +152,7 @@ void forwardAdvances(List<Interval> advances) {
     FleetView view = services.getControl().getView();
     int depotId = StreamIds.getDepotId(interval.streamId());
     return interval.endOffset() > depot.getGossip().getReachableOffset(interval.streamId())
-        && view.findDepotKey(depotId).isPresent()
-        ;
+        && view.findDepotKey(depotId).isPresent();
   }
 
   private void receivePush(Message message) {
@@ -184,7 +183,7 @@ void forwardAdvances(List<Interval> advances) {
     Report report = message.getReport();
     int siteId = link.getPeer().siteId();
     if (report.getIsRoundEnd()) {
-isInRound = false;
+      isInRound = false;
       depot.getStatistics().recordRound(siteId, report.getStatus().getDurationMillis());
     }
     link.processMessage(

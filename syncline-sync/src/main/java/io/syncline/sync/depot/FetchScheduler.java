@@ -1,6 +1,5 @@
 package io.syncline.sync.depot;
 
-import java.util.LinkedHashSet;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class FetchScheduler {
   private static final int MAX_STALLED_TICKS = 3;
 
-/** A stalled source that no other can replace is disconnected after this long. */
-private static final int MAX_SOLE_SOURCE_TICKS = 30;
+  /** A stalled source that no other can replace is disconnected after this long. */
+  private static final int MAX_SOLE_SOURCE_TICKS = 30;
 
   private final VersionVector heads;
   private final Collection<? extends Source> sources;
@@ -51,8 +51,8 @@ private static final int MAX_SOLE_SOURCE_TICKS = 30;
     /** Requests intervals. An end of {@code Long.MAX_VALUE} includes future entries. */
     void fetchIntervals(List<Interval> intervals);
 
-/** Ends the link, because the source does not send what it announced. */
-void disconnect();
+    /** Ends the link, because the source does not send what it announced. */
+    void disconnect();
   }
 
   /** A stream's missing entries that every source with newer ones has truncated. */

@@ -25,7 +25,7 @@ final class GapFiller {
   private final Gossip gossip;
   private final Runnable floorListener;
   private boolean isWorking;
-private boolean isLogBehindReplica = true;
+  private boolean isLogBehindReplica = true;
   private int delayTickCount;
   private int attemptCount;
   private @Nullable String problem;
@@ -49,7 +49,8 @@ private boolean isLogBehindReplica = true;
 
   /** Returns whether {@code data.db} may show entries that the log cannot offer a device yet. */
   boolean isLogBehindReplica() {
-    isLogBehindReplica &= isWorking || !services.getLog().getHeads().covers(services.getApplier().getApplied());
+    isLogBehindReplica &=
+        isWorking || !services.getLog().getHeads().covers(services.getApplier().getApplied());
     return isLogBehindReplica;
   }
 
@@ -68,7 +69,7 @@ private boolean isLogBehindReplica = true;
       runTask(services.getLog().update(log -> skipEntries(log, skipped)));
     } else if (!gaps.isEmpty()) {
       expectGaps();
-runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
+      runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
     } else {
       problem = null;
     }
@@ -120,10 +121,10 @@ runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
     Futures.handleOutcome(
         task,
         unused -> {
-isWorking = false;
-delayTickCount = isLogBehindReplica() ? 0 : 1;
-floorListener.run();
-},
+          isWorking = false;
+          delayTickCount = isLogBehindReplica() ? 0 : 1;
+          floorListener.run();
+        },
         failure -> {
           problem = "cannot catch up from a snapshot: " + failure.getMessage();
           LOGGER.warn("{}", problem);

@@ -1,6 +1,5 @@
 package io.syncline.sync.depot;
 
-import io.syncline.sync.security.Role;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
@@ -16,6 +15,7 @@ import io.syncline.sync.protocol.wire.Vector;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.Role;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -47,7 +47,7 @@ final class Gossip implements NeighbourDialer.Network {
   private final Host host;
   private final List<GossipSession> sessions = new ArrayList<>();
   private final FetchScheduler scheduler;
-private final SeedDialer seedDialer;
+  private final SeedDialer seedDialer;
   private final NeighbourDialer dialer;
   private final VersionVector unannouncedHeads = new VersionVector();
   private final Throttle announcer;
@@ -62,9 +62,9 @@ private final SeedDialer seedDialer;
     /** Called when a neighbour has connected, failed or left. */
     void updateState();
 
-/** Called when the control records may have changed. */
-void applyControlRecords();
-}
+    /** Called when the control records may have changed. */
+    void applyControlRecords();
+  }
 
   Gossip(NodeServices services, ClockMonitor clockMonitor, Host host) {
     this.services = services;
@@ -74,7 +74,7 @@ void applyControlRecords();
     scheduler = new FetchScheduler(services.getLog().getHeads(), sessions);
     dialer = new NeighbourDialer(this, services.getEnvironment().getRandom());
     seedDialer = new SeedDialer(services, host::applyControlRecords);
-announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announceHeads);
+    announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announceHeads);
     recordSender =
         new Throttle(
             eventLoop,
@@ -121,7 +121,8 @@ announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announce
 
   /** Returns whether first attempts to reach neighbours are still worth waiting for. */
   boolean isConnecting() {
-    return seedDialer.isConnecting() || dialer.hasYoungAttempt(sessions.isEmpty() ? LONE_WAIT_TICKS : CONNECTED_WAIT_TICKS);
+    return seedDialer.isConnecting()
+        || dialer.hasYoungAttempt(sessions.isEmpty() ? LONE_WAIT_TICKS : CONNECTED_WAIT_TICKS);
   }
 
   /**
@@ -174,7 +175,8 @@ announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announce
   VersionVector computeReplicatedVector() {
     List<VersionVector> holdings = new ArrayList<>(List.of(services.getLog().getHeads()));
     listDistinctSessions().forEach(session -> holdings.add(session.getPeerHeads()));
-    int copyCount = Math.min(REQUIRED_COPY_COUNT, isOnlyDepot() ? 1 : Math.max(1, peerAddresses.size()) + 1);
+    int copyCount =
+        Math.min(REQUIRED_COPY_COUNT, isOnlyDepot() ? 1 : Math.max(1, peerAddresses.size()) + 1);
     VersionVector replicated = new VersionVector();
     for (long streamId : services.getLog().getHeads().getStreamIds()) {
       long[] offsets =

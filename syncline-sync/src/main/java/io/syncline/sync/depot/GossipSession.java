@@ -119,12 +119,12 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
   }
 
   @Override
-public void disconnect() {
-link.fail(Link.createUnreachableError("it does not send the ranges that it announced"));
-}
+  public void disconnect() {
+    link.fail(Link.createUnreachableError("it does not send the ranges that it announced"));
+  }
 
-@Override
-public void onMessage(Message message) {
+  @Override
+  public void onMessage(Message message) {
     switch (message.getBodyCase()) {
       case ADVANCE -> receiveAdvance(VectorCodec.decodeVector(message.getAdvance()));
       case FETCH -> serveFetch(VectorCodec.decodeFetch(message.getFetch()));

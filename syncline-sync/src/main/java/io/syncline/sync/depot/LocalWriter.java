@@ -49,10 +49,10 @@ final class LocalWriter {
   }
 
   boolean isRunning() {
-return session != null;
-}
+    return session != null;
+  }
 
-void stop() {
+  void stop() {
     if (session != null) {
       session.sender.stop();
       session = null;

@@ -1,11 +1,11 @@
 package io.syncline.sync.depot;
 
+import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Futures;
 import java.util.HashSet;
 import java.util.List;
-import io.syncline.sync.protocol.NodeServices;
 import java.util.Set;
 
 /**
@@ -42,12 +42,18 @@ final class SeedDialer {
   void dialNextSeed() {
     Set<Address> announced = new HashSet<>();
     services.getControl().getView().getDepots().forEach(depot -> announced.add(depot.address()));
-    List<Address> seeds = services.getSite().getDepotAddresses().stream().filter(address -> !announced.contains(address)).toList();
+    List<Address> seeds =
+        services.getSite().getDepotAddresses().stream()
+            .filter(address -> !announced.contains(address))
+            .toList();
     if (!isDialing && !seeds.isEmpty()) {
       isDialing = true;
       tickCount = 0;
       Futures.handleOutcome(
-          services.getControl().openSession(seeds.get(attemptCount++ % seeds.size())).thenAccept(Connection::close),
+          services
+              .getControl()
+              .openSession(seeds.get(attemptCount++ % seeds.size()))
+              .thenAccept(Connection::close),
           unused -> finishAttempt(),
           failure -> finishAttempt());
     }

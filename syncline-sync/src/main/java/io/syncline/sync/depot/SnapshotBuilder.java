@@ -1,15 +1,15 @@
 package io.syncline.sync.depot;
 
-import io.syncline.sync.protocol.ClockStepDetector;
-import java.util.concurrent.CompletableFuture;
-import io.syncline.sync.protocol.NodeServices;
-import java.nio.file.Path;
+import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.SnapshotRanges;
-import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.storage.log.StreamIds;
-import io.syncline.core.SynclineException;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.ClockStepDetector;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.StorageWorker;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Writes a depot's snapshots. The depot's own edits enter one only by way of its stream: so their
@@ -17,9 +17,9 @@ import io.syncline.storage.log.VersionVector;
  */
 final class SnapshotBuilder {
   /**
-   * An application that never pauses leaves no moment at which all its edits are logged and applied.
-   * After this many attempts, edits that are sealed suffice; they are logged before the snapshot is
-   * served.
+   * An application that never pauses leaves no moment at which all its edits are logged and
+   * applied. After this many attempts, edits that are sealed suffice; they are logged before the
+   * snapshot is served.
    */
   private static final int MAX_STRICT_ATTEMPT_COUNT = 30;
 
@@ -57,26 +57,46 @@ final class SnapshotBuilder {
         .getLocalWriter()
         .flush()
         .thenCompose(unused -> services.getApplier().awaitApplied(selectOwnHeads()))
-        .thenCompose(unused -> worker.submit(replica -> seals ? sealAndWrite(replica, file, clockSteps) : isLogged(replica) && replica.tryWriteSnapshot(file)))
-        .thenCompose(isWritten -> isWritten ? CompletableFuture.completedFuture(true) : runAttempt(file, attemptIndex + 1));
+        .thenCompose(
+            unused ->
+                worker.submit(
+                    replica ->
+                        seals
+                            ? sealAndWrite(replica, file, clockSteps)
+                            : isLogged(replica) && replica.tryWriteSnapshot(file)))
+        .thenCompose(
+            isWritten ->
+                isWritten
+                    ? CompletableFuture.completedFuture(true)
+                    : runAttempt(file, attemptIndex + 1));
   }
 
   private VersionVector selectOwnHeads() {
     VersionVector ownHeads = new VersionVector();
-    services.getLog().getHeads().getOffsets().forEach((streamId, offset) -> ownHeads.setOffset(streamId, StreamIds.getDepotId(streamId) == services.getSiteId() ? offset : 0));
+    services
+        .getLog()
+        .getHeads()
+        .getOffsets()
+        .forEach(
+            (streamId, offset) ->
+                ownHeads.setOffset(
+                    streamId, StreamIds.getDepotId(streamId) == services.getSiteId() ? offset : 0));
     return ownHeads;
   }
 
   private CompletableFuture<Boolean> addRanges(Path file, VersionVector replicated) {
-    return services.getLog().read(
-        log -> {
-          SnapshotRanges.addRanges(file, log, replicated, services.getClock());
-          return true;
-        });
+    return services
+        .getLog()
+        .read(
+            log -> {
+              SnapshotRanges.addRanges(file, log, replicated, services.getClock());
+              return true;
+            });
   }
 
   private static boolean isLogged(Replica replica) {
-    return replica.getOutbox().getEditCount() == 0 && replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty();
+    return replica.getOutbox().getEditCount() == 0
+        && replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty();
   }
 
   private static boolean sealAndWrite(Replica replica, Path file, ClockStepDetector clockSteps) {

@@ -15,6 +15,8 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Rejection;
 import io.syncline.sync.protocol.wire.Status;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final StatusReporter reporter;
   private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
   private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
+  private final Deque<Push> unsentPushes = new ArrayDeque<>();
   private PullState pullState = PullState.RECEIVING;
   private @Nullable RuntimeException pushFailure;
   private @Nullable String pullProblem;
@@ -130,6 +133,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
 
   @Override
   public void onWritable() {
+    sendQueuedPushes();
     relaySender.resumeSending();
   }
 
@@ -163,7 +167,8 @@ final class DepotSession implements Link.Listener, PushSender.Target {
 
   @Override
   public void sendPush(Push push) {
-    link.sendBulkFrame(Message.newBuilder().setPush(push).build().toByteArray());
+    unsentPushes.add(push);
+    sendQueuedPushes();
   }
 
   @Override
@@ -180,6 +185,13 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   @Override
   public void onPushFailure(RuntimeException failure) {
     link.fail(failure);
+  }
+
+  /** Pushes wait here and not in the connection, where they would delay every other message. */
+  private void sendQueuedPushes() {
+    while (!unsentPushes.isEmpty() && link.isWritable()) {
+      link.sendBulkFrame(Message.newBuilder().setPush(unsentPushes.remove()).build().toByteArray());
+    }
   }
 
   /** The seal queues behind the record of the clock check, and the migrations behind the seal. */
@@ -203,6 +215,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private void stopPush(RuntimeException failure) {
     pushFailure = failure;
     pushSender.stop();
+    unsentPushes.clear();
     if (isReporting) {
       throw failure;
     }

@@ -127,7 +127,10 @@ final class DeviceScheduler {
     round = started;
     Failover<SyncResult> failover = createFailover(depots, started);
     Futures.handleOutcome(
-        failover.start().exceptionallyCompose(this::recordRefusal),
+        services
+            .restoreMissingDatabase(listAddresses(depots), started::reportDownload)
+            .thenCompose(unused -> failover.start())
+            .exceptionallyCompose(this::recordRefusal),
         outcome -> {
           continueAfterRound(failover, started, outcome);
           result.complete(outcome);
@@ -187,12 +190,14 @@ final class DeviceScheduler {
   }
 
   private <T> Failover<T> createFailover(List<Address> depots, Failover.Exchange<T> exchange) {
-    Failover<T> failover =
-        new Failover<>(
-            services, depots.isEmpty() ? services.getSite().getDepotAddresses() : depots, exchange);
+    Failover<T> failover = new Failover<>(services, listAddresses(depots), exchange);
     failovers.add(failover);
     startTimers();
     return failover;
+  }
+
+  private List<Address> listAddresses(List<Address> depots) {
+    return depots.isEmpty() ? services.getSite().getDepotAddresses() : depots;
   }
 
   private void removeFailover(Failover<?> failover) {

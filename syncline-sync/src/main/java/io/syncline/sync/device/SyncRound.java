@@ -86,19 +86,18 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
       throw Link.createUnreachableError("its snapshots are older than its log");
     }
     return services
-        .loadSnapshot(
-            link,
-            (doneCount, totalCount) -> {
-              snapshotByteCount = Math.max(snapshotByteCount, doneCount);
-              listener.onProgress(
-                  new SyncProgress(SyncProgress.Phase.SNAPSHOT, doneCount, totalCount));
-            })
+        .loadSnapshot(link, this::reportDownload)
         .thenApply(
             result -> {
               snapshotCount++;
               listener.onMerge(result, services.getApplier().getApplied());
               return true;
             });
+  }
+
+  void reportDownload(long doneCount, long totalCount) {
+    snapshotByteCount = Math.max(snapshotByteCount, doneCount);
+    listener.onProgress(new SyncProgress(SyncProgress.Phase.SNAPSHOT, doneCount, totalCount));
   }
 
   private Hello.Builder createHello(Status status) {

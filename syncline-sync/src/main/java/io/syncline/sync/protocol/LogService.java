@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogService {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
-  
 
   private final StorageWorker<StreamLog> writer;
   private final List<StorageWorker<StreamLog>> readers = new ArrayList<>();

@@ -1,10 +1,10 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.core.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.log.Range;
+import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
@@ -132,9 +132,13 @@ public final class NodeServices {
    */
   public CompletableFuture<Boolean> alignLog(boolean skipsApplied) {
     CompletableFuture<Boolean> logOpened = log.flush();
-    return replica.submit(opened -> SnapshotRanges.hasRanges(opened.getDatabase()))
-.thenCompose(hasRanges -> hasRanges ? moveSnapshotRanges() : CompletableFuture.completedFuture(true))
-.thenCompose(unused -> replica.submit(opened -> new VersionVector(opened.getAppliedVector()))).thenCombine(logOpened, (applied, unused) -> applied)
+    return replica
+        .submit(opened -> SnapshotRanges.hasRanges(opened.getDatabase()))
+        .thenCompose(
+            hasRanges -> hasRanges ? moveSnapshotRanges() : CompletableFuture.completedFuture(true))
+        .thenCompose(
+            unused -> replica.submit(opened -> new VersionVector(opened.getAppliedVector())))
+        .thenCombine(logOpened, (applied, unused) -> applied)
         .thenCompose(
             applied -> log.update(streamLog -> alignStreams(streamLog, applied, skipsApplied)));
   }
@@ -143,8 +147,11 @@ public final class NodeServices {
   public CompletableFuture<MergeResult> loadSnapshot(Link link, TransferProgress progress) {
     return control
         .downloadSnapshot(link.getConnection(), site.getSnapshotDownloadFile(), progress)
-        .thenCompose(file -> log.update(streamLog -> SnapshotRanges.importRanges(file, streamLog)).thenApply(unused -> file))
-.thenCompose(file -> replica.submit(opened -> mergeSnapshot(opened, file)));
+        .thenCompose(
+            file ->
+                log.update(streamLog -> SnapshotRanges.importRanges(file, streamLog))
+                    .thenApply(unused -> file))
+        .thenCompose(file -> replica.submit(opened -> mergeSnapshot(opened, file)));
   }
 
   /**
@@ -194,7 +201,8 @@ public final class NodeServices {
 
   private CompletableFuture<Boolean> moveSnapshotRanges() {
     return log.update(streamLog -> SnapshotRanges.importRanges(site.getDatabaseFile(), streamLog))
-        .thenCompose(unused -> replica.execute(opened -> SnapshotRanges.deleteRanges(opened.getDatabase())));
+        .thenCompose(
+            unused -> replica.execute(opened -> SnapshotRanges.deleteRanges(opened.getDatabase())));
   }
 
   private boolean installSnapshot(Path file) {

@@ -7,17 +7,20 @@ import io.syncline.storage.sqlite.Database;
 public final class ReplicaWrites {
   private ReplicaWrites() {}
 
-  /** Runs one transaction without an fsync or a checkpoint, which would also flush every merge before it. */
+  /**
+   * Runs one transaction without an fsync or a checkpoint, which would also flush every merge
+   * before it.
+   */
   public static void runWithoutFsync(Replica replica, Runnable work) {
     Database database = replica.getDatabase();
     long checkpointFrameCount = database.queryLong("PRAGMA wal_autocheckpoint");
-database.executeScript("PRAGMA wal_autocheckpoint = 0");
-database.setDurable(false);
+    database.executeScript("PRAGMA wal_autocheckpoint = 0");
+    database.setDurable(false);
     try {
       database.runInTransaction(work);
     } finally {
       database.setDurable(true);
-database.executeScript("PRAGMA wal_autocheckpoint = " + checkpointFrameCount);
+      database.executeScript("PRAGMA wal_autocheckpoint = " + checkpointFrameCount);
     }
   }
 }

@@ -28,7 +28,8 @@ public record SyncSettings(
     long ownBatchRetentionMillis,
     int ringCount,
     int maxRangeBytes,
-int maxDeviceCount, int logReaderCount,
+    int maxDeviceCount,
+    int logReaderCount,
     long minSnapshotBacklogBytes) {
   private static final int MAX_RANGE_BYTES = 256 << 10;
 
@@ -42,7 +43,8 @@ int maxDeviceCount, int logReaderCount,
           3,
           MAX_RANGE_BYTES,
           1_000,
-          4, 64 << 20);
+          4,
+          64 << 20);
 
   public SyncSettings {
     checkBounds("heartbeatMillis", heartbeatMillis, 1, Integer.MAX_VALUE);
@@ -54,7 +56,7 @@ int maxDeviceCount, int logReaderCount,
     checkBounds("maxRangeBytes", maxRangeBytes, 16, MAX_RANGE_BYTES);
     checkBounds("maxDeviceCount", maxDeviceCount, 1, Integer.MAX_VALUE);
     checkBounds("logReaderCount", logReaderCount, 1, 64);
-checkBounds("minSnapshotBacklogBytes", minSnapshotBacklogBytes, 0, Long.MAX_VALUE);
+    checkBounds("minSnapshotBacklogBytes", minSnapshotBacklogBytes, 0, Long.MAX_VALUE);
   }
 
   public Builder toBuilder() {
@@ -77,7 +79,7 @@ checkBounds("minSnapshotBacklogBytes", minSnapshotBacklogBytes, 0, Long.MAX_VALU
     private int ringCount;
     private int maxRangeBytes;
     private int maxDeviceCount;
-private int logReaderCount;
+    private int logReaderCount;
     private long minSnapshotBacklogBytes;
 
     private Builder(SyncSettings settings) {
@@ -89,7 +91,7 @@ private int logReaderCount;
       ringCount = settings.ringCount;
       maxRangeBytes = settings.maxRangeBytes;
       maxDeviceCount = settings.maxDeviceCount;
-logReaderCount = settings.logReaderCount;
+      logReaderCount = settings.logReaderCount;
       minSnapshotBacklogBytes = settings.minSnapshotBacklogBytes;
     }
 
@@ -134,11 +136,11 @@ logReaderCount = settings.logReaderCount;
     }
 
     public Builder setLogReaderCount(int value) {
-logReaderCount = value;
-return this;
-}
+      logReaderCount = value;
+      return this;
+    }
 
-public Builder setMinSnapshotBacklogBytes(long value) {
+    public Builder setMinSnapshotBacklogBytes(long value) {
       minSnapshotBacklogBytes = value;
       return this;
     }
@@ -152,7 +154,8 @@ public Builder setMinSnapshotBacklogBytes(long value) {
           ownBatchRetentionMillis,
           ringCount,
           maxRangeBytes,
-maxDeviceCount, logReaderCount,
+          maxDeviceCount,
+          logReaderCount,
           minSnapshotBacklogBytes);
     }
   }

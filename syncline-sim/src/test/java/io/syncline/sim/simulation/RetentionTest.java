@@ -1,0 +1,131 @@
+package io.syncline.sim.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.security.Role;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Truncation of the logs, and the sites that fall behind it. */
+class RetentionTest extends SimulatedFleetTestBase {
+  private static final long RETENTION_MILLIS = 60_000;
+
+  private SimulatedSite headquarters;
+  private SimulatedSite depot;
+  private SimulatedSite device;
+
+  @Override
+  SyncSettings createSettings() {
+    return super.createSettings().toBuilder()
+        .setRetentionMillis(RETENTION_MILLIS)
+        .setOwnBatchRetentionMillis(RETENTION_MILLIS)
+        .setMinSnapshotBacklogBytes(100_000)
+        .build();
+  }
+
+  @BeforeEach
+  void addSites() {
+    headquarters = fleet.createHeadquarters(JOB_SCHEMA);
+    depot = fleet.addSite("depot", Role.DEPOT);
+    device = addDevice("device");
+  }
+
+  @Test
+  void keepsARangeUntilEveryDepotHoldsIt() {
+    fleet.stopSite(depot);
+    commitSql(headquarters, "INSERT INTO job VALUES ('j1', 'new')");
+    passRetention();
+    assertThat(countLogBytes(headquarters)).isPositive();
+
+    fleet.startSite(depot);
+    passRetention();
+
+    assertThat(countLogBytes(headquarters)).isZero();
+    assertThat(countLogBytes(depot)).isZero();
+  }
+
+  @Test
+  void deviceBehindRetentionLoadsASnapshotAndKeepsItsEdits() {
+    commitSql(device, "INSERT INTO job VALUES ('j2', 'unsent')");
+    commitSql(headquarters, "INSERT INTO job VALUES ('j1', 'new')");
+    passRetention();
+
+    assertThat(syncDevice(device).isSnapshotLoaded()).isTrue();
+
+    assertThat(readJobs(device)).containsExactly("j1=new", "j2=unsent");
+    settleFleet();
+  }
+
+  @Test
+  void pinnedDeviceBehindRetentionPushesAndSaysWhyItCannotPull() {
+    device.getReplica().getSchema().setPin(1);
+    commitSql(device, "INSERT INTO job VALUES ('j2', 'unsent')");
+    commitSql(headquarters, "INSERT INTO job VALUES ('j1', 'new')");
+    fleet.awaitResult(
+        fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note TEXT"));
+    passRetention();
+
+    SyncResult result = syncDevice(device);
+
+    assertThat(result.pushedEditCount()).isEqualTo(1);
+    assertThat(result.pullProblem()).contains("retention", "schema version 2", "pin");
+    device.getReplica().getSchema().clearPin();
+    settleFleet();
+  }
+
+  @Test
+  void depotRestoredFromBeforeRetentionLoadsASnapshot() {
+    Path image = directory.resolve("image");
+    depot.writeImage(image);
+    commitSql(headquarters, "INSERT INTO job VALUES ('j1', 'new')");
+    passRetention();
+    fleet.stopSite(depot);
+    depot.restoreImage(image);
+
+    depot.start();
+    fleet.waitUntil("the depot listens", () -> depot.findDepot().isPresent());
+
+    assertThat(syncDevice(device, depot).isIsolated()).isFalse();
+    assertThat(readJobs(device)).containsExactly("j1=new");
+  }
+
+  @Test
+  void choosesASnapshotWhenTheLogIsMuchLargerThanTheDatabase() {
+    commitSql(headquarters, "INSERT INTO job VALUES ('j1', 'new')");
+    assertThat(syncDevice(device).isSnapshotLoaded()).isFalse();
+    for (int index = 0; index < 4; index++) {
+      commitSql(headquarters, "UPDATE job SET state = hex(randomblob(50000))");
+    }
+
+    assertThat(syncDevice(device).isSnapshotLoaded()).isTrue();
+
+    assertThat(readJobs(device)).isEqualTo(readJobs(headquarters));
+  }
+
+  @Test
+  void deviceDeletesItsOwnBatchesOnlyOnceEnoughDepotsHoldThem() {
+    fleet.stopSite(depot);
+    commitSql(device, "INSERT INTO job VALUES ('j1', 'new')");
+    syncDevice(device);
+    passRetention();
+    syncDevice(device);
+    assertThat(queryStrings(device, "SELECT sequence FROM _syncline_sealed")).hasSize(1);
+
+    fleet.startSite(depot);
+    settleFleet();
+
+    assertThat(queryStrings(device, "SELECT sequence FROM _syncline_sealed")).isEmpty();
+  }
+
+  private void passRetention() {
+    fleet.getScheduler().runFor(2 * RETENTION_MILLIS);
+  }
+
+  private static long countLogBytes(SimulatedSite site) {
+    return site.findDepot().orElseThrow().getStats().logByteCount();
+  }
+}
