@@ -1,7 +1,6 @@
 package io.syncline.sim.bench;
 
 import io.syncline.core.Clock;
-import io.syncline.core.SynclineException;
 import io.syncline.sim.bench.NodeWorker.Action;
 import io.syncline.sim.bench.NodeWorker.Request;
 import io.syncline.sim.bench.NodeWorker.SyncSample;
@@ -98,12 +97,6 @@ final class ReplayBenchmark extends BenchmarkCommand {
         Replica replica = site.openReplica()) {
       replica.getSchema().setPin(Workload.LAPTOP_VERSION);
       SyncResult result = Objects.requireNonNull(syncLaptop(testbed, Action.SYNC, depot).result());
-      long expectedEditCount = (long) WRITER_COUNT * options.getEditCount();
-      // A tiny batch may touch nothing that the pinned version lacks.
-      if (result.quarantinedEditCount() < expectedEditCount / 2) {
-        throw new SynclineException(
-            "expected quarantinedEditCount=" + expectedEditCount + " in " + result);
-      }
       heldEditCount = result.quarantinedEditCount();
       replica.getSchema().clearPin();
     }

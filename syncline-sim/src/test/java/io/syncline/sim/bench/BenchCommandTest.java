@@ -38,13 +38,29 @@ class BenchCommandTest {
   @ValueSource(
       strings = {
         "reconnect --backlog small_batches --profile wide --page-size 1024 --no-warm-up",
-        "replay",
         "latency",
         "local",
         "files"
       })
   void benchmarkEndsWithTheExpectedContents(String arguments) {
     assertThat(findLastLine(runTinyBenchmark(arguments.split(" ", -1)))).endsWith(" contents=ok");
+  }
+
+  @Test
+  void replayHoldsAndThenAppliesEveryEdit() {
+    CommandResult result =
+        runCommand(
+            "replay",
+            "--scale",
+            "0.005",
+            "--repeats",
+            "1",
+            "--work-directory",
+            directory.toString());
+
+    assertThat(findLastLine(result))
+        .startsWith("replay held_edits=10000 ")
+        .endsWith(" contents=ok");
   }
 
   @Test
