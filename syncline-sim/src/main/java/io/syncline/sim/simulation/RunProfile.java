@@ -42,6 +42,7 @@ record RunProfile(
             .setHeartbeatMillis(chooseValue(random, 1_000, 2_000))
             .setLocalPollMillis(chooseValue(random, 500, 2_000))
             .setStatusIntervalMillis(chooseValue(random, 10_000, 60_000))
+            .setLogReaderCount(chooseValue(random, 1, 2, 4))
             .setRingCount(chooseValue(random, 1, 3))
             .setMaxRangeBytes(chooseValue(random, 100, 1_000, SyncSettings.DEFAULT.maxRangeBytes()))
             .setMaxDeviceCount(chooseValue(random, 1_000, 1_000, 1_000, 2));

@@ -45,10 +45,11 @@ final class ScaleRun {
 
   /** Fails unless every depot ends with every edit. */
   ScaleResult measureTraffic(Path directory) {
-    // The depots have no local writers, so the poll for their edits only costs time.
+    // No depot has a local writer to poll for. One log reader saves six file descriptors each.
     SyncSettings settings =
         SyncSettings.DEFAULT.toBuilder()
             .setLocalPollMillis(Integer.MAX_VALUE)
+            .setLogReaderCount(1)
             .setRingCount(isFullMesh ? FULL_MESH_RING_COUNT : SyncSettings.DEFAULT.ringCount())
             .build();
     try (SimulatedFleet fleet = new SimulatedFleet(directory, 1, settings)) {
