@@ -2,6 +2,7 @@ package io.syncline.cli;
 
 import io.syncline.cli.command.CommandCatalog;
 import io.syncline.cli.command.ErrorReporter;
+import io.syncline.cli.command.ExitCode;
 import io.syncline.cli.command.RootCommand;
 import io.syncline.cli.input.EnrolmentRow;
 import io.syncline.cli.output.Logging;
@@ -10,6 +11,7 @@ import io.syncline.cli.process.ProcessContext;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
+import java.io.IOException;
 import java.util.ServiceLoader;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -32,16 +34,20 @@ public final class Main {
     CommandLine commandLine = new CommandLine(new RootCommand(context));
     addSubcommands(commandLine, getCommandName(arguments));
     try {
-      return commandLine
-          .setOut(context.standardOutput())
-          .setErr(context.standardError())
-          .registerConverter(Address.class, convertWith(Address::parse))
-          .registerConverter(Role.class, convertWith(EnrolmentRow::parseRole))
-          .setExpandAtFiles(false)
-          .setCaseInsensitiveEnumValuesAllowed(true)
-          .setParameterExceptionHandler(errorReporter)
-          .setExecutionExceptionHandler(errorReporter)
-          .execute(arguments);
+      int exitCode =
+          commandLine
+              .setOut(context.standardOutput())
+              .setErr(context.standardError())
+              .registerConverter(Address.class, convertWith(Address::parse))
+              .registerConverter(Role.class, convertWith(EnrolmentRow::parseRole))
+              .setExpandAtFiles(false)
+              .setCaseInsensitiveEnumValuesAllowed(true)
+              .setParameterExceptionHandler(errorReporter)
+              .setExecutionExceptionHandler(errorReporter)
+              .execute(arguments);
+      return exitCode == ExitCode.DONE && context.standardOutput().checkError()
+          ? errorReporter.reportFailure(new IOException("standard output is closed or full"))
+          : exitCode;
     } catch (OutOfMemoryError error) {
       return errorReporter.reportFailure(error);
     } finally {
@@ -71,6 +77,8 @@ public final class Main {
   private static void addSubcommands(CommandLine commandLine, String invokedName) {
     if (CommandCatalog.NAMES.contains(invokedName) && !invokedName.equals("completion")) {
       commandLine.addSubcommand(invokedName, CommandCatalog.createCommand(invokedName));
+      // SQL can start with a comment, which looks like an option.
+      commandLine.setUnmatchedOptionsArePositionalParams(invokedName.equals("sql"));
       return;
     }
     for (String name : CommandCatalog.NAMES) {

@@ -62,6 +62,7 @@ class InvalidInputTest {
       quoteCharacter = '`',
       value = {
         "SELEKT 1 | syntax error",
+        "`-- comment\nSELEKT 1` | line 2",
         "INSERT INTO job VALUES (1, 'a'), (2, NULL) | NOT NULL",
         "INSERT INTO job VALUES (1, 'a'); SELECT 'unclosed | line 1",
         "INSERT INTO job VALUES (1, 'a'); SELEKT 1 | syntax error",

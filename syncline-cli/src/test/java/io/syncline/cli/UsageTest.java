@@ -43,6 +43,8 @@ class UsageTest {
         "sync d --depot no-port",
         "serve d",
         "sql d --json --csv",
+        "sql d --jsno",
+        "help",
         "enroll d --name a --output f",
         "enroll d --name a --role headquarters --depot h:1 --output f",
         "fleet d --not-synced-since 01/02/2027",

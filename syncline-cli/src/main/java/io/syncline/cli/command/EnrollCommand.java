@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,14 +76,12 @@ final class EnrollCommand extends SiteCommand {
             : new EnrolmentCsv(role, depots).readRows(csvFile);
     prepareOutput(rows);
     List<CredentialsFile> files = enrollSites(site, rows);
-    List<Report> reports = new ArrayList<>();
-    List<String> lines = new ArrayList<>();
-    for (int index = 0; index < rows.size(); index++) {
-      EnrolmentRow row = rows.get(index);
-      writeCredentials(files.get(index), row);
-      reports.add(describeEnrolment(row));
-      lines.add(formatJoinCommand(row));
-    }
+    // Each write waits for an fsync.
+    IntStream.range(0, rows.size())
+        .parallel()
+        .forEach(index -> writeCredentials(files.get(index), rows.get(index)));
+    List<Report> reports = rows.stream().map(this::describeEnrolment).toList();
+    List<String> lines = rows.stream().map(this::formatJoinCommand).toList();
     reportOption.printOutcome(
         getContext(),
         csvFile == null ? reports.get(0) : new Report().addField("sites", reports),

@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Logging;
+import io.syncline.cli.output.TextFormat;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.device.DepotUnreachableException;
 import io.syncline.sync.protocol.ClockSkewException;
@@ -32,6 +33,10 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
   @Override
   public int handleParseException(ParameterException exception, String[] arguments) {
     standardError.println("error: " + exception.getMessage());
+    if (arguments.length == 0 || arguments[0].equals("help")) {
+      exception.getCommandLine().usage(standardError);
+      return ExitCode.USAGE;
+    }
     UnmatchedArgumentException.printSuggestions(exception, standardError);
     String commandName = exception.getCommandLine().getCommandSpec().qualifiedName();
     standardError.println("Run '" + commandName + " --help' for usage and examples.");
@@ -47,7 +52,10 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
   /** Prints {@code failure} and returns its exit code. */
   public int reportFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
-    standardError.println("error: " + describeFailure(cause));
+    ("error: " + describeFailure(cause))
+        .lines()
+        .map(TextFormat::escapeControlCharacters)
+        .forEach(standardError::println);
     if (Logging.isDebugEnabled()) {
       failure.printStackTrace(standardError);
     }

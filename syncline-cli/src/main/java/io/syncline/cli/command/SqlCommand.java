@@ -42,6 +42,7 @@ final class SqlCommand extends SiteCommand {
 
   @Override
   void validateArguments() {
+    checkUsage(sql == null || !sql.matches("-.*"), "Unknown option: '" + sql + "'");
     checkUsage(!(isJson && isCsv), "pass either --json or --csv");
     checkUsage(
         sql == null || sql.indexOf(REPLACEMENT_CHARACTER) < 0,

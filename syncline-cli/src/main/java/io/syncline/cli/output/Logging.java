@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.logging.ConsoleHandler;
+import java.util.logging.ErrorManager;
 import java.util.logging.FileHandler;
 import java.util.logging.Formatter;
 import java.util.logging.Handler;
@@ -47,7 +48,9 @@ public final class Logging {
     String pattern = logDirectory.resolve(name).toString().replace("%", "%%") + ".%g.log";
     try {
       Files.createDirectories(logDirectory);
-      addHandler(new FileHandler(pattern, MAX_FILE_BYTES, FILE_COUNT, true));
+      Handler handler = new FileHandler(pattern, MAX_FILE_BYTES, FILE_COUNT, true);
+      handler.setErrorManager(new OneLineErrorManager());
+      addHandler(handler);
     } catch (IOException exception) {
       SYNCLINE_LOGGER.log(Level.WARNING, "cannot write log files in " + logDirectory, exception);
     }
@@ -57,6 +60,19 @@ public final class Logging {
     handler.setLevel(Level.ALL);
     handler.setFormatter(new LineFormatter());
     Logger.getLogger("").addHandler(handler);
+  }
+
+  /** Reports the first failed write, typically on a full disk, without a stack trace. */
+  private static final class OneLineErrorManager extends ErrorManager {
+    private boolean hasReported;
+
+    @Override
+    public synchronized void error(String message, Exception exception, int code) {
+      if (!hasReported) {
+        System.err.println("warning: cannot write the log file: " + exception);
+      }
+      hasReported = true;
+    }
   }
 
   private static final class LineFormatter extends Formatter {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs SQL scripts on one connection and prints their rows. Stops at the first error. */
 public final class SqlExecutor {
 
+  private static final int ROWS_PER_FLUSH = 1000;
+
   private final Connection connection;
   private final PrintWriter output;
   private RowFormat format;
@@ -126,7 +128,10 @@ public final class SqlExecutor {
       columnNames.add(metadata.getColumnLabel(column));
     }
     RowWriter writer = format.createWriter(output, columnNames);
-    while (rows.next()) {
+    for (long rowCount = 1; rows.next(); rowCount++) {
+      if (rowCount % ROWS_PER_FLUSH == 0 && output.checkError()) {
+        throw new SQLException("standard output is closed or full");
+      }
       List<@Nullable Object> values = new ArrayList<>(columnNames.size());
       for (int column = 1; column <= columnNames.size(); column++) {
         values.add(rows.getObject(column));

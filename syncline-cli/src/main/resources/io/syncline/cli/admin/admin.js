@@ -3,6 +3,7 @@ const REFRESH_MILLIS = 5000;
 const PAGE_SIZE = 50;
 const HOUR_MILLIS = 3600 * 1000;
 const DAY_MILLIS = 24 * HOUR_MILLIS;
+const SILENT_DEPOT_MILLIS = HOUR_MILLIS / 4;
 const CHART = { left: 56, right: 630, top: 8, bottom: 166 };
 
 const DEVICE_FILTERS = {
@@ -151,8 +152,11 @@ function renderVersions() {
 function renderDepots() {
   const sites = new Map(report.sites.map((site) => [site.name, site]));
   const getReportAge = (depot) => getAgeMillis(sites.get(depot.name)?.last_sync ?? null);
-  const depots = [...report.depots].sort(
-    (a, b) => (b.lag_entry_count ?? 0) - (a.lag_entry_count ?? 0) || getReportAge(b) - getReportAge(a));
+  const isSilent = (depot) => getReportAge(depot) > SILENT_DEPOT_MILLIS;
+  const depots = [...report.depots].sort((a, b) => isSilent(b) - isSilent(a)
+    || (b.lag_entry_count ?? -1) - (a.lag_entry_count ?? -1) || getReportAge(b) - getReportAge(a));
+  getElement("depot-summary").textContent = `${formatCount(depots.length)} in all,`
+    + ` ${depots.filter(isSilent).length} silent for over ${formatDuration(SILENT_DEPOT_MILLIS)}`;
   renderTable("depots", depots, [
     ["Name", (depot) => depot.name],
     ["Address", (depot) => depot.address],

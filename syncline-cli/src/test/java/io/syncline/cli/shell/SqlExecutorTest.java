@@ -103,6 +103,17 @@ class SqlExecutorTest {
     assertThat(historyFile).content().contains("FROM work_order");
   }
 
+  @Test
+  void stopsAnEndlessQueryWhenTheOutputIsClosed() {
+    PrintWriter closedOutput = new PrintWriter(output);
+    closedOutput.close();
+    String query =
+        "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s) SELECT n FROM s";
+    assertThatThrownBy(
+            () -> new SqlExecutor(connection, closedOutput, RowFormat.CSV).executeAtomically(query))
+        .hasMessageContaining("standard output is closed");
+  }
+
   private SqlExecutor createExecutor(RowFormat format) {
     return new SqlExecutor(connection, new PrintWriter(output), format);
   }
