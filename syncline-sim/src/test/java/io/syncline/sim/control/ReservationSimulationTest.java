@@ -1,0 +1,231 @@
+package io.syncline.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.codec.Hash;
+import io.syncline.core.schema.Migration;
+import io.syncline.sim.simulation.runtime.Scheduler;
+import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
+import io.syncline.sim.simulation.runtime.SimulatedHost;
+import io.syncline.sim.simulation.runtime.SimulatedNetwork;
+import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.sync.control.ControlService;
+import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Backup;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.JoinOptions;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteJoiner;
+import io.syncline.sync.site.SnapshotFile;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Copies of headquarters publish and enrol concurrently while links fail and processes crash. No
+ * version may get two meanings and no site id two sites. {@code -Dreservation.seedCount} sets the
+ * number of seeds.
+ */
+class ReservationSimulationTest {
+  private static final int STEP_COUNT = 60;
+  private static final int MAX_COPY_COUNT = 3;
+  private static final int PORT = 7400;
+
+  @TempDir Path root;
+  private final List<Node> depots = new ArrayList<>();
+  private final List<Node> copies = new ArrayList<>();
+  private final Map<Integer, Hash> hashesByVersion = new HashMap<>();
+  private final List<Migration> confirmedMigrations = new ArrayList<>();
+  private final List<Integer> issuedSiteIds = new ArrayList<>();
+  private Scheduler scheduler;
+  private SimulatedNetwork network;
+  private SplittableRandom random;
+  private int nameCount;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("reservation.seedCount", 12));
+  }
+
+  @AfterEach
+  void closeSites() {
+    listNodes().forEach(node -> node.site.close());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void givesEachVersionAndSiteIdOneMeaning(long seed) {
+    scheduler = new Scheduler(seed, 1_800_000_000_000L);
+    network = new SimulatedNetwork(scheduler);
+    random = scheduler.createRandom();
+    createFleet(1 + (int) (seed % 4));
+    for (int step = 0; step < STEP_COUNT; step++) {
+      runRandomStep();
+      scheduler.runFor(random.nextBoolean() ? random.nextInt(300) : random.nextInt(4000));
+      listNodes().forEach(this::checkChain);
+    }
+    network.unblockAllLinks();
+    scheduler.runFor(300_000);
+    Node survivor = chooseNode(copies);
+    for (int attempt = 0; attempt < 2; attempt++) { // The first can complete an abandoned entry.
+      awaitResult(survivor.getHeadquarters().exchangeRecords());
+      CompletableFuture<Void> publication = publishMigration(survivor);
+      scheduler.runUntil(publication::isDone, 300_000);
+      assertThat(attempt == 0 || !publication.isCompletedExceptionally()).isTrue();
+    }
+    listNodes().forEach(this::checkChain);
+    assertThat(survivor.listMigrations().stream().map(Migration::getHash))
+        .containsAll(confirmedMigrations.stream().map(Migration::getHash).toList());
+    assertThat(issuedSiteIds).doesNotHaveDuplicates();
+  }
+
+  private void createFleet(int depotCount) {
+    Node first = new Node("hq");
+    Headquarters.init(first.directory, "hq", null, first.host, random).close();
+    copies.add(first.start());
+    Path snapshot = root.resolve("snapshot");
+    SnapshotFile.export(first.site, snapshot);
+    for (int index = 0; index < depotCount; index++) {
+      Node depot = new Node("depot" + index);
+      CredentialsFile credentials = awaitResult(enrollSite(first, Role.DEPOT)).get(0);
+      JoinOptions options = new JoinOptions(null, snapshot, TransferProgress.NONE);
+      awaitResult(SiteJoiner.join(first.environment, depot.directory, credentials, options))
+          .close();
+      depots.add(depot.start());
+      depot.connectTo(first);
+    }
+    scheduler.runFor(30_000);
+    assertThat(first.site.getControlStore().getView().getVoterIds()).hasSize(depotCount);
+    Backup.create(first.site, root.resolve("backup"));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // An operation may fail; its success is recorded.
+  private void runRandomStep() {
+    switch (random.nextInt(12)) {
+      case 0, 1, 2, 3 -> publishMigration(chooseNode(copies));
+      case 4 -> enrollSite(chooseNode(copies), Role.DEVICE);
+      case 5, 6 -> network.blockLink(chooseNode(copies).getName(), chooseNode(depots).getName());
+      case 7 -> network.unblockAllLinks();
+      case 8 -> chooseNode(listNodes()).restart();
+      case 9 -> chooseNode(depots).connectTo(chooseNode(depots));
+      case 10 -> network.blockLink(chooseNode(depots).getName(), chooseNode(listNodes()).getName());
+      default -> restoreCopy();
+    }
+  }
+
+  private void restoreCopy() {
+    if (copies.size() < MAX_COPY_COUNT) {
+      Node copy = new Node("copy" + copies.size());
+      Backup.restore(copy.directory, root.resolve("backup"), copy.host);
+      copies.add(copy.start());
+    }
+    Backup.create(chooseNode(copies).site, root.resolve("backup"));
+  }
+
+  private CompletableFuture<Void> publishMigration(Node copy) {
+    String sql = "CREATE TABLE t" + nameCount++ + "(id TEXT NOT NULL PRIMARY KEY)";
+    Migration migration =
+        MigrationPlanner.planNext(copy.listMigrations(), sql, copy.host).migration();
+    return copy.getHeadquarters()
+        .publishMigration(migration)
+        .thenRun(() -> confirmedMigrations.add(migration));
+  }
+
+  private CompletableFuture<List<CredentialsFile>> enrollSite(Node copy, Role role) {
+    return copy.getHeadquarters()
+        .enroll(List.of(new EnrolmentRequest("site" + nameCount++, role)), List.of())
+        .thenApply(
+            files -> {
+              issuedSiteIds.add(files.get(0).getIdentity().siteId());
+              return files;
+            });
+  }
+
+  private void checkChain(Node node) {
+    for (Migration migration : node.listMigrations()) {
+      assertThat(hashesByVersion.computeIfAbsent(migration.getVersion(), v -> migration.getHash()))
+          .as("version %d at %s", migration.getVersion(), node.getName())
+          .isEqualTo(migration.getHash());
+    }
+  }
+
+  private List<Node> listNodes() {
+    return Stream.concat(copies.stream(), depots.stream()).toList();
+  }
+
+  private Node chooseNode(List<Node> nodes) {
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    assertThat(scheduler.runUntil(future::isDone, 300_000)).isTrue();
+    return Futures.awaitResult(future);
+  }
+
+  /** A process that runs the control service alone. Copies of headquarters do not listen. */
+  private final class Node {
+    private final SimulatedHost host;
+    private final Path directory;
+    private SimulatedEnvironment environment;
+    private ControlService service;
+    private Site site;
+
+    Node(String name) {
+      host = new SimulatedHost(name, scheduler);
+      directory = root.resolve(name);
+    }
+
+    Node start() {
+      environment = new SimulatedEnvironment(host, network);
+      site = Site.open(directory, host);
+      service = new ControlService(environment, site.getControlStore());
+      if (!getName().startsWith("copy")) {
+        awaitResult(service.listen(getAddress(), () -> null));
+        service.announceAddress(getAddress());
+        service.enableVoting();
+      }
+      return this;
+    }
+
+    void restart() {
+      environment.disconnect(random.nextBoolean());
+      environment.terminate();
+      site.close();
+      start();
+    }
+
+    void connectTo(Node peer) {
+      Futures.handleOutcome(service.openSession(peer.getAddress()), opened -> {}, failure -> {});
+    }
+
+    String getName() {
+      return host.getName();
+    }
+
+    Address getAddress() {
+      return new Address(getName(), PORT);
+    }
+
+    Headquarters getHeadquarters() {
+      return new Headquarters(environment, site);
+    }
+
+    List<Migration> listMigrations() {
+      return site.getControlStore().listMigrations(0);
+    }
+  }
+}
