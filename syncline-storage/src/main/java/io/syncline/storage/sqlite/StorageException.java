@@ -11,9 +11,7 @@ public final class StorageException extends SynclineException {
   private final int primaryCode;
 
   public StorageException(Path file, SQLException cause) {
-    super(
-        "%s: %s%s".formatted(file, cause.getMessage(), describeRemedy(cause.getErrorCode() & 0xFF)),
-        cause);
+    super("%s: %s%s".formatted(file, cause.getMessage(), describeRemedy(cause)), cause);
     primaryCode = cause.getErrorCode() & 0xFF;
   }
 
@@ -34,8 +32,9 @@ public final class StorageException extends SynclineException {
     };
   }
 
-  private static String describeRemedy(int primaryCode) {
-    return switch (SQLiteErrorCode.getErrorCode(primaryCode)) {
+  private static String describeRemedy(SQLException cause) {
+    return switch (SQLiteErrorCode.getErrorCode(cause.getErrorCode() & 0xFF)) {
+      case SQLITE_IOERR -> "; check that the disk works and has free space, and retry";
       case SQLITE_FULL -> "; free disk space and retry";
       case SQLITE_BUSY -> "; another connection holds a write transaction, so end it and retry";
       case SQLITE_CORRUPT, SQLITE_NOTADB ->

@@ -1,0 +1,71 @@
+package io.syncline.sim;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.syncline.core.row.RowState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final List<String> MODULES =
+      List.of("core", "storage", "sync", "jdbc", "cli", "sim");
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.syncline");
+
+  @Test
+  void modulesDependOnlyOnEarlierOnes() {
+    List<String> packages = MODULES.stream().map(module -> "io.syncline." + module + "..").toList();
+    for (int index = 0; index < packages.size() - 1; index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(packages.get(index))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages.subList(index + 1, packages.size()).toArray(String[]::new))
+          .check(CLASSES);
+    }
+    slices().matching("io.syncline.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void coreDoesNoIo() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.syncline.core..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "java.sql..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void storageAndProtocolUseTheInjectedClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.syncline.storage..", "io.syncline.sync..")
+        .and()
+        .resideOutsideOfPackage("io.syncline.sync.transport..")
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .check(CLASSES);
+  }
+
+  @Test
+  void referenceModelSharesNoCodeWithTheMerge() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.syncline.sim.model..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(RowState.class.getPackageName(), "io.syncline.storage..")
+        .check(CLASSES);
+  }
+}
