@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Checks the expressions that every site evaluates on its own rows: generated columns, index
@@ -39,7 +41,6 @@ public final class ExpressionRules {
           "substring",
           "trim",
           "upper");
-  private static final Set<String> INFALLIBLE_JSON_FUNCTIONS = Set.of("json_valid");
 
   private final TableDefinition table;
   private final Predicate<String> canHoldReal;
@@ -58,7 +59,7 @@ public final class ExpressionRules {
    */
   public List<Obstacle> findObstacles(
       String object, List<Token> expression, boolean isTextResult, boolean hasOlderRows) {
-    List<Token> tokens = expandGeneratedColumns(expression);
+    List<Token> tokens = expandGeneratedColumns(expression, UnaryOperator.identity());
     List<Obstacle> obstacles = new ArrayList<>();
     if (convertsRealToText(tokens, isTextResult)) {
       obstacles.add(
@@ -71,7 +72,9 @@ public final class ExpressionRules {
     // A write evaluates the expression at its author, which proves nothing about older rows or
     // about a combination of values that only a merge produces.
     if (hasOlderRows || countStoredInputs(expression) > 1) {
-      findFallibleOperation(tokens, hasOlderRows)
+      findFallibleOperation(
+              expandGeneratedColumns(expression, ExpressionRules::removeGuardedBranch),
+              hasOlderRows)
           .map(operation -> createFallibleObstacle(object, operation))
           .ifPresent(obstacles::add);
     }
@@ -89,14 +92,15 @@ public final class ExpressionRules {
     return new Obstacle(
         object,
         operation + " raises an error on some values, so the result depends on a site's rows",
-        "guard it, as in CASE WHEN json_valid(c) THEN ... END, or compute it in a view");
+        "guard JSON as in CASE WHEN json_valid(c) THEN c ->> 'a' END, use substr() for dates, or compute it in a view");
   }
 
-  private List<Token> expandGeneratedColumns(List<Token> expression) {
-    List<Token> tokens = new ArrayList<>(expression);
+  private List<Token> expandGeneratedColumns(
+      List<Token> expression, UnaryOperator<List<Token>> filter) {
+    List<Token> tokens = new ArrayList<>(filter.apply(expression));
     table
         .findInputColumns(expression)
-        .forEach(name -> findGeneratedExpression(name).ifPresent(tokens::addAll));
+        .forEach(name -> findGeneratedExpression(name).map(filter).ifPresent(tokens::addAll));
     return tokens;
   }
 
@@ -153,31 +157,39 @@ public final class ExpressionRules {
         "typeof", "sign", "char", "date", "time", "datetime", "strftime", "unixepoch");
   }
 
-  private static Optional<String> findFallibleOperation(List<Token> tokens, boolean hasOlderRows) {
-    List<String> names =
-        Expressions.findCalls(tokens).stream().map(Expressions.Call::name).toList();
-    boolean isGuarded = tokens.get(0).matchesAny("CASE", "IIF");
-    if (!(isGuarded && names.contains("json_valid"))) {
-      Optional<String> jsonOperation =
-          names.stream()
-              .filter(name -> name.startsWith("json") && !INFALLIBLE_JSON_FUNCTIONS.contains(name))
-              .map(name -> name + "()")
-              .findFirst()
-              .or(
-                  () ->
-                      tokens.stream()
-                          .filter(token -> token.matchesAny("->", "->>"))
-                          .map(Token::text)
-                          .findFirst());
-      if (jsonOperation.isPresent()) {
-        return jsonOperation;
-      }
+  /** Removes the result of {@code CASE WHEN json_valid(c) THEN} if that result reads only c. */
+  private static List<Token> removeGuardedBranch(List<Token> expression) {
+    TokenCursor cursor = new TokenCursor(expression);
+    if (!cursor.skipIfAt("CASE", "WHEN", "json_valid") || !cursor.isAt("(")) {
+      return expression;
     }
-    // abs() fails on the smallest integer, and the time functions on the text 'now'.
-    return names.stream()
-        .filter(name -> hasOlderRows && !isGuarded)
-        .filter(name -> name.equals("abs") || PortabilityRules.TIME_FUNCTIONS.contains(name))
-        .map(name -> name + "()")
+    List<Token> argument = cursor.readGroup();
+    if (argument.size() != 1 || !cursor.skipIfAt("THEN")) {
+      return expression;
+    }
+    List<Token> rest = cursor.getRemainingTokens();
+    List<Token> branch =
+        rest.stream().takeWhile(token -> !token.matchesAny("WHEN", "ELSE", "END")).toList();
+    return Expressions.findColumnNames(argument).containsAll(Expressions.findColumnNames(branch))
+        ? rest.subList(branch.size(), rest.size())
+        : expression;
+  }
+
+  private static Optional<String> findFallibleOperation(List<Token> tokens, boolean hasOlderRows) {
+    return Stream.concat(
+            tokens.stream().filter(token -> token.matchesAny("->", "->>")).map(Token::text),
+            Expressions.findCalls(tokens).stream()
+                .map(Expressions.Call::name)
+                .filter(name -> canFail(name, hasOlderRows))
+                .map(name -> name + "()"))
         .findFirst();
+  }
+
+  /** JSON functions fail on other text, abs() on the least integer, and date() on 'now'. */
+  private static boolean canFail(String functionName, boolean hasOlderRows) {
+    return (functionName.startsWith("json") && !functionName.equals("json_valid"))
+        || (hasOlderRows
+            && (functionName.equals("abs")
+                || PortabilityRules.TIME_FUNCTIONS.contains(functionName)));
   }
 }

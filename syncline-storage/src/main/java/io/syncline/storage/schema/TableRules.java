@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.ExpressionRules;
 import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
@@ -82,6 +83,14 @@ final class TableRules {
     if (!index.predicate().isEmpty()) {
       checkExpression(index.predicate(), false, hasOlderRows);
     }
+    if (Expressions.findColumnNames(index.predicate()).stream()
+        .anyMatch(
+            name ->
+                (ROWID_NAMES.contains(name) || name.equals("oid"))
+                    && table.findColumn(name).isEmpty())) {
+      findings.addObstacle(
+          "the index reads the rowid, which can differ between sites", "use the key column");
+    }
   }
 
   /** SQLite resolves the functions of a DEFAULT only when a row needs it. */
@@ -110,7 +119,8 @@ final class TableRules {
             .orElseThrow()
             .operand();
     ReferenceRules.findCompileError(
-            database, "SELECT * FROM " + SqlText.quoteIdentifier(table.name()))
+            database,
+            "INSERT INTO %s DEFAULT VALUES".formatted(SqlText.quoteIdentifier(table.name())))
         .ifPresent(error -> findings.addObstacle(error, "correct the expression"));
     checkExpression(expression, column.getAffinity() == Affinity.TEXT, hasOlderRows);
     if (column.isNotNull() && (hasOlderRows || expressionRules.countStoredInputs(expression) > 1)) {

@@ -77,6 +77,10 @@ class MigrationRefusalTest {
           ALTER TABLE job ADD c AS (rate); CREATE INDEX i ON job(id) WHERE length(c) > 3 => real number to text
           CREATE INDEX i ON job(json_extract(doc, '$.a')) => depends on a site's rows
           ALTER TABLE job ADD c AS (doc ->> 'a') => depends on a site's rows
+          CREATE INDEX i ON job(CASE WHEN json_valid(code) THEN doc ->> 'a' END) => depends on a site's rows
+          CREATE INDEX i ON job(CASE WHEN json_valid(doc) THEN 1 ELSE doc ->> 'a' END) => depends on a site's rows
+          CREATE UNIQUE INDEX i ON line(n) WHERE rowid > 5 => reads the rowid
+          CREATE TABLE t(id TEXT PRIMARY KEY, g INTEGER AS (g + 1) STORED) => generated column loop
           CREATE INDEX i ON line(abs(n)) => depends on a site's rows
           CREATE TABLE t(id TEXT PRIMARY KEY, a, b, c AS (coalesce(a, b)) NOT NULL) => merged rows
           CREATE TABLE t(id TEXT PRIMARY KEY, n DEFAULT 1_000) => digit separators
