@@ -96,6 +96,8 @@ class LogRepairTest extends SimulatedFleetTestBase {
     assertThatThrownBy(() -> syncDevice(writer, headquarters)).hasMessageContaining("disk is full");
     assertThat(writer.getReplica().getStatus().pendingEditCount()).isEqualTo(1);
     assertThat(syncDevice(writer, headquarters, depot).depotName()).isEqualTo("depot");
+    assertThat(headquarters.findDepot().orElseThrow().getStats().problem())
+        .contains("disk is full");
 
     executeOnLog(headquarters, "DROP TRIGGER fail_write");
     settleFleet();

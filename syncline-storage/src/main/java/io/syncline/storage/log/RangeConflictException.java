@@ -6,9 +6,26 @@ import io.syncline.core.SynclineException;
 public final class RangeConflictException extends SynclineException {
   private static final long serialVersionUID = 1;
 
-  RangeConflictException(Range range, String cause) {
+  private final boolean isFork;
+
+  private RangeConflictException(Range range, boolean isFork, String cause) {
     super(
         "cannot append stream=%s, startOffset=%d: %s"
             .formatted(StreamIds.formatStreamId(range.streamId()), range.startOffset(), cause));
+    this.isFork = isFork;
+  }
+
+  static RangeConflictException forGap(Range range, long headOffset) {
+    return new RangeConflictException(range, false, "the log ends at offset=" + headOffset);
+  }
+
+  static RangeConflictException forFork(Range range) {
+    return new RangeConflictException(
+        range, true, "its depot has signed two different histories; revoke that depot");
+  }
+
+  /** Returns true if the hash chains differ, and false if entries are missing before the range. */
+  public boolean isFork() {
+    return isFork;
   }
 }

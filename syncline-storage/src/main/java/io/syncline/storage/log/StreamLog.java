@@ -232,12 +232,11 @@ public final class StreamLog implements AutoCloseable {
 
   private static Range selectContinuation(Range range, Head head) {
     if (range.startOffset() > head.offset()) {
-      throw new RangeConflictException(range, "the log ends at offset=" + head.offset());
+      throw RangeConflictException.forGap(range, head.offset());
     }
     Range suffix = range.skipTo(head.offset());
     if (head.hash() != null && !head.hash().equals(suffix.previousHash())) {
-      throw new RangeConflictException(
-          range, "its depot has signed two different histories; revoke that depot");
+      throw RangeConflictException.forFork(range);
     }
     return suffix;
   }

@@ -41,7 +41,7 @@ final class DeviceSession implements Link.Listener {
     this.depot = depot;
     this.services = services;
     this.link = link;
-    rangeSender = new RangeSender(link, services, () -> {});
+    rangeSender = new RangeSender(link, services, streamIds -> {});
     pushReceiver = depot.getIntake().createReceiver(link.getPeer().siteId());
   }
 

@@ -53,7 +53,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
     this.peerHeads = peerHeads;
     this.isOutbound = isOutbound;
     catchUpTarget = peerHeads.createCopy();
-    rangeSender = new RangeSender(link, services, () -> {});
+    rangeSender = new RangeSender(link, services, followedStreamIds::removeAll);
     recordSender = new SiteRecordSender(link, services.getLog());
   }
 
@@ -183,7 +183,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
     rangeSender.sendIntervals(intervals);
   }
 
-  /** A conflict ends the fetch of that stream only, so that one depot cannot stop the others. */
+  /** A fork ends the fetch of that stream only, so that one depot cannot stop the others. */
   private void receiveRange(Message message) {
     idleTickCount = 0;
     CompletableFuture<Boolean> isStored =
@@ -202,10 +202,10 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
 
   private boolean reportConflict(Throwable failure) {
     RuntimeException cause = Futures.unwrapFailure(failure);
-    if (!(cause instanceof RangeConflictException)) {
+    if (!(cause instanceof RangeConflictException conflict && conflict.isFork())) {
       throw cause;
     }
-    LOGGER.warn("{} sent a range that does not fit: {}", link.getPeer(), cause.getMessage());
+    LOGGER.warn("{} sent a forked range: {}", link.getPeer(), cause.getMessage());
     return false;
   }
 

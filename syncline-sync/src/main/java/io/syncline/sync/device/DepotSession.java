@@ -68,7 +68,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             agreement.welcome().getUploadsList(),
             agreement.clockSteps(),
             this);
-    relaySender = new RangeSender(link, services, this::finishRoundIfDone);
+    relaySender = new RangeSender(link, services, streamIds -> finishRoundIfDone());
     reporter = new StatusReporter(services, link);
   }
 

@@ -194,6 +194,7 @@ final class Failover<T> {
   private static boolean isTransient(RuntimeException failure) {
     return failure instanceof PeerBusyException
         || failure instanceof CorruptRangeException
+        || (failure instanceof RangeConflictException conflict && !conflict.isFork())
         || (failure instanceof TransportException broken
             && broken.getReason() == TransportException.Reason.UNREACHABLE);
   }

@@ -62,7 +62,7 @@ public final class LogService {
     return heads;
   }
 
-  /** Returns why the last write failed, or null if it succeeded. */
+  /** Returns why a write failed, until a range has been appended since; otherwise null. */
   public @Nullable String getProblem() {
     return problem;
   }
@@ -139,7 +139,6 @@ public final class LogService {
     Futures.handleOutcome(
         writer.submit(log -> commitGroup(log, group)),
         changedHeads -> {
-          problem = null;
           applyHeads(changedHeads);
           group.forEach(Write::complete);
           finishGroup();
@@ -181,6 +180,7 @@ public final class LogService {
       listener.onRewind();
     }
     if (!advances.isEmpty()) {
+      problem = null; // A smaller write can succeed on a full disk.
       listener.onAdvance(advances);
     }
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -25,14 +26,19 @@ public final class RangeSender {
   private final int siteId;
   private final int stepByteCount;
   private final Map<Long, Interval> unsentIntervals = new TreeMap<>();
-  private final Runnable drainListener;
+  private final Listener listener;
   private int rangeByteCount;
   private boolean isReading;
 
-  /** Calls {@code drainListener} whenever the last requested interval has been sent. */
-  public RangeSender(Link link, NodeServices services, Runnable drainListener) {
+  /** Observes the sender. */
+  public interface Listener {
+    /** Called after each step, with the streams that the peer was told are unavailable. */
+    void onStep(Set<Long> unavailableStreamIds);
+  }
+
+  public RangeSender(Link link, NodeServices services, Listener listener) {
     this.link = link;
-    this.drainListener = drainListener;
+    this.listener = listener;
     log = services.getLog();
     siteId = services.getSiteId();
     stepByteCount = services.getSettings().maxRangeBytes();
@@ -84,9 +90,7 @@ public final class RangeSender {
       link.send(
           Message.newBuilder().setUnavailable(VectorCodec.encodeOffsets(step.unavailableFloors)));
     }
-    if (isDrained()) {
-      drainListener.run();
-    }
+    listener.onStep(step.unavailableFloors.keySet());
     resumeSending();
   }
 
