@@ -53,7 +53,8 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
     this.peerHeads = peerHeads;
     this.isOutbound = isOutbound;
     catchUpTarget = peerHeads.createCopy();
-    rangeSender = new RangeSender(link, services, followedStreamIds::removeAll);
+    rangeSender =
+        new RangeSender(link, services, streamIds -> streamIds.forEach(followedStreamIds::remove));
     recordSender = new SiteRecordSender(link, services.getLog());
   }
 
