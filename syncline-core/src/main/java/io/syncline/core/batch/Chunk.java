@@ -1,12 +1,12 @@
 package io.syncline.core.batch;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowState;
-import io.syncline.core.row.Timestamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,25 +16,32 @@ import java.util.SortedMap;
 /**
  * A part of a batch's body that decodes by itself: rows folded per key, sorted by table and key.
  *
- * <p>Layout, in varints: rowCount, cellCount, decodedByteCount, baseClock, sectionCount; per
- * section its tableId, rowCount and its length in each stream; then per stream its compressed
- * length (0 if it is stored raw) and its bytes. A stream holds one kind of field for all sections,
- * and is one zstd frame. Small streams are stored raw, so that many small batches compress well
- * together.
+ * <p>Layout, in varints: rowCount, cellCount, decodedByteCount, sectionCount; the length of the
+ * {@link TimestampDictionary} and its stream; per section its tableId, rowCount and its length in
+ * each stream; then per stream its compressed length (0 if it is stored raw) and its bytes. A
+ * stream holds one kind of field for all sections, and is one zstd frame. Small streams are stored
+ * raw, so that many small batches compress well together.
  */
 public final class Chunk {
   static final int MAX_ROW_COUNT = 1 << 16;
   static final int MAX_CELL_COUNT = 1 << 19;
   static final int MAX_DECODED_BYTES = 40 << 20;
   private static final int MIN_COMPRESSED_STREAM_BYTES = 1024;
-  private static final int COMPRESSION_LEVEL = 3;
+  private static final int FAST_COMPRESSION_LEVEL = 3;
+  private static final int STRONG_COMPRESSION_LEVEL = 11;
+  private static final int MIN_MATCH_BYTES = 6;
+
+  /** The strong level saves a tenth of the bytes at 15 MB/s, too slow for bulk writes. */
+  private static final int MAX_STRONG_STREAM_BYTES = 1 << 20;
+
   private static final long HEAP_BYTES_PER_SECTION = 120;
+  private static final long HEAP_BYTES_PER_TIMESTAMP = 40;
 
   private final int siteId;
   private final int rowCount;
   private final int cellCount;
   private final int decodedByteCount;
-  private final long baseClock;
+
   private final int sectionCount;
   private final ByteReader reader;
 
@@ -44,13 +51,15 @@ public final class Chunk {
     rowCount = reader.readBoundedInt("rowCount", MAX_ROW_COUNT);
     cellCount = reader.readBoundedInt("cellCount", MAX_CELL_COUNT);
     decodedByteCount = reader.readBoundedInt("decodedByteCount", MAX_DECODED_BYTES);
-    baseClock = reader.readVarint();
+
     sectionCount = reader.readBoundedInt("sectionCount", rowCount);
   }
 
   /** Returns an estimate of the heap that the chunk takes until its sections are decoded. */
   public long estimateSectionBytes() {
-    return (long) decodedByteCount + HEAP_BYTES_PER_SECTION * sectionCount;
+    return decodedByteCount
+        + HEAP_BYTES_PER_TIMESTAMP * rowCount
+        + HEAP_BYTES_PER_SECTION * sectionCount;
   }
 
   int getCellCount() {
@@ -63,7 +72,8 @@ public final class Chunk {
 
   /** Encodes rows that are already folded and sorted, keyed by table id. */
   static byte[] encode(SortedMap<Integer, List<RowState>> rowsByTable) {
-    long baseClock = rowsByTable.values().iterator().next().get(0).getMaxClock();
+    TimestampDictionary timestamps = TimestampDictionary.collect(rowsByTable.values());
+    byte[] dictionary = timestamps.encode();
     ByteWriter[] streams = new ByteWriter[Section.STREAM_COUNT];
     Arrays.setAll(streams, index -> new ByteWriter());
     ByteWriter directory = new ByteWriter();
@@ -71,7 +81,7 @@ public final class Chunk {
     long rowCount = 0;
     long cellCount = 0;
     for (Map.Entry<Integer, List<RowState>> entry : rowsByTable.entrySet()) {
-      cellCount += Section.writeRows(entry.getValue(), baseClock, streams);
+      cellCount += Section.writeRows(entry.getValue(), timestamps, streams);
       rowCount += entry.getValue().size();
       directory.writeVarint(entry.getKey());
       directory.writeVarint(entry.getValue().size());
@@ -83,9 +93,11 @@ public final class Chunk {
     ByteWriter writer = new ByteWriter();
     writer.writeVarint(rowCount);
     writer.writeVarint(cellCount);
-    writer.writeVarint(Arrays.stream(ends).sum());
-    writer.writeVarint(baseClock);
+    writer.writeVarint(Arrays.stream(ends).sum() + dictionary.length);
+
     writer.writeVarint(rowsByTable.size());
+    writer.writeVarint(dictionary.length);
+    writeStream(dictionary, writer);
     writer.writeBytes(directory.toByteArray());
     for (ByteWriter stream : streams) {
       writeStream(stream.toByteArray(), writer);
@@ -97,10 +109,12 @@ public final class Chunk {
   public List<Section> decodeSections() {
 
     byte[][] streams = new byte[Section.STREAM_COUNT][];
-    Timestamp baseTimestamp = new Timestamp(baseClock, siteId);
+    int dictionaryLength = reader.readBoundedInt("dictionaryLength", decodedByteCount);
+    TimestampDictionary timestamps =
+        TimestampDictionary.decode(readStream(dictionaryLength), siteId);
     List<Section> sections = new ArrayList<>(sectionCount);
     int remainingRowCount = rowCount;
-    int remainingByteCount = decodedByteCount;
+    int remainingByteCount = decodedByteCount - dictionaryLength;
     int[] ends = new int[Section.STREAM_COUNT];
     for (int index = 0; index < sectionCount; index++) {
       int tableId = reader.readInt("tableId");
@@ -113,7 +127,7 @@ public final class Chunk {
         remainingByteCount -= length;
         ends[stream] = starts[stream] + length;
       }
-      sections.add(new Section(tableId, sectionRowCount, baseTimestamp, streams, starts, ends));
+      sections.add(new Section(tableId, sectionRowCount, timestamps, streams, starts, ends));
     }
     for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
       streams[stream] = readStream(ends[stream]);
@@ -126,14 +140,22 @@ public final class Chunk {
 
   private static void writeStream(byte[] content, ByteWriter writer) {
     byte[] compressed =
-        content.length < MIN_COMPRESSED_STREAM_BYTES
-            ? content
-            : Zstd.compress(content, COMPRESSION_LEVEL);
+        content.length < MIN_COMPRESSED_STREAM_BYTES ? content : compressStream(content);
     if (compressed.length < content.length) {
       writer.writeSizedBytes(compressed);
     } else {
       writer.writeVarint(0);
       writer.writeBytes(content);
+    }
+  }
+
+  private static byte[] compressStream(byte[] content) {
+    try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+      context.setLevel(
+          content.length <= MAX_STRONG_STREAM_BYTES
+              ? STRONG_COMPRESSION_LEVEL
+              : FAST_COMPRESSION_LEVEL);
+      return context.setMinMatch(MIN_MATCH_BYTES).compress(content);
     }
   }
 

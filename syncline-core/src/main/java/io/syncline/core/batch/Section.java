@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one table in one chunk, split over six streams.
@@ -23,9 +22,8 @@ import org.jspecify.annotations.Nullable;
  * suffix, and KEYS the suffix. STRUCTURE has {@code cellCount << 2 | hasDelete << 1 | hasInsert},
  * then per cell {@code columnIdGap << 1 | hasOwnTimestamp} and the value's tag. NUMBERS and BYTES
  * have the values; an integer's reference is the column's previous integer. TIMESTAMPS has the
- * delete time, the insert time and each cell's own time, each relative to the previous one: the
- * signed varint {@code millisDelta << 1 | hasCounter}, then the counter, as a difference if
- * millisDelta is 0.
+ * delete time, the insert time and each cell's own time, as indexes into the chunk's {@link
+ * TimestampDictionary}. A cell without its own time has the previous one.
  */
 public final class Section {
   static final int STREAM_COUNT = 6;
@@ -35,7 +33,6 @@ public final class Section {
   private static final int TIMESTAMPS = 3;
   private static final int NUMBERS = 4;
   private static final int BYTES = 5;
-  private static final long COUNTER_MASK = (1L << Timestamp.COUNTER_BITS) - 1;
   private static final int MAX_CELLS_PER_ROW = 2_000;
 
   /** Columns share reference integers by their id modulo this count. */
@@ -54,18 +51,19 @@ public final class Section {
   private final byte[][] chunkStreams;
   private final int[] starts;
   private final int[] ends;
-  private Timestamp timestamp;
+  private final TimestampDictionary timestamps;
+  private int timestampIndex;
 
   Section(
       int tableId,
       int rowCount,
-      Timestamp baseTimestamp,
+      TimestampDictionary timestamps,
       byte[][] chunkStreams,
       int[] starts,
       int[] ends) {
     this.tableId = tableId;
     this.rowCount = rowCount;
-    this.timestamp = baseTimestamp;
+    this.timestamps = timestamps;
     this.chunkStreams = chunkStreams;
     this.starts = starts;
     this.ends = ends;
@@ -113,7 +111,8 @@ public final class Section {
     for (int index = 0; index < flags >> 2; index++) {
       int cellFlags = structure.readBoundedInt("cellFlags", 2 * (Column.MAX_ID - columnId) - 1);
       columnId += 1 + (cellFlags >> 1);
-      Timestamp cellTime = (cellFlags & 1) != 0 ? readTimestamp(streams) : timestamp;
+      Timestamp cellTime =
+          (cellFlags & 1) != 0 ? readTimestamp(streams) : timestamps.getTimestamp(timestampIndex);
       int slot = columnId % REFERENCE_COUNT;
       Value value =
           ValueCodec.readValue(references[slot], structure, streams[NUMBERS], streams[BYTES]);
@@ -126,19 +125,15 @@ public final class Section {
   }
 
   private Timestamp readTimestamp(ByteReader[] streams) {
-    long header = streams[TIMESTAMPS].readSignedVarint();
-    long millisDelta = header >> 1;
-    long counterDelta = (header & 1) != 0 ? streams[TIMESTAMPS].readSignedVarint() : 0;
-    long clock = predictClock(timestamp.clock(), millisDelta) + counterDelta;
-    timestamp = new Timestamp(clock, timestamp.siteId());
-    return timestamp;
+    timestampIndex = timestamps.readIndex(timestampIndex, streams[TIMESTAMPS]);
+    return timestamps.getTimestamp(timestampIndex);
   }
 
   /** Appends sorted {@code rows} to {@code streams} and returns their cell count. */
-  static long writeRows(List<RowState> rows, long baseClock, ByteWriter[] streams) {
+  static long writeRows(List<RowState> rows, TimestampDictionary timestamps, ByteWriter[] streams) {
     long[] references = new long[REFERENCE_COUNT];
     RowKey previousKey = RowKey.MINIMUM;
-    long clock = baseClock;
+    int timestampIndex = 0;
     long cellCount = 0;
     for (RowState row : rows) {
       byte[] key = row.key().getBytes();
@@ -147,28 +142,33 @@ public final class Section {
       streams[KEY_LENGTHS].writeVarint(key.length - sharedLength);
       streams[KEYS].writeBytes(key, sharedLength, key.length - sharedLength);
       previousKey = row.key();
-      clock = writeRow(row, clock, references, streams);
+      timestampIndex = writeRow(row, timestamps, timestampIndex, references, streams);
       cellCount += row.cells().size();
     }
     return cellCount;
   }
 
-  private static long writeRow(
-      RowState row, long previousClock, long[] references, ByteWriter[] streams) {
+  /** Returns the index of the last timestamp written. */
+  private static int writeRow(
+      RowState row,
+      TimestampDictionary timestamps,
+      int previousIndex,
+      long[] references,
+      ByteWriter[] streams) {
     ByteWriter structure = streams[STRUCTURE];
     structure.writeVarint(
         row.cells().size() << 2
             | (row.deleteTime() != null ? 2 : 0)
             | (row.insertTime() != null ? 1 : 0));
-    long clock = writeTimestamp(row.deleteTime(), previousClock, streams[TIMESTAMPS]);
-    clock = writeTimestamp(row.insertTime(), clock, streams[TIMESTAMPS]);
+    int index = timestamps.writeIndex(row.deleteTime(), previousIndex, streams[TIMESTAMPS]);
+    index = timestamps.writeIndex(row.insertTime(), index, streams[TIMESTAMPS]);
     int columnId = 0;
     for (Cell cell : row.cells()) {
-      boolean hasOwnTimestamp = cell.timestamp().clock() != clock;
+      boolean hasOwnTimestamp = cell.timestamp().clock() != timestamps.getTimestamp(index).clock();
       structure.writeVarint((cell.columnId() - columnId - 1) << 1 | (hasOwnTimestamp ? 1 : 0));
       columnId = cell.columnId();
       if (hasOwnTimestamp) {
-        clock = writeTimestamp(cell.timestamp(), clock, streams[TIMESTAMPS]);
+        index = timestamps.writeIndex(cell.timestamp(), index, streams[TIMESTAMPS]);
       }
       int slot = columnId % REFERENCE_COUNT;
       ValueCodec.writeValue(
@@ -177,27 +177,6 @@ public final class Section {
         references[slot] = integer.value();
       }
     }
-    return clock;
-  }
-
-  /** Writes {@code timestamp} unless it is null, and returns the last clock written. */
-  private static long writeTimestamp(
-      @Nullable Timestamp timestamp, long previousClock, ByteWriter stream) {
-    if (timestamp == null) {
-      return previousClock;
-    }
-    long millisDelta = timestamp.getEpochMillis() - Timestamp.toEpochMillis(previousClock);
-    long counterDelta = timestamp.clock() - predictClock(previousClock, millisDelta);
-    stream.writeSignedVarint(millisDelta << 1 | (counterDelta != 0 ? 1 : 0));
-    if (counterDelta != 0) {
-      stream.writeSignedVarint(counterDelta);
-    }
-    return timestamp.clock();
-  }
-
-  private static long predictClock(long previousClock, long millisDelta) {
-    return millisDelta == 0
-        ? previousClock
-        : (previousClock & ~COUNTER_MASK) + Timestamp.toClock(millisDelta);
+    return index;
   }
 }
