@@ -7,7 +7,6 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
@@ -20,11 +19,11 @@ import io.syncline.storage.capture.StateViews;
 import io.syncline.storage.inspect.Digest;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.WriteHistory;
+import io.syncline.storage.merge.Checkpointer;
 import io.syncline.storage.merge.MergeBudget;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
-import io.syncline.storage.row.ClockCursor;
-import io.syncline.storage.row.TableRows;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -52,6 +51,7 @@ public final class Replica implements AutoCloseable {
   private final SealedBatches sealedBatches;
   private final AppliedBatches appliedBatches;
   private final HeldBatches heldBatches;
+  private final Checkpointer checkpointer;
   private @Nullable Merger merger;
 
   private Replica(Database database, Clock clock) {
@@ -63,6 +63,7 @@ public final class Replica implements AutoCloseable {
     sealedBatches = new SealedBatches(database);
     appliedBatches = new AppliedBatches(database);
     heldBatches = new HeldBatches(database);
+    checkpointer = new Checkpointer(database, clock);
   }
 
   /**
@@ -205,6 +206,20 @@ public final class Replica implements AutoCloseable {
         });
   }
 
+  /**
+   * Runs a transaction whose loss only repeats work. An fsync would also flush, and wait for, every
+   * merge before it.
+   */
+  public void runWithoutFsync(Runnable work) {
+    database.setDurable(false);
+    try {
+      database.runInTransaction(work);
+    } finally {
+      database.setDurable(true);
+    }
+    checkpointer.scheduleCheckpoint();
+  }
+
   /** Fsyncs every earlier merge. */
   public void makeDurable() {
     database.runInTransaction(() -> new Metadata(database).addToCounter("fsync_count", 1));
@@ -219,7 +234,7 @@ public final class Replica implements AutoCloseable {
           appliedBatches.pruneEntries(beforeMillis);
           schema.getCatalog().getTables().stream()
               .filter(Table::isDropped)
-              .forEach(table -> ClockCursor.deleteClocks(database, table));
+              .forEach(new RowClocks(database)::deleteClocks);
         });
   }
 
@@ -253,11 +268,7 @@ public final class Replica implements AutoCloseable {
 
   /** Returns a row's merged and sealed timestamps with the values that the table holds. */
   public RowState readRowState(int tableId, RowKey key) {
-    Catalog catalog = schema.getCatalog();
-    Table table = catalog.getTable(tableId);
-    try (TableRows rows = new TableRows(database, table)) {
-      return rows.loadValues(key, ClockCursor.findClock(database, table, key));
-    }
+    return getWriteHistory().readCurrentRow(schema.getCatalog().getTable(tableId), key);
   }
 
   public ReplicaStatus getStatus() {
@@ -280,7 +291,7 @@ public final class Replica implements AutoCloseable {
 
   private Merger getMerger() {
     if (merger == null) {
-      merger = new Merger(database.getFile(), siteId, clock);
+      merger = new Merger(database.getFile(), siteId, clock, checkpointer);
     }
     return merger;
   }
@@ -290,6 +301,7 @@ public final class Replica implements AutoCloseable {
     if (merger != null) {
       merger.close();
     }
+    checkpointer.awaitCheckpoint();
     database.close();
   }
 }

@@ -11,7 +11,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.Edit;
-import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
 import java.util.Comparator;
@@ -122,9 +122,9 @@ public final class WriteHistory {
     }
   }
 
-  private RowState readCurrentRow(Table table, RowKey key) {
+  public RowState readCurrentRow(Table table, RowKey key) {
     try (TableRows rows = new TableRows(database, table)) {
-      return rows.loadValues(key, ClockCursor.findClock(database, table, key));
+      return rows.loadValues(key, new RowClocks(database).findClock(table, key));
     }
   }
 

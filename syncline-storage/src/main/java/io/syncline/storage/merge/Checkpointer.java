@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Copies the WAL into the database after merges, so that no application's commit has to. */
-final class Checkpointer {
+public final class Checkpointer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
   private static final long MIN_FRAME_COUNT = 1_000;
   private static final long MIN_BACKGROUND_FRAME_COUNT = 4_000;
@@ -18,7 +18,9 @@ final class Checkpointer {
   private final Clock clock;
   private CompletableFuture<Void> backgroundCheckpoint = CompletableFuture.completedFuture(null);
 
-  Checkpointer(Database database, Clock clock) {
+  /** Takes over the automatic checkpoints of {@code database}. */
+  public Checkpointer(Database database, Clock clock) {
+    database.executeScript("PRAGMA wal_autocheckpoint = 0");
     this.database = database;
     this.clock = clock;
   }
@@ -34,7 +36,7 @@ final class Checkpointer {
   }
 
   /** Call after a transaction. A large checkpoint runs on its own thread. */
-  void scheduleCheckpoint() {
+  public void scheduleCheckpoint() {
     long pendingFrameCount = readWalState().pendingFrameCount();
     if (pendingFrameCount < MIN_FRAME_COUNT || !backgroundCheckpoint.isDone()) {
       return;
@@ -49,7 +51,7 @@ final class Checkpointer {
             task -> new Thread(task, "syncline-checkpoint").start());
   }
 
-  void awaitCheckpoint() {
+  public void awaitCheckpoint() {
     backgroundCheckpoint.join();
   }
 

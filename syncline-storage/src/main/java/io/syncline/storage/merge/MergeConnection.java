@@ -1,9 +1,11 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
+import io.syncline.core.sql.Tokenizer;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -16,19 +18,21 @@ import java.util.function.Supplier;
  * which a probe trigger detects at both ends of every transaction.
  */
 final class MergeConnection implements AutoCloseable {
-  private static final int CACHE_KIBIBYTES = 16 << 10;
+  /** Holds the pages that one large table dirties, so that none is spilled and changed again. */
+  private static final int CACHE_KIBIBYTES = 128 << 10;
+
   private static final long MMAP_BYTES = 1L << 40;
 
   private final Database database;
   private final Checkpointer checkpointer;
 
-  MergeConnection(Path file, Clock clock) {
+  MergeConnection(Path file, Clock clock, Checkpointer checkpointer) {
     database = Database.open(file, clock);
     database.executeScript(
         "PRAGMA ignore_check_constraints = ON; PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -%d; PRAGMA mmap_size = %d"
             .formatted(CACHE_KIBIBYTES, MMAP_BYTES));
     UnsealedRows.createTemporaryTable(database);
-    checkpointer = new Checkpointer(database, clock);
+    this.checkpointer = checkpointer;
   }
 
   static void createTables(Database database) {
@@ -66,22 +70,43 @@ final class MergeConnection implements AutoCloseable {
     return database.execute("UPDATE _syncline_trigger_probe SET value = 0") == 0;
   }
 
+  /** Also hides what only local writes need: the empty guard indexes and AUTOINCREMENT. */
   private void hideTriggers() {
     database.executeScript(
         """
         SAVEPOINT hide; PRAGMA writable_schema = ON;
-        DELETE FROM sqlite_schema WHERE type = 'trigger' AND name NOT LIKE 'local!_%' ESCAPE '!';
-        PRAGMA writable_schema = RESET;
-        SELECT 1 FROM _syncline_trigger_probe;
-        ROLLBACK TO hide; RELEASE hide""");
+        DELETE FROM sqlite_schema WHERE type = 'trigger' AND name NOT LIKE 'local!_%' ESCAPE '!'""");
+
+    database.executeScript(
+        "DELETE FROM sqlite_schema WHERE type = 'index' AND name GLOB '_syncline_blob_guard_*'");
+    database
+        .queryList(
+            "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%AUTOINCREMENT%' AND name NOT LIKE 'local!_%' ESCAPE '!'",
+            row -> Map.entry(row.getString(0), removeAutoincrement(row.getString(1))))
+        .forEach(
+            table ->
+                database.execute(
+                    "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+                    table.getValue(),
+                    table.getKey()));
+    database.executeScript(
+        "PRAGMA writable_schema = RESET; SELECT 1 FROM _syncline_trigger_probe; ROLLBACK TO hide; RELEASE hide");
     if (areTriggersActive()) {
       throw new IllegalStateException("cannot hide the triggers of " + database.getFile());
     }
   }
 
+  private static String removeAutoincrement(String sql) {
+    return Tokenizer.tokenize(sql).stream()
+        .filter(token -> token.matches("AUTOINCREMENT"))
+        .findFirst()
+        .map(token -> sql.substring(0, token.start()) + sql.substring(token.getEnd()))
+        .orElse(sql);
+  }
+
   @Override
   public void close() {
-    checkpointer.awaitCheckpoint();
+
     database.close();
   }
 }

@@ -9,7 +9,6 @@ import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
-import java.nio.file.Path;
 
 /** The parts of a replica that a merge, a seal or a snapshot join uses, on the merge connection. */
 final class MergeStores {
@@ -26,10 +25,10 @@ final class MergeStores {
   final DroppedValues dropped;
   final Metadata metadata;
 
-  MergeStores(Path file, int siteId, Clock clock) {
+  MergeStores(MergeConnection connection, int siteId, Clock clock) {
     this.siteId = siteId;
     this.clock = clock;
-    connection = new MergeConnection(file, clock);
+    this.connection = connection;
     database = connection.getDatabase();
     schema = new ReplicaSchema(database, siteId, clock);
     outbox = new Outbox(database, siteId, clock);

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
   private static final int ROWS_PER_YIELD_CHECK = 4_096;
+  private static final long MIN_PREALLOCATED_EDIT_COUNT = 50_000;
 
   private final MergeStores stores;
   private final Catalog catalog;
@@ -99,16 +100,21 @@ final class MergeTransaction {
     batches.forEach(batch -> checkSchemaHash(batch.header()));
     ChangeWriter writer = new ChangeWriter(stores, catalog);
     writer.prepareMerge();
-    BatchFolder.foldBatches(
-        batches,
-        catalog,
-        changes -> {
-          Consumer<RowKey> keyRecorder =
-              changes.rows().isEmpty()
-                  ? key -> {}
-                  : result.createKeyRecorder(changes.table().getName());
-          writer.writeReceivedRows(changes, keyRecorder.andThen(key -> checkYield(shouldYield)));
-        });
+    long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
+    try (WalPreallocator unused =
+        editCount >= MIN_PREALLOCATED_EDIT_COUNT ? WalPreallocator.start(stores.database) : null) {
+      BatchFolder.foldBatches(
+          batches,
+          catalog,
+          changes -> {
+            Consumer<RowKey> keyRecorder =
+                changes.rows().isEmpty()
+                    ? key -> {}
+                    : result.createKeyRecorder(changes.table().getName());
+            writer.writeReceivedRows(changes, keyRecorder.andThen(key -> checkYield(shouldYield)));
+          });
+      writer.flush();
+    }
     boolean hasHeldBatches = !stores.held.isEmpty();
     long maxClock = 0;
     for (Batch batch : batches) {

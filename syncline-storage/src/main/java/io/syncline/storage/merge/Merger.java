@@ -7,7 +7,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.merge.MergeTransaction.YieldException;
-import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
@@ -38,15 +38,15 @@ public final class Merger implements AutoCloseable {
 
   private int liveSchemaVersion;
 
-  public Merger(Path file, int siteId, Clock clock) {
-    stores = new MergeStores(file, siteId, clock);
+  public Merger(Path file, int siteId, Clock clock, Checkpointer checkpointer) {
+    stores = new MergeStores(new MergeConnection(file, clock, checkpointer), siteId, clock);
     pacer = new MergePacer(file, clock);
   }
 
   public static void createTables(Database database) {
     MergeConnection.createTables(database);
     TableMerger.createTables(database);
-    ClockCursor.createTables(database);
+    RowClocks.createTables(database);
   }
 
   /** Returns the greatest clock that the replica in {@code database} has merged or sealed. */

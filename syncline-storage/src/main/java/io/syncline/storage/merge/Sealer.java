@@ -92,6 +92,7 @@ final class Sealer {
   private void mergeOwnBatches(List<Batch> batches, Catalog catalog) {
     ChangeWriter writer = new ChangeWriter(stores, catalog);
     BatchFolder.foldBatches(batches, catalog, writer::writeSealedRows);
+    writer.flush();
     for (Batch batch : batches) {
       stores.applied.recordApplied(batch);
       stores.held.releaseBatch(
@@ -99,7 +100,7 @@ final class Sealer {
       headers.add(batch.header());
     }
     try {
-      stores.database.runInTransaction(writer::prepareMerge);
+      stores.database.runInTransaction(new ChangeWriter(stores, catalog)::prepareMerge);
     } catch (SynclineException e) {
       if (!Merger.isCausedByBatch(e)) {
         throw e;

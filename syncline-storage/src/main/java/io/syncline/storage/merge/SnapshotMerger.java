@@ -9,7 +9,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.HeldBatches;
-import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
@@ -66,6 +66,7 @@ final class SnapshotMerger {
     for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
       mergeTable(snapshot, table, catalog.getTable(table.getId()), writer);
     }
+    writer.flush();
     stores.applied.copyFrom(snapshot);
     stores.dropped.copyFrom(snapshot);
     stores.advanceClock(Merger.readMaxClock(snapshot));
@@ -76,15 +77,15 @@ final class SnapshotMerger {
   private void mergeTable(
       Database snapshot, Table snapshotTable, Table table, ChangeWriter writer) {
     try (TableRows rows = new TableRows(snapshot, snapshotTable)) {
-      ClockCursor.forEachClock(
-          snapshot,
-          snapshotTable,
-          clock -> {
-            addChange(clock.isVisible() ? rows.loadValues(clock.key(), clock) : clock);
-            if (groupBytes > MAX_GROUP_BYTES) {
-              writeGroup(table, writer);
-            }
-          });
+      new RowClocks(snapshot)
+          .forEachClock(
+              snapshotTable,
+              clock -> {
+                addChange(clock.isVisible() ? rows.loadValues(clock.key(), clock) : clock);
+                if (groupBytes > MAX_GROUP_BYTES) {
+                  writeGroup(table, writer);
+                }
+              });
     }
     writeGroup(table, writer);
   }

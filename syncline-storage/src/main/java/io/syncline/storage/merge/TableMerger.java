@@ -6,7 +6,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
@@ -27,8 +27,10 @@ final class TableMerger implements AutoCloseable {
   private final Database database;
   private final Table table;
   private final TableRows rows;
+  private final RowClocks rowClocks;
 
-  TableMerger(Database database, Table table) {
+  TableMerger(Database database, Table table, RowClocks rowClocks) {
+    this.rowClocks = rowClocks;
     this.database = database;
     this.table = table;
     this.rows = new TableRows(database, table);
@@ -42,9 +44,9 @@ final class TableMerger implements AutoCloseable {
   /** Merges changes that the table does not show yet, and reports the rows that it writes. */
   void mergeReceivedRows(
       List<RowState> changes, UnsealedRows unsealedRows, Consumer<RowKey> changeListener) {
-    ClockCursor clocks = new ClockCursor(database, table);
+    RowClocks.Cursor clocks = rowClocks.openCursor(table);
     for (RowState change : changes) {
-      RowState clock = clocks.takeClock(change.key());
+      RowState clock = clocks.findClock(change.key());
       RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
       if (unsealedEdits != null) {
         RowState merged = rows.loadValues(change.key(), clock).join(change);
@@ -61,7 +63,7 @@ final class TableMerger implements AutoCloseable {
       }
       changeListener.accept(change.key());
     }
-    clocks.flush();
+    clocks.finish();
   }
 
   /** Records the site's own edits, which the table already shows, as they are sealed. */
@@ -70,25 +72,25 @@ final class TableMerger implements AutoCloseable {
         database.queryLong(
                 "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId())
             != 0;
-    ClockCursor clocks = new ClockCursor(database, table);
+    RowClocks.Cursor clocks = rowClocks.openCursor(table);
     for (RowState change : changes) {
-      RowState clock = clocks.takeClock(change.key());
+      RowState clock = clocks.findClock(change.key());
       RowState merged = clock != null ? clock.join(change) : adoptIfUpdate(change);
       clocks.putClock(merged, !merged.isVisible() || (hasShadowedRows && isShadowed(change.key())));
     }
-    clocks.flush();
+    clocks.finish();
   }
 
   /**
    * Shows a shadowed row under its edits' current timestamps, and ends the form if none is left.
    */
   void refreshShadowedRow(RowKey key, UnsealedRows unsealedRows) {
-    ClockCursor clocks = new ClockCursor(database, table);
-    RowState clock = Objects.requireNonNull(clocks.takeClock(key));
+    RowClocks.Cursor clocks = rowClocks.openCursor(table);
+    RowState clock = Objects.requireNonNull(clocks.findClock(key));
     RowState unsealedEdits = unsealedRows.findEdits(table, key);
     showRow(unsealedEdits != null ? clock.join(unsealedEdits) : clock);
     clocks.putClock(clock, unsealedEdits != null || !clock.isVisible());
-    clocks.flush();
+    clocks.finish();
     if (unsealedEdits == null) {
       database.execute(
           "DELETE FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?",

@@ -3,49 +3,130 @@ package io.syncline.storage.row;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a block of row clocks. Per entry, in key order: the length of the prefix shared with the
- * previous key, the suffix's length, the suffix, the record's length and the record.
+ * A block of row clocks, covering the keys from {@code firstKey} to the next block's. Per entry, in
+ * key order: the length of the prefix shared with the previous key, the suffix's length, the
+ * suffix, the record's length and the record. Immutable.
  */
 final class ClockBlock {
-  private final ByteReader reader;
-  private @Nullable RowKey key = RowKey.MINIMUM;
-  private ByteReader record;
+  /** Keeps a block and its key within the local payload of a 4 KB index page. */
+  private static final int MAX_BYTES = 900;
 
-  /** Positions the reader on the first entry. */
-  ClockBlock(byte[] bytes) {
-    reader = new ByteReader(bytes);
-    record = reader;
-    advance();
+  /** A table's first block has the empty key. */
+  static final ClockBlock EMPTY = new ClockBlock(RowKey.MINIMUM, new byte[0]);
+
+  final RowKey firstKey;
+  final byte[] bytes;
+
+  ClockBlock(RowKey firstKey, byte[] bytes) {
+    this.firstKey = firstKey;
+    this.bytes = bytes;
   }
 
-  static void writeEntry(RowKey previousKey, RowKey key, byte[] record, ByteWriter writer) {
-    int sharedLength = key.countSharedBytes(previousKey);
-    int suffixLength = key.getBytes().length - sharedLength;
-    writer.writeVarint(sharedLength);
-    writer.writeVarint(suffixLength);
-    writer.writeBytes(key.getBytes(), sharedLength, suffixLength);
-    writer.writeSizedBytes(record);
-  }
+  /** A row's new clock, with its values if the table does not hold them. */
+  record Replacement(RowState row, boolean hasValues) {}
 
-  /** Returns the current entry's key, or null after the last entry. */
-  @Nullable RowKey getKey() {
-    return key;
-  }
-
-  /** Returns the current entry's record, which can be read once. */
-  ByteReader getRecord() {
-    return record;
-  }
-
-  void advance() {
-    if (key == null || !reader.hasRemaining()) {
-      key = null;
-      return;
+  /**
+   * Returns the blocks that succeed this one after {@code replacements}, which are in key order.
+   */
+  List<ClockBlock> replaceClocks(Table table, List<Replacement> replacements) {
+    Writer writer = new Writer(firstKey);
+    Reader reader = new Reader(this);
+    ByteWriter record = new ByteWriter();
+    for (Replacement replacement : replacements) {
+      RowKey key = replacement.row().key();
+      copyEntriesBefore(key, reader, writer);
+      if (key.equals(reader.key)) {
+        reader.advance();
+      }
+      record.clear();
+      RowClockCodec.writeRecord(table, replacement.row(), replacement.hasValues(), record);
+      writer.appendEntry(key, record.toByteArray());
     }
-    key = key.readSuccessor(reader.readInt("sharedLength"), reader.readInt("suffixLength"), reader);
-    record = reader.readSlice(reader.readInt("recordLength"));
+    copyEntriesBefore(null, reader, writer);
+    writer.endBlock();
+    return writer.blocks;
+  }
+
+  private static void copyEntriesBefore(@Nullable RowKey limit, Reader reader, Writer writer) {
+    while (reader.key != null && (limit == null || reader.key.compareTo(limit) < 0)) {
+      writer.appendEntry(reader.key, reader.record.readBytes(reader.record.getRemaining()));
+      reader.advance();
+    }
+  }
+
+  /** Reads the entries in key order. */
+  static final class Reader {
+    private final ByteReader input;
+    private @Nullable RowKey key = RowKey.MINIMUM;
+    private ByteReader record;
+
+    Reader(ClockBlock block) {
+      input = new ByteReader(block.bytes);
+      record = input;
+      advance();
+    }
+
+    /** Returns the next clock, or null after the last one. */
+    @Nullable RowState readClock(Table table) {
+      RowState clock = key == null ? null : RowClockCodec.readRecord(table, key, record);
+      advance();
+      return clock;
+    }
+
+    /** Skips the entries before {@code target} and returns its clock, or null if it has none. */
+    @Nullable RowState seekClock(Table table, RowKey target) {
+      while (key != null && key.compareTo(target) < 0) {
+        advance();
+      }
+      return target.equals(key) ? readClock(table) : null;
+    }
+
+    private void advance() {
+      if (key == null || !input.hasRemaining()) {
+        key = null;
+        return;
+      }
+      key = key.readSuccessor(input.readInt("sharedLength"), input.readInt("suffixLength"), input);
+      record = input.readSlice(input.readInt("recordLength"));
+    }
+  }
+
+  private static final class Writer {
+    private final List<ClockBlock> blocks = new ArrayList<>(2);
+    private final ByteWriter output = new ByteWriter();
+    private RowKey firstKey;
+    private RowKey previousKey = RowKey.MINIMUM;
+
+    Writer(RowKey firstKey) {
+      this.firstKey = firstKey;
+    }
+
+    void appendEntry(RowKey key, byte[] record) {
+      if (output.getSize() > 0
+          && output.getSize() + key.getBytes().length + record.length > MAX_BYTES) {
+        endBlock();
+        firstKey = key;
+      }
+      int sharedLength = key.countSharedBytes(previousKey);
+      int suffixLength = key.getBytes().length - sharedLength;
+      output.writeVarint(sharedLength);
+      output.writeVarint(suffixLength);
+      output.writeBytes(key.getBytes(), sharedLength, suffixLength);
+      output.writeSizedBytes(record);
+      previousKey = key;
+    }
+
+    void endBlock() {
+      blocks.add(new ClockBlock(firstKey, output.toByteArray()));
+      output.clear();
+      previousKey = RowKey.MINIMUM;
+    }
   }
 }

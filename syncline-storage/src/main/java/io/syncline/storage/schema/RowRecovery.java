@@ -13,7 +13,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.EditCursor;
 import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.row.ClockCursor;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
@@ -74,14 +74,14 @@ final class RowRecovery {
       if (referenceTable != null) {
         forEachKey(referenceDatabase, referenceTable, this::recoverRowIfAbsent);
       }
-      ClockCursor.forEachClock(
-          database,
-          table,
-          clock -> {
-            if (!unsealedRows.containsKey(clock.key())) {
-              recoverRowIfAbsentFromBoth(clock.key());
-            }
-          });
+      new RowClocks(database)
+          .forEachClock(
+              table,
+              clock -> {
+                if (!unsealedRows.containsKey(clock.key())) {
+                  recoverRowIfAbsentFromBoth(clock.key());
+                }
+              });
       unsealedRows.keySet().forEach(this::recoverRowIfAbsentFromBoth);
     }
     List<String> lines = new ArrayList<>();
@@ -132,8 +132,9 @@ final class RowRecovery {
         referenceRows == null || referenceTable == null
             ? empty
             : referenceRows.loadValues(
-                key, ClockCursor.findClock(referenceDatabase, referenceTable, key));
-    RowState clock = Objects.requireNonNullElse(ClockCursor.findClock(database, table, key), empty);
+                key, new RowClocks(referenceDatabase).findClock(referenceTable, key));
+    RowState clock =
+        Objects.requireNonNullElse(new RowClocks(database).findClock(table, key), empty);
     RowState expected = clock.join(unsealedRows.getOrDefault(key, empty));
     List<Value> values = rows.findValues(key);
     if (expected.equals(empty) && reference.withCells(List.of()).getMaxClock() > 0) {

@@ -76,6 +76,7 @@ public final class Database implements AutoCloseable {
   private static SQLiteConfig createConfig() {
     SQLiteConfig config = new SQLiteConfig();
     config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+
     config.setJournalMode(SQLiteConfig.JournalMode.WAL);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
     config.setJournalSizeLimit((int) MAX_IDLE_WAL_BYTES);

@@ -3,7 +3,6 @@ package io.syncline.sync.device;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
-import io.syncline.sync.protocol.ReplicaWrites;
 import java.util.Optional;
 
 /** A site's last complete round, as stored in its {@code data.db}. */
@@ -22,8 +21,7 @@ public record LastSync(long epochMillis, String depotName) {
 
   void store(Replica replica) {
     Metadata metadata = new Metadata(replica.getDatabase());
-    ReplicaWrites.runWithoutFsync(
-        replica,
+    replica.runWithoutFsync(
         () -> {
           metadata.setValue(MILLIS_KEY, epochMillis);
           metadata.setValue(DEPOT_KEY, depotName);

@@ -55,8 +55,7 @@ public final class Pruner {
         < computePeriodMillis(settings.ownBatchRetentionMillis())) {
       return;
     }
-    ReplicaWrites.runWithoutFsync(
-        replica,
+    replica.runWithoutFsync(
         () -> {
           replica
               .getSealedBatches()

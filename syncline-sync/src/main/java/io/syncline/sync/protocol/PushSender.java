@@ -190,8 +190,7 @@ public final class PushSender {
 
   /** A receipt that a power loss undoes only causes a second push, so it needs no fsync. */
   private static void storeReceipts(Replica replica, List<Confirmation> confirmations) {
-    ReplicaWrites.runWithoutFsync(
-        replica,
+    replica.runWithoutFsync(
         () -> {
           for (Confirmation item : confirmations) {
             replica

@@ -1,0 +1,190 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.ClockBlock.Replacement;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row clocks of all tables, for the length of one transaction.
+ *
+ * <p>Clocks are packed into blocks of consecutive keys, so a sorted merge runs a few statements per
+ * block and none per row. Changed blocks are encoded on other cores and written late, together: a
+ * page that is changed again after it was spilled makes SQLite checksum the whole WAL a second
+ * time.
+ */
+public final class RowClocks {
+  private static final int MIN_PARALLEL_ROW_COUNT = 1_000;
+  private static final int MAX_TASK_ROW_COUNT = 8_192;
+  private static final long MAX_PENDING_BYTES = 24 << 20;
+  private static final int ESTIMATED_RECORD_BYTES = 32;
+
+  private final Database database;
+  private final List<PendingBlocks> pendingBlocks = new ArrayList<>();
+  private final Set<Integer> pendingTableIds = new HashSet<>();
+  private long pendingBytes;
+
+  private record PendingBlocks(int tableId, CompletableFuture<List<ClockBlock>> blocks) {}
+
+  private record BlockChange(ClockBlock block, List<Replacement> replacements) {}
+
+  public RowClocks(Database database) {
+    this.database = database;
+  }
+
+  public static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_clock(table_id INTEGER, first_key BLOB, block BLOB NOT NULL,
+          PRIMARY KEY(table_id, first_key)) WITHOUT ROWID""");
+  }
+
+  /** Deletes the clocks of a dropped table. */
+  public void deleteClocks(Table table) {
+    database.execute("DELETE FROM _syncline_clock WHERE table_id = ?", table.getId());
+  }
+
+  /** Passes every stored row clock of {@code table} to {@code consumer}, in key order. */
+  public void forEachClock(Table table, Consumer<RowState> consumer) {
+    database.forEachRow(
+        "SELECT first_key, block FROM _syncline_clock WHERE table_id = ? ORDER BY first_key",
+        row -> {
+          ClockBlock.Reader reader = new ClockBlock.Reader(mapBlock(row));
+          for (RowState clock = reader.readClock(table);
+              clock != null;
+              clock = reader.readClock(table)) {
+            consumer.accept(clock);
+          }
+        },
+        table.getId());
+  }
+
+  /** Returns the clock of one row, or null if the row was never edited. */
+  public @Nullable RowState findClock(Table table, RowKey key) {
+    return openCursor(table).findClock(key);
+  }
+
+  /** Opens a cursor that sees the changes of all finished cursors. */
+  public Cursor openCursor(Table table) {
+    if (pendingTableIds.contains(table.getId())) {
+      flush();
+    }
+    return new Cursor(table);
+  }
+
+  /** Writes the changes of all finished cursors. Call it before the transaction ends. */
+  public void flush() {
+    pendingBlocks.sort(Comparator.comparingInt(PendingBlocks::tableId));
+    for (PendingBlocks pending : pendingBlocks) {
+      for (ClockBlock block : pending.blocks().join()) {
+        database.execute(
+            "INSERT OR REPLACE INTO _syncline_clock VALUES (?, ?, ?)",
+            pending.tableId(),
+            block.firstKey.getBytes(),
+            block.bytes);
+      }
+    }
+    pendingBlocks.clear();
+    pendingTableIds.clear();
+    pendingBytes = 0;
+  }
+
+  private static ClockBlock mapBlock(Statement row) {
+    return new ClockBlock(RowKey.fromBytes(row.getBytes(0)), row.getBytes(1));
+  }
+
+  /** Reads and replaces the clocks of one table in ascending key order. */
+  public final class Cursor {
+    private final Table table;
+    private List<BlockChange> changes = new ArrayList<>();
+    private List<Replacement> replacements = new ArrayList<>();
+    private ClockBlock.@Nullable Reader reader;
+    private @Nullable RowKey nextBlockKey;
+    private int rowCount;
+
+    private Cursor(Table table) {
+      this.table = table;
+    }
+
+    /** Returns the clock of {@code key}, or null if the row was never edited. Keys must ascend. */
+    public @Nullable RowState findClock(RowKey key) {
+      if (reader == null || (nextBlockKey != null && key.compareTo(nextBlockKey) >= 0)) {
+        if (rowCount >= MAX_TASK_ROW_COUNT) {
+          finish();
+        }
+        ClockBlock block = loadBlock(key);
+        reader = new ClockBlock.Reader(block);
+        replacements = new ArrayList<>();
+        changes.add(new BlockChange(block, replacements));
+        pendingBytes += block.bytes.length;
+      }
+      return reader.seekClock(table, key);
+    }
+
+    /** Replaces the clock last looked up. Every lookup of a cursor that is finished needs one. */
+    public void putClock(RowState row, boolean hasValues) {
+      replacements.add(new Replacement(row, hasValues));
+      rowCount++;
+      pendingBytes += ESTIMATED_RECORD_BYTES;
+      if (hasValues) {
+        pendingBytes +=
+            row.cells().stream().mapToLong(cell -> cell.requireValue().getByteCount()).sum();
+      }
+    }
+
+    /** Hands the replaced clocks over for {@link #flush}. */
+    public void finish() {
+      List<BlockChange> finished = changes;
+      Executor executor =
+          rowCount >= MIN_PARALLEL_ROW_COUNT ? ForkJoinPool.commonPool() : Runnable::run;
+      pendingBlocks.add(
+          new PendingBlocks(
+              table.getId(),
+              CompletableFuture.supplyAsync(() -> encodeBlocks(finished), executor)));
+      changes = new ArrayList<>();
+      rowCount = 0;
+      if (pendingBytes > MAX_PENDING_BYTES) {
+        flush();
+      } else {
+        pendingTableIds.add(table.getId());
+      }
+    }
+
+    private List<ClockBlock> encodeBlocks(List<BlockChange> blockChanges) {
+      List<ClockBlock> blocks = new ArrayList<>();
+      blockChanges.forEach(
+          change -> blocks.addAll(change.block().replaceClocks(table, change.replacements())));
+      return blocks;
+    }
+
+    private ClockBlock loadBlock(RowKey key) {
+      nextBlockKey = null;
+      return database
+          .queryFirst(
+              """
+              SELECT first_key, block,
+                (SELECT min(first_key) FROM _syncline_clock WHERE table_id = ?1 AND first_key > ?2)
+              FROM _syncline_clock WHERE table_id = ?1 AND first_key <= ?2
+              ORDER BY first_key DESC LIMIT 1""",
+              row -> {
+                nextBlockKey = row.isNull(2) ? null : RowKey.fromBytes(row.getBytes(2));
+                return mapBlock(row);
+              },
+              table.getId(),
+              key.getBytes())
+          .orElse(ClockBlock.EMPTY);
+    }
+  }
+}
