@@ -8,6 +8,7 @@ if defined JAVA_HOME set "JAVA=%JAVA_HOME%\bin\java"
 set "PROFILE=device"
 if "%~1"=="serve" set "PROFILE=serve"
 if "%~1"=="bench" set "PROFILE=bench"
+if "%~1"=="simulate" set "PROFILE=bench"
 
 rem Only the process that creates the cache directory fills it. The cache is optional.
 mkdir "%SYNCLINE_HOME%\cache" 2>nul && "%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "-Dsyncline.home=%SYNCLINE_HOME%" -cp "%SYNCLINE_HOME%\lib\*" io.syncline.cli.process.StartupCache <nul >"%SYNCLINE_HOME%\cache\creation.log" 2>&1

@@ -121,6 +121,21 @@ class InspectionTest {
   }
 
   @Test
+  void repairFindsWritesThatCaptureMissed() {
+    String triggerName =
+        fleet.queryValue(
+            "ana",
+            "SELECT name FROM sqlite_schema WHERE name GLOB '_syncline_capture_*' AND sql LIKE '%UPDATE OF \"state\"%'");
+    fleet.executeDirectly(
+        "ana", "DROP TRIGGER " + triggerName + "; UPDATE job SET state = 'missed'");
+
+    fleet.runCommand("repair", "ana");
+    settleFleet();
+    assertThat(fleet.queryValue("ben", "SELECT group_concat(state) FROM job"))
+        .isEqualTo("missed,missed");
+  }
+
+  @Test
   void fleetListsTheSitesWhoseWorkIsStillOut() {
     String cutoff = "--not-synced-since=" + Instant.ofEpochMilli(System.currentTimeMillis());
     fleet.syncDevices("ana");

@@ -57,10 +57,7 @@ final class JoinCommand extends BaseCommand {
     try (NodeRuntime runtime = new NodeRuntime(getContext());
         ProgressBar bar = new ProgressBar(getContext())) {
       JoinOptions options =
-          new JoinOptions(
-              pinnedVersion,
-              snapshotFile,
-              (done, total) -> bar.updateProgress("snapshot", ProgressBar.Unit.BYTES, done, total));
+          new JoinOptions(pinnedVersion, snapshotFile, bar::updateSnapshotProgress);
       return Futures.awaitResult(
           SiteJoiner.join(runtime.getEnvironment(), directory, credentials, options));
     }

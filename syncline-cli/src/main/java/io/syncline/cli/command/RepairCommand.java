@@ -1,9 +1,13 @@
 package io.syncline.cli.command;
 
+import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.output.Report;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.SchemaRepair;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SnapshotFile;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +22,14 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "%nExamples:",
-      "  syncline repair laptop",
+      "  syncline sync laptop; syncline repair laptop",
       "  syncline repair laptop --reference other-site/data.db"
     })
 final class RepairCommand extends ReplicaCommand {
   @Option(
       names = "--reference",
       paramLabel = "FILE.db",
-      description = "The data.db of another site that has everything this site has synced.")
+      description = "Another site's data.db. Default: a snapshot from a depot, after 'sync'.")
   @Nullable Path referenceFile;
 
   @Option(
@@ -41,13 +45,32 @@ final class RepairCommand extends ReplicaCommand {
 
   @Override
   int runOnReplica(Site site, Replica replica) {
-    SchemaRepair repair = new SchemaRepair(replica.getSchema());
-    List<String> actions =
-        isUsingLocalRows ? repair.repairFromLocalRows() : repair.repairSchema(referenceFile);
+    List<String> actions = repairSchema(site, new SchemaRepair(replica.getSchema()));
     reportOption.printOutcome(
         getContext(),
         new Report().addField("actions", actions),
         actions.isEmpty() ? "Nothing to repair." : String.join("\n", actions));
     return ExitCode.DONE;
+  }
+
+  private List<String> repairSchema(Site site, SchemaRepair repair) {
+    if (isUsingLocalRows) {
+      return repair.repairFromLocalRows();
+    } else if (referenceFile != null || repair.findTablesNeedingReference().isEmpty()) {
+      return repair.repairSchema(referenceFile);
+    }
+    Path snapshot = downloadReference(site);
+    List<String> actions = repair.repairSchema(snapshot);
+    DurableFiles.deleteRecursively(snapshot);
+    return actions;
+  }
+
+  private Path downloadReference(Site site) {
+    try (NodeRuntime runtime = new NodeRuntime(getContext());
+        ProgressBar bar = new ProgressBar(getContext())) {
+      return Futures.awaitResult(
+          SnapshotFile.downloadSnapshot(
+              runtime.getEnvironment(), site, bar::updateSnapshotProgress));
+    }
   }
 }

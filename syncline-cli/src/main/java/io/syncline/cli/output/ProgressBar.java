@@ -49,6 +49,11 @@ public final class ProgressBar implements AutoCloseable {
     }
   }
 
+  /** Records the progress of a snapshot transfer. */
+  public void updateSnapshotProgress(long doneByteCount, long totalByteCount) {
+    updateProgress("snapshot", Unit.BYTES, doneByteCount, totalByteCount);
+  }
+
   /** Erases the bar. A later update draws it again. */
   @Override
   public synchronized void close() {
