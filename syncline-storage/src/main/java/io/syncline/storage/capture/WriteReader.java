@@ -8,7 +8,6 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.CapturedWrite.ColumnValue;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,13 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes outbox rows into the starts and ends of writes, in sequence order. */
 final class WriteReader implements AutoCloseable {
-  private static final String SELECT_SQL =
-      "SELECT sequence, operation, %s FROM %s WHERE sequence > ? ORDER BY sequence"
-          .formatted(OutboxSql.listSlots(RecordKind.SLOT_COUNT), OutboxSql.TABLE);
-  private static final int FIRST_SLOT_COLUMN = 2;
-  private static final long END_OF_ROWS = -1;
-
-  private final Statement rows;
+  private final RecordCursor records;
   private final Catalog catalog;
   private final CommitPoints.Cursor commitPoints;
   private final Map<Long, List<Column>> cellColumnsByTableAndVersion = new HashMap<>();
@@ -31,35 +24,29 @@ final class WriteReader implements AutoCloseable {
   /** Updates of the current statement that have not ended, outermost first. */
   private final List<CapturedWrite> openUpdates = new ArrayList<>();
 
-  private long operation;
-  private int slotIndex;
-
-  /** Of the present row. Sequences are consecutive, so only the first is read. */
-  private long sequence;
-
   private long lastSequence;
   private long wallMillis;
+  private int lastKeyTableId;
+  private List<Value> lastKeyValues = List.of();
+  private RowKey lastKey = RowKey.MINIMUM;
 
   WriteReader(Database database, Catalog catalog, long afterSequence) {
     this.catalog = catalog;
     commitPoints = new CommitPoints(database).openCursor();
-    rows = database.prepare(SELECT_SQL);
-    rows.bindAll(afterSequence);
-    advanceRow();
-    sequence = operation == END_OF_ROWS ? afterSequence : rows.getLong(0);
+    records = new RecordCursor(database, afterSequence);
   }
 
   /** Returns the next start or end, or null after the last. */
   @Nullable CapturedWrite readWrite() {
-    while (operation != END_OF_ROWS) {
-      RecordKind kind = RecordKind.fromOperation(operation);
+    for (RecordKind kind = records.getKind(); kind != null; kind = records.getKind()) {
       if (kind.isEnd()) {
-        return readEnd(kind, catalog.getTable(RecordKind.getId(operation)));
+        return readEnd(kind, catalog.getTable(records.getId()));
       } else if (!kind.isStart()) {
-        advanceRow(); // A placeholder, or a cell of a key change, whose insert has every column.
+        // A placeholder, or a cell of a key change, whose insert has every column.
+        records.advanceRow();
         continue;
       }
-      CapturedWrite start = readStart(kind, catalog.getTable(RecordKind.getId(operation)));
+      CapturedWrite start = readStart(kind, catalog.getTable(records.getId()));
       if (start != null) {
         return start;
       }
@@ -69,7 +56,7 @@ final class WriteReader implements AutoCloseable {
 
   /** Returns null for a NULL key, which SQLite then refused or replaced by its default. */
   private @Nullable CapturedWrite readStart(RecordKind kind, Table table) {
-    long startMillis = toEpochMillis(readValue());
+    long startMillis = toEpochMillis(records.readValue());
     if (startMillis != wallMillis) {
       openUpdates.clear(); // SQLite reads the clock once per statement.
       wallMillis = startMillis;
@@ -89,7 +76,7 @@ final class WriteReader implements AutoCloseable {
     if (keyValues.contains(Value.NULL)) {
       return null;
     }
-    RowKey key = RowKey.of(table, keyValues);
+    RowKey key = toRowKey(table, keyValues);
     CapturedWrite start =
         new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, priorValues);
     if (kind == RecordKind.UPDATE_START) {
@@ -100,20 +87,19 @@ final class WriteReader implements AutoCloseable {
 
   private void readUpdatedCells(List<ColumnValue> values, List<ColumnValue> priorValues) {
     while (isAt(RecordKind.CELL) || isAt(RecordKind.PRIOR_CELL)) {
-      Value value = readValue();
+      Value value = records.readValue();
       // SQL cannot tell 0.0 from -0.0 without optional functions, so the trigger records both.
       boolean isUnchanged =
-          value instanceof RealValue real && real.value() == 0 && value.equals(readValue());
+          value instanceof RealValue real && real.value() == 0 && value.equals(records.readValue());
       if (!isUnchanged) {
-        (isAt(RecordKind.CELL) ? values : priorValues)
-            .add(new ColumnValue(RecordKind.getId(operation), value));
+        (isAt(RecordKind.CELL) ? values : priorValues).add(new ColumnValue(records.getId(), value));
       }
       finishRecord();
     }
   }
 
   private CapturedWrite readEnd(RecordKind kind, Table table) {
-    RowKey key = RowKey.of(table, readKey(table));
+    RowKey key = toRowKey(table, readKey(table));
     List<ColumnValue> values =
         switch (kind) {
           case INSERT_END -> readCells(table);
@@ -138,48 +124,45 @@ final class WriteReader implements AutoCloseable {
     return List.of();
   }
 
+  /** An end repeats the key of its start, so the previous encoding is usually reusable. */
+  private RowKey toRowKey(Table table, List<Value> values) {
+    if (table.getId() != lastKeyTableId || !values.equals(lastKeyValues)) {
+      lastKeyTableId = table.getId();
+      lastKeyValues = values;
+      lastKey = RowKey.of(table, values);
+    }
+    return lastKey;
+  }
+
   private List<Value> readKey(Table table) {
     int columnCount = table.getKeyColumns().size();
     List<Value> values = new ArrayList<>(columnCount);
     while (values.size() < columnCount) {
-      values.add(readValue());
+      values.add(records.readValue());
     }
     return values;
   }
 
   private List<ColumnValue> readCells(Table table) {
-    int schemaVersion = commitPoints.findPrecedingPoint(sequence).schemaVersion();
+    int schemaVersion = commitPoints.findPrecedingPoint(records.getSequence()).schemaVersion();
     List<Column> columns =
         cellColumnsByTableAndVersion.computeIfAbsent(
             (long) table.getId() << Integer.SIZE | schemaVersion,
             unused -> table.getCellColumnsAt(schemaVersion));
     List<ColumnValue> values = new ArrayList<>(columns.size());
     for (Column column : columns) {
-      values.add(new ColumnValue(column.id(), readValue()));
+      values.add(new ColumnValue(column.id(), records.readValue()));
     }
     return values;
   }
 
-  private Value readValue() {
-    if (slotIndex == RecordKind.SLOT_COUNT) {
-      advanceRow();
-    }
-    return rows.getValue(FIRST_SLOT_COLUMN + slotIndex++);
-  }
-
   private boolean isAt(RecordKind kind) {
-    return operation != END_OF_ROWS && RecordKind.fromOperation(operation) == kind;
+    return records.getKind() == kind;
   }
 
   private void finishRecord() {
-    lastSequence = sequence;
-    advanceRow();
-  }
-
-  private void advanceRow() {
-    operation = rows.step() ? rows.getLong(1) : END_OF_ROWS;
-    slotIndex = 0;
-    sequence++;
+    lastSequence = records.getSequence();
+    records.advanceRow();
   }
 
   private static long toEpochMillis(Value julianDay) {
@@ -188,6 +171,6 @@ final class WriteReader implements AutoCloseable {
 
   @Override
   public void close() {
-    rows.close();
+    records.close();
   }
 }
