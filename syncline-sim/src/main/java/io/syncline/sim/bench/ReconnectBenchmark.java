@@ -82,7 +82,7 @@ final class ReconnectBenchmark extends BenchmarkCommand {
 
   private final List<Baseline.Timing> baselineTimings = new ArrayList<>();
   private final Map<Variant, List<SyncSample>> samplesByVariant = new EnumMap<>(Variant.class);
-  private long plainByteCount;
+  private double plainByteCount = Double.NaN;
 
   @Override
   void runBenchmark() throws Exception {
@@ -140,7 +140,7 @@ final class ReconnectBenchmark extends BenchmarkCommand {
     }
     if (runIndex == options.repeatCount) {
       testbed.checkContents(Fixture.PLAIN);
-      plainByteCount = Files.size(file);
+      plainByteCount = (double) Files.size(file);
     }
     print(
         new ResultLine(runIndex == 0 ? "warm_up baseline" : "run baseline")
@@ -235,20 +235,8 @@ final class ReconnectBenchmark extends BenchmarkCommand {
                   .add("over_warm", seconds / warmSeconds);
           print(Latencies.of(samples, SyncSample::commitSeconds).addPercentiles(line, "commit"));
         });
-    long replicaByteCount = Files.size(testbed.getDatabaseFile(Fixture.LAPTOP));
     SyncResult result = Objects.requireNonNull(getSamples(Variant.WARM).get(0).result());
-    print(
-        new ResultLine("laptop")
-            .add("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
-            .add(
-                "private_mb",
-                getSamples(Variant.WARM).stream()
-                        .mapToLong(SyncSample::privateBytes)
-                        .max()
-                        .orElseThrow()
-                    / 1_000_000)
-            .add("replica_bytes", replicaByteCount)
-            .add("over_plain", (double) replicaByteCount / plainByteCount));
+    printLaptopState(testbed, result);
     long editCount = testbed.writers.stream().mapToLong(Author::editCount).sum();
     print(
         new ResultLine("reconnect")
@@ -258,6 +246,18 @@ final class ReconnectBenchmark extends BenchmarkCommand {
             .add("ratio", warmSeconds / baselineSeconds)
             .add("bytes_per_edit", (double) result.receivedByteCount() / editCount)
             .add("contents", "ok"));
+  }
+
+  private void printLaptopState(Testbed testbed, SyncResult result) throws IOException {
+    long privateBytes =
+        getSamples(Variant.WARM).stream().mapToLong(SyncSample::privateBytes).max().orElseThrow();
+    long replicaByteCount = Files.size(testbed.getDatabaseFile(Fixture.LAPTOP));
+    print(
+        new ResultLine("laptop")
+            .add("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
+            .add("private_mb", privateBytes / 1_000_000)
+            .add("replica_bytes", replicaByteCount)
+            .add("over_plain", replicaByteCount / plainByteCount));
   }
 
   private List<SyncSample> getSamples(Variant variant) {

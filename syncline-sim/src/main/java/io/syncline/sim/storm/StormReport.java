@@ -84,12 +84,14 @@ final class StormReport {
   /** Prints the figures, and returns whether every site finished with the right contents. */
   boolean print(PrintWriter output) {
     Collection<MachineRecord> machines = machinesByIndex.values();
+    printRange(output, "processors", machines, MachineRecord::processorCount);
     printRange(output, "baseline_s", machines, MachineRecord::baselineSeconds);
     printRange(output, "lone_sync_s", machines, MachineRecord::loneSeconds);
     syncsByGroup.forEach(
         (group, members) -> summarizeSyncs("backlog_" + group, members).print(output));
     printConvergence(output);
     printDepotResources(output);
+    printRange(output, "checked_row_interval", checks, CheckRecord::samplingInterval);
     List<String> problems = listProblems();
     problems.forEach(problem -> output.println("problem: " + problem));
     summarizeSyncs("storm", syncsByGroup.getOrDefault("no_fault", List.of()))

@@ -58,6 +58,7 @@ class BenchCommandTest {
             "--work-directory",
             directory.toString());
 
+    // One of the 100 writers touches no newer column, so its batch applies under the pin.
     assertThat(findLastLine(result)).startsWith("replay held_edits=9900 ").endsWith(" contents=ok");
   }
 
