@@ -53,6 +53,7 @@ public final class Replica implements AutoCloseable {
   private final HeldBatches heldBatches;
   private final Checkpointer checkpointer;
   private @Nullable Merger merger;
+  private boolean isServer;
 
   private Replica(Database database, Clock clock) {
     this.database = database;
@@ -122,6 +123,14 @@ public final class Replica implements AutoCloseable {
       database.close();
       throw e;
     }
+  }
+
+  /**
+   * Allows longer merge transactions, for a site that nobody works at. Call it before any merge.
+   */
+  public Replica setServer(boolean isServer) {
+    this.isServer = isServer;
+    return this;
   }
 
   public int getSiteId() {
@@ -245,7 +254,12 @@ public final class Replica implements AutoCloseable {
       throw new SynclineException(
           "cannot write a snapshot: the schema was changed outside a migration: " + drift.get(0));
     }
-    return SnapshotWriter.tryWriteSnapshot(database, target, siteId, clock);
+    boolean hasSiteTables =
+        !schema.findUnreplicatedTables().isEmpty()
+            || database.queryLong(
+                    "SELECT count(*) FROM sqlite_schema WHERE type = 'table' AND name LIKE 'local!_%' ESCAPE '!'")
+                > 0;
+    return SnapshotWriter.tryWriteSnapshot(database, target, hasSiteTables, siteId, clock);
   }
 
   /** Seals the outbox and writes a snapshot, so call it only where the clock is trusted. */
@@ -291,7 +305,7 @@ public final class Replica implements AutoCloseable {
 
   private Merger getMerger() {
     if (merger == null) {
-      merger = new Merger(database.getFile(), siteId, clock, checkpointer);
+      merger = new Merger(database.getFile(), siteId, clock, checkpointer, isServer);
     }
     return merger;
   }

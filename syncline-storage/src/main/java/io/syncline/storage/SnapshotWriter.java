@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.schema.DatabaseFiles;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Sql;
@@ -15,19 +16,30 @@ import java.util.List;
 
 /** Writes a copy of a replica without anything that belongs to its site. */
 final class SnapshotWriter {
+  private static final long FILLER_ROW_BYTES = 64 << 20;
+
   private SnapshotWriter() {}
 
   /**
-   * Writes a compacted copy, which has no free pages that could hold deleted data. Returns false if
-   * the copy has unsealed edits: its tables would then show values that its clocks do not describe.
+   * Returns false if the copy has unsealed edits: its tables would then show values that its clocks
+   * do not describe.
+   *
+   * <p>A page copy is faster than VACUUM and keeps the slack in the pages, without which the new
+   * site's first merges split a page for nearly every row. But the slack can hold remnants of the
+   * site's own tables, so a site that has any is compacted.
    */
-  static boolean tryWriteSnapshot(Database source, Path target, int siteId, Clock clock) {
+  static boolean tryWriteSnapshot(
+      Database source, Path target, boolean hasSiteTables, int siteId, Clock clock) {
     try {
       Files.deleteIfExists(target);
     } catch (IOException e) {
       throw new SynclineException("cannot replace %s: %s".formatted(target, e), e);
     }
-    source.executeScript("VACUUM INTO " + Sql.quoteText(Database.toUri(target)));
+    if (hasSiteTables) {
+      source.executeScript("VACUUM INTO " + Sql.quoteText(Database.toUri(target)));
+    } else {
+      DatabaseFiles.copyPages(source, target);
+    }
     try (Database copy = Database.open(target, clock)) {
       Outbox outbox = new Outbox(copy, siteId, clock);
       if (!outbox.isEmpty() || copy.queryLong("SELECT count(*) FROM _syncline_shadowed") > 0) {
@@ -36,9 +48,22 @@ final class SnapshotWriter {
       copy.executeScript("PRAGMA secure_delete = ON");
       copy.runInTransaction(
           () -> removeSiteState(copy, new ReplicaSchema(copy, siteId, clock), outbox));
+      copy.runInTransaction(() -> eraseFreePages(copy));
       copy.executeScript("PRAGMA journal_mode = DELETE");
       return true;
     }
+  }
+
+  /** Fills the free pages with a table of zeros and drops it. */
+  private static void eraseFreePages(Database copy) {
+    long freeBytes = copy.queryLong("PRAGMA freelist_count") * copy.queryLong("PRAGMA page_size");
+    copy.executeScript("CREATE TABLE _syncline_filler(zeros)");
+    for (long offset = 0; offset < freeBytes; offset += FILLER_ROW_BYTES) {
+      copy.execute(
+          "INSERT INTO _syncline_filler VALUES (zeroblob(?))",
+          Math.min(FILLER_ROW_BYTES, freeBytes - offset));
+    }
+    copy.executeScript("DROP TABLE _syncline_filler");
   }
 
   private static void removeSiteState(Database copy, ReplicaSchema schema, Outbox outbox) {

@@ -191,6 +191,17 @@ class ReplicaTest {
   }
 
   @Test
+  void erasesDroppedLocalTableFromSnapshot() {
+    fleet.execute(
+        first,
+        "PRAGMA secure_delete = OFF; CREATE TABLE local_secret(text); INSERT INTO local_secret VALUES (replace(hex(zeroblob(50000)), '00', 'private')); DROP TABLE local_secret");
+    Path snapshot = directory.resolve("snapshot.db");
+    first.writeSnapshot(snapshot);
+
+    assertThat(snapshot).content(StandardCharsets.ISO_8859_1).doesNotContain("private");
+  }
+
+  @Test
   void explainsLostWrite() {
     Batch lost = fleet.commit(first, "UPDATE job SET state = 'a', note = 'a'");
     merge(first, fleet.commit(second, "UPDATE job SET state = 'b'"));

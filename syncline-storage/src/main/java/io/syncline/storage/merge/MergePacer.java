@@ -3,34 +3,40 @@ package io.syncline.storage.merge;
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.WriterSignal;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sizes merge transactions. Large ones write each page once and are fastest, but hold the write
  * lock; so they are large while no application writes, and short with pauses while one does.
  */
 final class MergePacer {
-  private static final long MAX_EDIT_COUNT = 1_000_000;
+  private static final long MAX_EDIT_COUNT = 1_250_000;
   private static final long MIN_EDIT_COUNT = 2_000;
-  private static final long WRITER_WINDOW_MILLIS = 2_000;
+  private static final long ACTIVITY_WINDOW_MILLIS = 2_000;
 
   /** Stays below the 3 s busy timeout that some clients default to. */
   private static final long IDLE_TRANSACTION_MILLIS = 2_500;
 
-  private static final long REPLAY_TRANSACTION_MILLIS = 600;
+  private static final long SERVER_TRANSACTION_MILLIS = 10_000;
+  private static final long LIVE_REPLAY_TRANSACTION_MILLIS = 500;
   private static final long CONTENDED_TRANSACTION_MILLIS = 110;
 
-  /** SQLite's busy handler retries at least this often during its first 128 ms. */
-  private static final long CONTENDED_PAUSE_MILLIS = 26;
+  /** Covers the waiting writer's wake-up. */
+  private static final long PAUSE_MARGIN_MILLIS = 3;
 
   private final Clock clock;
   private final WriterSignal signal;
+  private final long idleTransactionMillis;
   private long lastEditMillis;
+  private long lastLiveMergeMillis;
+  private long lastLockMillis;
   private double editsPerMillis = 250;
   private double contendedEditsPerMillis = 100;
 
-  MergePacer(Path databaseFile, Clock clock) {
+  MergePacer(Path databaseFile, Clock clock, boolean isServer) {
     this.clock = clock;
     this.signal = new WriterSignal(databaseFile, clock);
+    this.idleTransactionMillis = isServer ? SERVER_TRANSACTION_MILLIS : IDLE_TRANSACTION_MILLIS;
   }
 
   void recordLocalEdit(long editMillis) {
@@ -39,8 +45,16 @@ final class MergePacer {
     }
   }
 
+  /** A small merge means that live edits arrive, which must not wait long behind a replay. */
+  void recordMerge(long editCount) {
+    if (editCount < MIN_EDIT_COUNT) {
+      lastLiveMergeMillis = clock.getEpochMillis();
+    }
+  }
+
   /** Learns the merge rate from a transaction that was large enough to show it. */
   void recordTransaction(long editCount, long elapsedNanos, MergeBudget budget) {
+    lastLockMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
     if (editCount * 2 >= budget.maxEditCount() && elapsedNanos > 0) {
       double rate = editCount * 1e6 / elapsedNanos;
       if (budget.pauseMillis() > 0) {
@@ -54,18 +68,26 @@ final class MergePacer {
   MergeBudget getBudget(boolean isReplay) {
     if (isRecent(lastEditMillis) || isWriterWaiting()) {
       return createBudget(
-          contendedEditsPerMillis * CONTENDED_TRANSACTION_MILLIS, CONTENDED_PAUSE_MILLIS);
+          contendedEditsPerMillis * CONTENDED_TRANSACTION_MILLIS,
+          getRetryMillis(lastLockMillis) + PAUSE_MARGIN_MILLIS);
     }
+    boolean isLive = isReplay && isRecent(lastLiveMergeMillis);
     return createBudget(
-        editsPerMillis * (isReplay ? REPLAY_TRANSACTION_MILLIS : IDLE_TRANSACTION_MILLIS), 0);
+        editsPerMillis * (isLive ? LIVE_REPLAY_TRANSACTION_MILLIS : idleTransactionMillis), 0);
   }
 
   boolean isWriterWaiting() {
     return isRecent(signal.getLastSignalMillis());
   }
 
+  /** Returns how long SQLite's busy handler sleeps once it has waited for {@code waitedMillis}. */
+  private static long getRetryMillis(long waitedMillis) {
+    return waitedMillis < 128 ? 25 : waitedMillis < 228 ? 50 : 100;
+  }
+
   private boolean isRecent(long epochMillis) {
-    return epochMillis > 0 && Math.abs(clock.getEpochMillis() - epochMillis) < WRITER_WINDOW_MILLIS;
+    return epochMillis > 0
+        && Math.abs(clock.getEpochMillis() - epochMillis) < ACTIVITY_WINDOW_MILLIS;
   }
 
   private static MergeBudget createBudget(double editCount, long pauseMillis) {

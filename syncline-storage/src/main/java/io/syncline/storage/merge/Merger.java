@@ -38,9 +38,9 @@ public final class Merger implements AutoCloseable {
 
   private int liveSchemaVersion;
 
-  public Merger(Path file, int siteId, Clock clock, Checkpointer checkpointer) {
+  public Merger(Path file, int siteId, Clock clock, Checkpointer checkpointer, boolean isServer) {
     stores = new MergeStores(new MergeConnection(file, clock, checkpointer), siteId, clock);
-    pacer = new MergePacer(file, clock);
+    pacer = new MergePacer(file, clock, isServer);
   }
 
   public static void createTables(Database database) {
@@ -66,6 +66,7 @@ public final class Merger implements AutoCloseable {
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
     MergeResult result = new MergeResult();
     mergeOrSplit(batches.stream().sorted(CHAIN_ORDER).toList(), streamOffsets, false, result);
+    pacer.recordMerge(result.getAppliedEditCount() + result.getHeldEditCount());
     return result;
   }
 

@@ -96,7 +96,7 @@ public final class Site implements AutoCloseable {
                   + " --credentials %s")
               .formatted(getDatabaseFile(), layout.getIdentityFile()));
     }
-    return Replica.open(getDatabaseFile(), clock);
+    return Replica.open(getDatabaseFile(), clock).setServer(getIdentity().role().isDepot());
   }
 
   /** Hands the published migrations that {@code replica} lacks to it, without applying them. */
