@@ -40,7 +40,7 @@ final class ReferenceReplica implements AutoCloseable {
       if (new Outbox(database, site.getSiteId(), site.getClock()).getEditCount() > 0
           || !new SchemaInspection(database, schema.getCatalog()).getDrift().isEmpty()) {
         throw new SynclineException(
-            file + " has unsent edits or schema drift; sync that site first, or use a snapshot");
+            file + " has unsent edits or schema drift; sync that site first");
       }
       return new ReferenceReplica(database, schema.getCatalog());
     } catch (RuntimeException e) {

@@ -72,7 +72,7 @@ public final class SchemaRepair {
                 List<String> gapTables = findTablesNeedingReference();
                 if (!gapTables.isEmpty() && !canRecoverRows) {
                   throw new SynclineException(
-                      "writes to %s may not have been captured; repair with a reference: a depot's snapshot or another site's data.db"
+                      "writes to %s may not have been captured; sync, then pass another site's data.db with --reference"
                           .formatted(String.join(", ", gapTables)));
                 }
                 if (!schema.findDrift().isEmpty()) {

@@ -184,7 +184,7 @@ class SchemaRepairTest {
     executeSql(
         depot,
         "UPDATE job SET hours = 10 WHERE id = 1; UPDATE job SET state = 'later' WHERE id = 4; DELETE FROM job WHERE id = 5; INSERT INTO job VALUES (8, 'new', 8)");
-    assertThatThrownBy(() -> repairDevice(null)).hasMessageContaining("with a reference");
+    assertThatThrownBy(() -> repairDevice(null)).hasMessageContaining("--reference");
 
     assertThat(repairDevice(writeReference())).contains("recorded 5 missed edits to job");
     assertThat(queryRows(device, "SELECT state FROM local_superseded_job WHERE id = 4"))
