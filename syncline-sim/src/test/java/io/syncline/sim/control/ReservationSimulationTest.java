@@ -10,6 +10,7 @@ import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
 import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.sync.control.ControlService;
+import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.EnrolmentRequest;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
@@ -58,7 +59,7 @@ class ReservationSimulationTest {
   private int nameCount;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("reservation.seedCount", 12));
+    return LongStream.range(0, Long.getLong("reservation.seedCount", 24));
   }
 
   @AfterEach
@@ -111,20 +112,44 @@ class ReservationSimulationTest {
     scheduler.runFor(30_000);
     assertThat(first.site.getControlStore().getView().getVoterIds()).hasSize(depotCount);
     Backup.create(first.site, root.resolve("backup"));
+    restoreCopy();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // An operation may fail; its success is recorded.
   private void runRandomStep() {
     switch (random.nextInt(12)) {
-      case 0, 1, 2, 3 -> publishMigration(chooseNode(copies));
+      case 0, 1 -> publishMigration(chooseNode(copies));
+      case 2, 3 -> publishAndCrash(chooseNode(copies));
       case 4 -> enrollSite(chooseNode(copies), Role.DEVICE);
-      case 5, 6 -> network.blockLink(chooseNode(copies).getName(), chooseNode(depots).getName());
+      case 5, 6 -> partitionDepots();
       case 7 -> network.unblockAllLinks();
       case 8 -> chooseNode(listNodes()).restart();
       case 9 -> chooseNode(depots).connectTo(chooseNode(depots));
       case 10 -> network.blockLink(chooseNode(depots).getName(), chooseNode(listNodes()).getName());
       default -> restoreCopy();
     }
+  }
+
+  /** Lets each copy reach a random half of the depots, which do not reach each other. */
+  private void partitionDepots() {
+    network.unblockAllLinks();
+    for (Node depot : depots) {
+      for (Node source : listNodes()) {
+        if (depots.contains(source) || random.nextBoolean()) {
+          network.blockLink(source.getName(), depot.getName());
+        }
+      }
+    }
+  }
+
+  /** Crashes just after the copy has stored a decision, before any depot has learned it. */
+  private void publishAndCrash(Node copy) {
+    ControlStore store = copy.site.getControlStore();
+    int initialVersion = store.getView().getSchemaVersion();
+    CompletableFuture<Void> publication = publishMigration(copy);
+    scheduler.runUntil(
+        () -> publication.isDone() || store.getView().getSchemaVersion() > initialVersion, 60_000);
+    copy.restart();
   }
 
   private void restoreCopy() {

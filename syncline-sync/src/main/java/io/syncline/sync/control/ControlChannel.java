@@ -6,18 +6,15 @@ import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;
-import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.security.SiteCertificate;
-import io.syncline.sync.security.SiteIdentity;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +24,13 @@ import org.jspecify.annotations.Nullable;
  * later frames wait. That also bounds what a peer can queue.
  */
 final class ControlChannel implements Connection, ConnectionHandler {
-  private static final long INCOMING_IDLE_TIMEOUT_MILLIS = 120_000;
-  private static final long OUTGOING_IDLE_TIMEOUT_MILLIS = 20_000;
   private static final int MAX_REFUSAL_LENGTH = 1000;
 
   private final ControlService service;
   private final RecordExchange exchange;
   private final VoteExchange votes;
   private final SnapshotExchange snapshots;
+  private final IdleTimeout idleTimeout;
   private final Queue<byte[]> waitingFrames = new ArrayDeque<>();
 
   /** Null on an outgoing connection. */
@@ -43,7 +39,6 @@ final class ControlChannel implements Connection, ConnectionHandler {
   private @Nullable ConnectionHandler handler;
   private @Nullable Connection connection;
   private @Nullable RuntimeException failure;
-  private @Nullable Timer idleTimer;
   private boolean isAuthorized;
   private boolean isBusy;
   private boolean isPausedByHandler;
@@ -61,6 +56,8 @@ final class ControlChannel implements Connection, ConnectionHandler {
     this.exchange = new RecordExchange(service, this);
     this.votes = new VoteExchange(service, this);
     this.snapshots = new SnapshotExchange(service, this);
+    this.idleTimeout =
+        new IdleTimeout(service.getEnvironment().getEventLoop(), this, handlerFactory != null);
   }
 
   static ControlChannel createOutgoing(
@@ -75,6 +72,10 @@ final class ControlChannel implements Connection, ConnectionHandler {
 
   void attachConnection(Connection transportConnection) {
     connection = transportConnection;
+  }
+
+  boolean isBusy() {
+    return isBusy;
   }
 
   RecordExchange getExchange() {
@@ -138,7 +139,10 @@ final class ControlChannel implements Connection, ConnectionHandler {
       return;
     }
     SiteCertificate certificate = getPeerCertificate();
-    awaitTask(service.submitTask(() -> authorizePeer(certificate)), this::startChannel);
+    awaitTask(
+        service.submitTask(
+            () -> PeerAuthorizer.authorizePeer(certificate, handlerFactory == null, service)),
+        this::startChannel);
   }
 
   @Override
@@ -212,49 +216,15 @@ final class ControlChannel implements Connection, ConnectionHandler {
     }
   }
 
-  /** Runs on the worker. Returns the vote that the summary carries to this peer. */
-  private Vote authorizePeer(SiteCertificate certificate) {
-    ControlStore store = service.getStore();
-    SiteIdentity peer = certificate.identity();
-    long nowMillis = service.getEnvironment().getClock().getEpochMillis();
-    String refusal =
-        handlerFactory == null && !peer.role().isDepot()
-            ? peer + " is not a depot"
-            : PeerAuthorizer.findRefusal(certificate, store, nowMillis);
-    if (refusal != null) {
-      throw createRefusal(refusal);
-    }
-    return peer.role().isDepot() && store.getIdentity().role().isDepot()
-        ? new Voter(store).readVote(store.getView())
-        : Vote.getDefaultInstance();
-  }
-
   private void startChannel(Vote vote) {
     isAuthorized = true;
     exchange.sendSummary(vote);
     if (handler != null) {
       handler.onOpen(this);
     } else {
-      scheduleIdleCheck();
+      idleTimeout.scheduleCheck();
     }
     onViewChange(service.getView()); // A revocation can have arrived since the worker's check.
-  }
-
-  /** A handler keeps its own timeouts; a connection without one is closed once it is idle. */
-  private void scheduleIdleCheck() {
-    boolean isIncoming = handlerFactory != null;
-    long timeoutMillis = isIncoming ? INCOMING_IDLE_TIMEOUT_MILLIS : OUTGOING_IDLE_TIMEOUT_MILLIS;
-    LongSupplier activity = () -> getReceivedByteCount() + (isIncoming ? getSentByteCount() : 0);
-    long initialByteCount = activity.getAsLong();
-    Runnable check =
-        () -> {
-          if (isBusy || activity.getAsLong() != initialByteCount) {
-            scheduleIdleCheck();
-          } else {
-            closeWithFailure(createUnreachable("sent nothing for " + timeoutMillis + " ms"));
-          }
-        };
-    idleTimer = service.getEnvironment().getEventLoop().schedule(timeoutMillis, check);
   }
 
   private void resumeFrames() {
@@ -287,7 +257,7 @@ final class ControlChannel implements Connection, ConnectionHandler {
 
   private void deliverFrame(byte[] frame) {
     if (handler == null && handlerFactory != null) {
-      cancelIdleTimer();
+      idleTimeout.cancelCheck();
       handler = handlerFactory.get();
       handler.onOpen(this);
     }
@@ -325,7 +295,7 @@ final class ControlChannel implements Connection, ConnectionHandler {
     closeWithFailure(createRefusal(getRemoteAddress() + " refused the connection: " + printable));
   }
 
-  private void closeWithFailure(RuntimeException cause) {
+  void closeWithFailure(RuntimeException cause) {
     if (!isClosing) {
       failure = cause;
       close();
@@ -335,9 +305,13 @@ final class ControlChannel implements Connection, ConnectionHandler {
   private void finishChannel() {
     isFinished = true;
     isClosing = true;
-    cancelIdleTimer();
+    idleTimeout.cancelCheck();
     service.removeChannel(this);
-    RuntimeException cause = failure != null ? failure : createUnreachable("closed the connection");
+    RuntimeException cause =
+        failure != null
+            ? failure
+            : new TransportException(
+                Reason.UNREACHABLE, getRemoteAddress() + " closed the connection");
     try {
       if (handler != null) {
         handler.onClose(failure);
@@ -349,16 +323,6 @@ final class ControlChannel implements Connection, ConnectionHandler {
       votes.failWaiters(cause);
       snapshots.failTransfers(cause);
     }
-  }
-
-  private void cancelIdleTimer() {
-    if (idleTimer != null) {
-      idleTimer.cancel();
-    }
-  }
-
-  private TransportException createUnreachable(String detail) {
-    return new TransportException(Reason.UNREACHABLE, getRemoteAddress() + " " + detail);
   }
 
   private static TransportException createRefusal(String message) {

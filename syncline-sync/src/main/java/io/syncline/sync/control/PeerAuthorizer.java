@@ -1,5 +1,8 @@
 package io.syncline.sync.control;
 
+import io.syncline.sync.control.ControlProto.Vote;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.security.SiteCertificate;
 import io.syncline.sync.security.SiteIdentity;
 import java.time.Instant;
@@ -9,6 +12,24 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a peer with a certificate of this fleet may use a connection. */
 final class PeerAuthorizer {
   private PeerAuthorizer() {}
+
+  /** Throws if the peer is refused, else returns the vote to relay to it. Blocks on the store. */
+  static Vote authorizePeer(
+      SiteCertificate certificate, boolean isOutgoing, ControlService service) {
+    ControlStore store = service.getStore();
+    SiteIdentity peer = certificate.identity();
+    long nowMillis = service.getEnvironment().getClock().getEpochMillis();
+    String refusal =
+        isOutgoing && !peer.role().isDepot()
+            ? peer + " is not a depot"
+            : findRefusal(certificate, store, nowMillis);
+    if (refusal != null) {
+      throw new TransportException(Reason.UNAUTHORIZED, refusal);
+    }
+    return peer.role().isDepot() && store.getIdentity().role().isDepot()
+        ? new Voter(store).readVote(store.getView())
+        : Vote.getDefaultInstance();
+  }
 
   /**
    * Returns why {@code certificate} is refused, or null. Blocks on the store.

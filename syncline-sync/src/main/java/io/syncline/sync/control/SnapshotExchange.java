@@ -72,7 +72,7 @@ final class SnapshotExchange {
       upload.releaseSnapshot();
     }
     if (download != null) {
-      download.abortDownload(cause);
+      download.onConnectionLoss(cause);
     }
   }
 

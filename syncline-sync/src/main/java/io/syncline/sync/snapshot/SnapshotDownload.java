@@ -53,6 +53,7 @@ public final class SnapshotDownload {
   private @Nullable ChunkedFile file;
   private @Nullable RuntimeException failure;
   private Timer heartbeatTimer = () -> {};
+  private boolean isRequesting = true;
   private int runningTaskCount;
   private int writingCount;
   private int writtenCount;
@@ -86,7 +87,7 @@ public final class SnapshotDownload {
   }
 
   public void onResponse(SnapshotResponse response) {
-    if (failure != null || result.isDone()) {
+    if (!isRequesting) {
       return;
     }
     switch (response.getKindCase()) {
@@ -98,7 +99,23 @@ public final class SnapshotDownload {
     }
   }
 
-  public void abortDownload(RuntimeException cause) {
+  /** Fails the download, unless it needs nothing more from the connection. */
+  public void onConnectionLoss(RuntimeException cause) {
+    if (isRequesting) {
+      abortDownload(cause);
+    }
+  }
+
+  private void finishRequests() {
+    if (isRequesting) {
+      isRequesting = false;
+      heartbeatTimer.cancel();
+      sendRequest(SnapshotRequest.newBuilder().setIsFinished(true));
+    }
+  }
+
+  private void abortDownload(RuntimeException cause) {
+    finishRequests();
     if (failure == null) {
       failure = cause;
     }
@@ -149,8 +166,7 @@ public final class SnapshotDownload {
       sendRequest(SnapshotRequest.newBuilder().setChunkIndex(index));
     }
     if (requestedIndexes.isEmpty() && writingCount == 0) {
-      heartbeatTimer.cancel();
-      sendRequest(SnapshotRequest.newBuilder().setIsFinished(true));
+      finishRequests();
       runTask(
           syncFile(),
           unused -> {
@@ -215,7 +231,6 @@ public final class SnapshotDownload {
   }
 
   private void closeFile() {
-    heartbeatTimer.cancel();
     if (file != null) {
       file.closeFile();
     }

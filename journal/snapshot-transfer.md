@@ -1,0 +1,45 @@
+# Moving a 2 GB snapshot
+
+## Problem
+
+A snapshot must be compressed and resumable, and a slow receiver must not hold a read transaction that keeps
+the depot's WAL from shrinking.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Stream pages from a read transaction | The WAL grows for as long as the slowest peer takes |
+| One compressed file, resumed by offset | Compression finishes before the first byte leaves, decompression is serial, and an offset is worthless once the depot has built a newer snapshot |
+| Chosen: a plain file, a manifest of chunk hashes, chunks compressed on request | Each transfer pays for compression again |
+
+With hashes the receiver needs no progress record and no ordered fsync: after a power loss it hashes what it
+has and asks for the rest.
+
+## Measurements
+
+On the 1.95 GB reference database, on a shared 32-core AMD EPYC machine at a load average of 30 to 40.
+
+| zstd level, 1 MiB chunks | Ratio | Compression per core |
+|---|---|---|
+| 3 | 2.48 | 201 MB/s |
+| 1 (chosen) | 2.23 | 278 MB/s |
+| -1 | 2.04 | 339 MB/s |
+| -7 | 1.73 | 349 MB/s |
+
+Negative levels buy little speed, and their bytes cost on every link slower than loopback.
+
+Going from four compression workers to eight did not show a gain: the transfer took 5.1 to 13.0 s with four and
+6.1 to 8.8 s with eight, against 4.7 s for an fsynced `cp`. The noise of the shared disk was larger than the effect.
+
+The first join also waits for the build. `VACUUM INTO` took 7.7 s, or 6.0 s without its fsync, and a page copy
+3.0 s (one run each). The slower one stays, because free pages can hold deleted rows of `local_*` tables, and the
+result is reused for the joins that follow.
+
+## Bugs found
+
+- Writing a snapshot sealed the depot's outbox without a clock check, and the batch was in no stream. The
+  simulator found it. The depot now flushes through its normal path, and an export refuses such edits.
+- A join whose depot lost power waited 120 s before it tried the next one. Heartbeats now run every 3 s.
+- Each upload was bounded, but their number was not. There are now 64 slots that share one allowance of chunks.
+- `backup DIR other/data.db` replaced that database. An archive now replaces only a file of its own kind.
