@@ -71,7 +71,7 @@ class KilledProcessTest {
 
   private Process startSync() throws IOException {
     List<String> arguments = List.of("sync", root.resolve("laptop").toString());
-    return SynclineLauncher.createProcessBuilder(List.of(), arguments)
+    return SynclineLauncher.createProcessBuilder(SynclineLauncher.SHORT_RUN_OPTIONS, arguments)
         .redirectOutput(Redirect.DISCARD)
         .redirectError(Redirect.DISCARD)
         .start();

@@ -1,6 +1,7 @@
 package io.syncline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.syncline.cli.cluster.Polling;
@@ -73,7 +74,9 @@ class QuickStartTest {
     Path launcher = Files.createDirectories(directory.resolve("bin")).resolve("syncline");
     if (!Files.exists(launcher)) {
       String command =
-          SynclineLauncher.createProcessBuilder(List.of(), List.of()).command().stream()
+          SynclineLauncher.createProcessBuilder(SynclineLauncher.SHORT_RUN_OPTIONS, List.of())
+              .command()
+              .stream()
               .collect(Collectors.joining("' '", "'", "'"));
       Files.writeString(launcher, "#!/bin/sh\nexec " + command + " \"$@\"\n");
       assertThat(launcher.toFile().setExecutable(true)).isTrue();
@@ -82,8 +85,7 @@ class QuickStartTest {
   }
 
   private String readOutput(String outputName) {
-    return org.assertj.core.api.Assertions.contentOf(
-        directory.resolve(outputName + ".out").toFile());
+    return contentOf(directory.resolve(outputName + ".out").toFile());
   }
 
   private static int findFreePort() throws IOException {

@@ -55,6 +55,27 @@ class RunbookTest {
   }
 
   @Test
+  void skippingALostBatchReleasesItsSuccessor() {
+    String backupFile = root.resolve("headquarters.backup").toString();
+    fleet.runCommand("backup", HEADQUARTERS, backupFile);
+    insertJob("ana", "lost");
+    fleet.syncDevices("ana");
+    fleet.killNode(HEADQUARTERS);
+    fleet.runCommand("restore", HEADQUARTERS, backupFile);
+    fleet.executeDirectly("ana", "DELETE FROM _syncline_sealed");
+    DurableFiles.deleteRecursively(root.resolve("ana/log.db"));
+    fleet.getCluster().startDepot(HEADQUARTERS);
+    insertJob("ana", "successor");
+    fleet.syncDevices("ana", "ben");
+
+    JsonNode missing = fleet.readReport("quarantine", "ben").requiredAt("/missing_predecessors/0");
+    fleet.runCommand(
+        "skip", HEADQUARTERS, "--site=ana", "--batch=" + missing.get("batch").asText());
+    waitUntilJobCount("ben", 1);
+    assertThat(listJobs("ben")).isEqualTo("successor");
+  }
+
+  @Test
   void lostHeadquartersIsRestoredAndCatchesUp() throws IOException {
     fleet.addDepot("north");
     String backupFile = root.resolve("headquarters.backup").toString();

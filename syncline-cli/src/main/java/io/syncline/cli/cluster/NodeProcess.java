@@ -14,6 +14,7 @@ public record NodeProcess(long processId, long startMillis) {
   private static final long START_TOLERANCE_MILLIS = 2000;
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration REAP_TIMEOUT = Duration.ofSeconds(2);
 
   static NodeProcess identifyProcess(ProcessHandle handle) {
     return new NodeProcess(handle.pid(), readStartMillis(handle));
@@ -30,7 +31,7 @@ public record NodeProcess(long processId, long startMillis) {
   /** Kills the process without letting it shut down, and waits until it has ended. */
   public void killProcess() {
     findHandle().ifPresent(ProcessHandle::destroyForcibly);
-    Polling.waitUntil(STOP_TIMEOUT, () -> findHandle().isEmpty());
+    awaitExit();
   }
 
   void requestStop() {
@@ -38,9 +39,18 @@ public record NodeProcess(long processId, long startMillis) {
   }
 
   void awaitStop() {
-    if (!Polling.waitUntil(STOP_TIMEOUT, () -> findHandle().isEmpty())) {
+    if (!awaitExit()) {
       killProcess();
     }
+  }
+
+  /**
+   * An exiting process loses its command before it releases its locks; an orphan may stay a zombie.
+   */
+  private boolean awaitExit() {
+    boolean hasExited = Polling.waitUntil(STOP_TIMEOUT, () -> findHandle().isEmpty());
+    Polling.waitUntil(REAP_TIMEOUT, () -> ProcessHandle.of(processId).isEmpty());
+    return hasExited;
   }
 
   private static long readStartMillis(ProcessHandle handle) {

@@ -9,6 +9,8 @@ import io.syncline.core.SynclineException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,7 +57,15 @@ final class ClusterCommand {
           depotCount >= 0 && deviceCount >= 0 && (long) depotCount + deviceCount <= MAX_NODE_COUNT,
           "--depots and --devices must not be negative, and at most %d together"
               .formatted(MAX_NODE_COUNT));
-      LocalCluster cluster = new LocalCluster(root);
+      String javaOptions = System.getenv().getOrDefault("JAVA_OPTS", "");
+      LocalCluster cluster =
+          new LocalCluster(
+              root,
+              Pattern.compile("\\S+")
+                  .matcher(javaOptions)
+                  .results()
+                  .map(MatchResult::group)
+                  .toList());
       try {
         startNodes(cluster);
       } catch (SynclineException exception) {

@@ -25,8 +25,8 @@ final class FleetCommand extends SiteCommand {
       names = "--not-synced-since",
       paramLabel = "TIME",
       description =
-          "List only unrevoked sites whose last sync precedes TIME: an age (30m, 12h, 7d) or an"
-              + " ISO 8601 date or time, local unless it has an offset.")
+          "List only the unrevoked sites that have not pushed everything since TIME: an age (30m,"
+              + " 12h, 7d) or an ISO 8601 date or time, local unless it has an offset.")
   @Nullable String cutoffText;
 
   @Mixin ReportOption reportOption;

@@ -1,6 +1,5 @@
 package io.syncline.cli.command;
 
-import io.syncline.cli.input.TextInput;
 import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
@@ -12,8 +11,11 @@ import io.syncline.storage.schema.MigrationWorkflow;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +106,10 @@ final class MigrateCommand extends SiteCommand {
     output.printf(
         "Publish %s to the whole fleet? This cannot be undone. [y/N] ",
         TextFormat.formatCount(migrationCount, "migration"));
-    String answer = TextInput.openReader(getContext().standardInput()).readLine();
+    String answer =
+        new BufferedReader(
+                new InputStreamReader(getContext().standardInput(), StandardCharsets.UTF_8))
+            .readLine();
     if (!getContext().isTerminal()) {
       output.println();
     }

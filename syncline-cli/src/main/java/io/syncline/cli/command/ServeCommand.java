@@ -5,12 +5,15 @@ import io.syncline.cli.admin.AdminToken;
 import io.syncline.cli.admin.DepotAdminSource;
 import io.syncline.cli.output.Logging;
 import io.syncline.cli.process.ShutdownSignal;
+import io.syncline.core.SynclineException;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,7 +38,8 @@ final class ServeCommand extends SiteCommand {
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
-      description = "The address that other sites connect to. Default: the bound address.")
+      description =
+          "The address that other sites connect to. Default: the bound address, or the host name for 0.0.0.0.")
   @Nullable Address advertisedAddress;
 
   @Option(
@@ -55,12 +59,20 @@ final class ServeCommand extends SiteCommand {
   @Override
   void validateArguments() {
     checkUsage(
+        advertisedAddress == null
+            || (advertisedAddress.port() != 0 && !isWildcard(advertisedAddress)),
+        "--advertise must be an address that other sites can connect to");
+    checkUsage(
         retentionDays >= 1 && retentionDays <= 36_500, "--retention-days must be from 1 to 36500");
   }
 
   @Override
   int runOnSite(Site site) throws IOException, InterruptedException {
     checkDepot(site);
+    if (advertisedAddress == null && isWildcard(listenAddress) && listenAddress.port() != 0) {
+      advertisedAddress = new Address(readHostName(), listenAddress.port());
+      printWarning("advertising " + advertisedAddress + "; pass --advertise to choose the address");
+    }
     Logging.addRotatingFiles(directory, "serve");
     SyncSettings settings =
         SyncSettings.DEFAULT.toBuilder()
@@ -79,6 +91,19 @@ final class ServeCommand extends SiteCommand {
       shutdown.awaitRequest();
     }
     return ExitCode.DONE;
+  }
+
+  private static String readHostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException exception) {
+      throw new SynclineException(
+          "this machine's name does not resolve; pass --advertise HOST:PORT", exception);
+    }
+  }
+
+  private static boolean isWildcard(Address address) {
+    return address.host().matches("[0.:]+");
   }
 
   private DepotNode startDepot(NodeRuntime runtime, Site site, SyncSettings settings) {

@@ -3,7 +3,6 @@ package io.syncline.cli.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.syncline.core.SynclineException;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -14,7 +13,7 @@ import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 
-/** Decodes text that users supply. */
+/** Decodes text that users supply: in the encoding of its byte order mark, or else UTF-8. */
 public final class TextInput {
   private TextInput() {}
 
@@ -27,17 +26,13 @@ public final class TextInput {
     }
   }
 
-  /**
-   * Returns a reader in the encoding of the byte order mark, or else UTF-8. Reading invalid bytes
-   * throws {@link java.nio.charset.CharacterCodingException}.
-   */
-  public static BufferedReader openReader(InputStream input) throws IOException {
+  private static Reader openReader(InputStream input) throws IOException {
     BOMInputStream stream =
         BOMInputStream.builder()
             .setInputStream(input)
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
     Charset charset = stream.hasBOM() ? Charset.forName(stream.getBOMCharsetName()) : UTF_8;
-    return new BufferedReader(new InputStreamReader(stream, charset.newDecoder()));
+    return new InputStreamReader(stream, charset.newDecoder());
   }
 }

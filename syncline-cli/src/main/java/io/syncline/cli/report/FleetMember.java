@@ -42,7 +42,10 @@ public record FleetMember(
 
   /** Returns whether the site may hold work that it did before {@code cutoff}. */
   public boolean isUnsyncedSince(Instant cutoff) {
-    return !isRevoked && (lastSync == null || lastSync.epochMillis() < cutoff.toEpochMilli());
+    boolean couldNotPush =
+        lastSync != null && lastSync.pendingEditCount() > 0 && lastSync.problem() != null;
+    return !isRevoked
+        && (lastSync == null || lastSync.epochMillis() < cutoff.toEpochMilli() || couldNotPush);
   }
 
   /** Returns whether no sync has followed the last clock refusal. */

@@ -64,22 +64,11 @@ public final class WriteHistory {
 
   /** Returns the writes to one row, oldest first. {@code batches} passes each retained batch. */
   public List<Write> listRowWrites(Table table, RowKey key, Consumer<Consumer<Batch>> batches) {
+    RowSearch search = new RowSearch(table.getId(), key);
+    batches.accept(batch -> batch.forEachChunk(search::addChunk));
+    RowState current = table.isDropped() ? null : readCurrentRow(table, key);
     Set<Write> writes = new LinkedHashSet<>();
-    batches.accept(
-        batch ->
-            batch.forEachChunk(
-                chunk -> {
-                  for (Section section : chunk.decodeSections()) {
-                    if (section.getTableId() == table.getId()) {
-                      section.forEachRow(
-                          row -> {
-                            if (row.key().equals(key)) {
-                              explainRow(table, row, writes::add);
-                            }
-                          });
-                    }
-                  }
-                }));
+    search.finishSearch().forEach(row -> explainRow(table, row, current, writes::add));
     return sortByTime(writes);
   }
 
@@ -97,8 +86,9 @@ public final class WriteHistory {
         batch -> {
           if (batch.header().siteId() == siteId
               && batch.header().requiredVersion() <= catalog.getVersion()) {
-            batch.forEachRow(
-                (tableId, row) -> explainRow(catalog.getTable(tableId), row, collector));
+            batch.forEachChunk(
+                chunk ->
+                    chunk.decodeSections().forEach(section -> explainSection(section, collector)));
           }
         });
     return sortByTime(writes);
@@ -108,8 +98,25 @@ public final class WriteHistory {
     return writes.stream().sorted(Comparator.comparing(Write::timestamp)).toList();
   }
 
-  private void explainRow(Table table, RowState row, Consumer<Write> consumer) {
-    RowState current = table.isDropped() ? null : readCurrentRow(table, row.key());
+  /** The keys of a section ascend, so one statement and one clock cursor serve all its rows. */
+  private void explainSection(Section section, Consumer<Write> consumer) {
+    Table table = catalog.getTable(section.getTableId());
+    if (table.isDropped()) {
+      section.forEachRow(row -> explainRow(table, row, null, consumer));
+      return;
+    }
+    RowClocks.Cursor clocks = new RowClocks(database).openCursor(table);
+    try (TableRows rows = new TableRows(database, table)) {
+      section.forEachRow(
+          row ->
+              explainRow(
+                  table, row, rows.loadValues(row.key(), clocks.findClock(row.key())), consumer));
+    }
+  }
+
+  /** {@code current} is null if the table was dropped. */
+  private void explainRow(
+      Table table, RowState row, @Nullable RowState current, Consumer<Write> consumer) {
     for (Edit edit : Edit.unfoldRow(catalog, table.getId(), row)) {
       if (edit.values().isEmpty()) {
         consumer.accept(explainWrite(table, edit, null, current));
