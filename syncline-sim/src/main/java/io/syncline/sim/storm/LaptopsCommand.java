@@ -37,6 +37,9 @@ final class LaptopsCommand implements Callable<Integer> {
 
   private static final int LONE_SYNC_COUNT = 3;
 
+  /** A machine cannot cache all its laptops, so each is read this long before it connects. */
+  private static final int PAGE_CACHE_LEAD_SECONDS = 15;
+
   @Mixin private MachineOptions options;
 
   @Option(
@@ -102,10 +105,6 @@ final class LaptopsCommand implements Callable<Integer> {
     warmUpSealing(context.plan(), directory);
     DurableFiles.deleteRecursively(directory);
     DurableFiles.deleteRecursively(template);
-    for (int laptopIndex : context.plan().listLaptopIndexes(options.index)) {
-      SiteFiles.loadIntoPageCache(
-          FleetBuilder.getDatabaseFile(options.getLaptopDirectory(laptopIndex)));
-    }
     return ResultLine.computeMedian(seconds.subList(1, LONE_SYNC_COUNT), Double::doubleValue);
   }
 
@@ -124,7 +123,11 @@ final class LaptopsCommand implements Callable<Integer> {
 
   private Callable<Boolean> createSyncTask(StormPlan plan, StormLaptop laptop) {
     return () -> {
-      waitUntilTime(windowSeconds * plan.drawConnectPosition(laptop.getIndex()));
+      double connectSeconds = windowSeconds * plan.drawConnectPosition(laptop.getIndex());
+      waitUntilTime(connectSeconds - PAGE_CACHE_LEAD_SECONDS);
+      SiteFiles.loadIntoPageCache(
+          FleetBuilder.getDatabaseFile(options.getLaptopDirectory(laptop.getIndex())));
+      waitUntilTime(connectSeconds);
       laptop.reconnect();
       return true;
     };

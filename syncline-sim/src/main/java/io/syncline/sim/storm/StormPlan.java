@@ -34,6 +34,7 @@ record StormPlan(
 
   private static final String FILE_NAME = "plan.json";
   private static final int MAX_HELD_AUTHOR_COUNT = 100;
+  private static final int BURST_LAPTOP_COUNT = 25;
   private static final int FAILOVER_DEPOT_COUNT = 4;
 
   /** What a laptop does besides syncing until it has the backlog. */
@@ -41,6 +42,8 @@ record StormPlan(
     ORDINARY,
     /** Stays connected until it has every edit of the storm. There is one per depot. */
     CONNECTED,
+    /** Connects to headquarters at the end of the window, in the same second as 24 others. */
+    BURST,
     /** Is pinned to version 1, fills its quarantine, and comes back unpinned. */
     PINNED,
     /** Edited with a clock that is two hours fast, and is refused until that is corrected. */
@@ -68,23 +71,40 @@ record StormPlan(
     return (long) Math.min(MAX_HELD_AUTHOR_COUNT, laptopCount / 2) * countEditsPerSite();
   }
 
+  /** Gives each connected laptop, which merges throughout, its own machine if there are enough. */
+  private int countDedicatedMachines() {
+    return machineCount > depotAddresses.size() ? depotAddresses.size() : 0;
+  }
+
+  private int findMachineIndex(int laptopIndex) {
+    int dedicatedCount = countDedicatedMachines();
+    return laptopIndex < dedicatedCount
+        ? laptopIndex
+        : dedicatedCount + (laptopIndex - dedicatedCount) % (machineCount - dedicatedCount);
+  }
+
   List<Integer> listLaptopIndexes(int machineIndex) {
-    return IntStream.iterate(
-            machineIndex, index -> index < laptopCount, index -> index + machineCount)
+    return IntStream.range(0, laptopCount)
+        .filter(index -> findMachineIndex(index) == machineIndex)
         .boxed()
         .toList();
   }
 
   LaptopKind findKind(int laptopIndex) {
-    return switch (laptopIndex - depotAddresses.size()) {
-      case 0 -> LaptopKind.PINNED;
-      case 1 -> LaptopKind.FAST_CLOCK;
-      default -> laptopIndex < depotAddresses.size() ? LaptopKind.CONNECTED : LaptopKind.ORDINARY;
-    };
+    int depotCount = depotAddresses.size();
+    if (laptopIndex < depotCount) {
+      return LaptopKind.CONNECTED;
+    } else if (laptopIndex <= depotCount + 1) {
+      return laptopIndex == depotCount ? LaptopKind.PINNED : LaptopKind.FAST_CLOCK;
+    }
+    boolean hasBurst = machineCount - countDedicatedMachines() >= BURST_LAPTOP_COUNT;
+    return hasBurst && laptopIndex >= laptopCount - BURST_LAPTOP_COUNT
+        ? LaptopKind.BURST
+        : LaptopKind.ORDINARY;
   }
 
   int findHomeDepotIndex(int laptopIndex) {
-    return laptopIndex % depotAddresses.size();
+    return findKind(laptopIndex) == LaptopKind.BURST ? 0 : laptopIndex % depotAddresses.size();
   }
 
   /** Returns the home depot, then others that differ between laptops to spread a failover. */
@@ -98,11 +118,20 @@ record StormPlan(
         .toList();
   }
 
-  /** Returns when the laptop connects, as a fraction of the storm's window. */
+  /**
+   * Returns when the laptop connects, as a fraction of the storm's window. Real laptops share no
+   * machine, so those that do here connect at equal intervals, from a random start.
+   */
   double drawConnectPosition(int laptopIndex) {
-    return findKind(laptopIndex) == LaptopKind.PINNED
-        ? 0
-        : new SplittableRandom(seed * laptopCount + laptopIndex).nextDouble();
+    int machineIndex = findMachineIndex(laptopIndex);
+    double phase = new SplittableRandom(seed * machineCount + machineIndex).nextDouble();
+    List<Integer> laptopIndexes = listLaptopIndexes(machineIndex);
+    return switch (findKind(laptopIndex)) {
+      case PINNED -> 0;
+      case CONNECTED -> phase / 10;
+      case BURST -> 1;
+      default -> (laptopIndexes.indexOf(laptopIndex) + phase) / laptopIndexes.size();
+    };
   }
 
   Author createLaptopAuthor(int laptopIndex) {

@@ -74,7 +74,7 @@ final class StormReport {
   }
 
   private String findGroup(SyncRecord sync, Set<Integer> faultedDepotIndexes) {
-    if (sync.kind() == LaptopKind.PINNED || sync.kind() == LaptopKind.FAST_CLOCK) {
+    if (sync.kind() != LaptopKind.ORDINARY && sync.kind() != LaptopKind.CONNECTED) {
       return sync.kind().name().toLowerCase(Locale.ROOT);
     }
     boolean isFaulted = faultedDepotIndexes.contains(plan.findHomeDepotIndex(sync.laptopIndex()));
