@@ -37,6 +37,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final PushSender pushSender;
   private final RangeSender relaySender;
   private final StatusReporter reporter;
+private final PullProgress pullProgress;
   private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
   private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
   private final Deque<Push> unsentPushes = new ArrayDeque<>();
@@ -45,7 +46,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private @Nullable String pullProblem;
   private boolean isPushing;
   private boolean isReporting;
-  private long receivedByteCount;
+  
   private long mergedByteCount;
   private long reportedPushByteCount = -1;
   private int waitingTickCount;
@@ -70,6 +71,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             this);
     relaySender = new RangeSender(link, services, streamIds -> finishRoundIfDone());
     reporter = new StatusReporter(services, link);
+pullProgress = new PullProgress(services.getClock(), agreement.welcome().getBacklogByteCount());
   }
 
   /** Returns the status that the site reported at the end of the round. */
@@ -82,7 +84,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
       link.continueWith(
           services.getApplier().awaitApplied(new VersionVector()), unused -> loadSnapshot());
     } else {
-      services.getApplier().gatherBacklog(agreement.peerVector());
+      services.getApplier().setMergeGate(() -> link.isClosed() || pullState != PullState.RECEIVING || pullProgress.isPartWorthMerging());
       services.getApplier().requestStep();
       mergeIfReceived();
     }
@@ -153,9 +155,9 @@ final class DepotSession implements Link.Listener, PushSender.Target {
       if (isPushing) {
         pushSender.pushAllBatches();
       }
-      services.getApplier().requestStep();
       reporter.reportIfDue();
-    }
+}
+services.getApplier().requestStep();
   }
 
   @Override
@@ -232,16 +234,16 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   }
 
   private void recordRange(long byteCount) {
-    receivedByteCount += byteCount;
+    long receivedByteCount = pullProgress.recordRange(byteCount);
     if (pullState == PullState.RECEIVING) {
       reportProgress(
           SyncProgress.Phase.PULL, receivedByteCount, agreement.welcome().getBacklogByteCount());
     }
-    services.getApplier().requestStep();
     mergeIfReceived();
-  }
+services.getApplier().requestStep();
+}
 
-  private void mergeIfReceived() {
+private void mergeIfReceived() {
     if (pullState == PullState.RECEIVING
         && services.getLog().getHeads().covers(agreement.peerVector())) {
       pullState = PullState.MERGING;

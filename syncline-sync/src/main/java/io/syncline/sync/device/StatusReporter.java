@@ -114,8 +114,9 @@ final class StatusReporter {
                     : pruner.truncateLog(replicated, age.getAsLong()))
         .exceptionally(
             failure -> {
-              LOGGER.warn(
-                  "cannot delete replicated data: {}", Futures.unwrapFailure(failure).getMessage());
+              if (link.isOpen()) {
+LOGGER.warn("cannot delete replicated data: {}", Futures.unwrapFailure(failure).getMessage());
+}
               return false;
             });
   }

@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import java.util.function.BooleanSupplier;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
@@ -16,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs {@link MergeStepper}'s steps on the replica's worker whenever there may be work. */
 public final class Applier {
-  /**
-   * How long a backlog may arrive before its merge starts. One large merge writes each page once,
-   * so it beats overlapping unless the download is slow.
-   */
-  private static final long MAX_GATHER_MILLIS = 400;
 
   private final Environment environment;
   private final LogService log;
@@ -29,7 +25,7 @@ public final class Applier {
   private final List<Waiter> waiters = new ArrayList<>();
   private Listener listener = (result, byteCount, heldEditCount) -> {};
   private VersionVector applied = new VersionVector();
-  private @Nullable VersionVector gatherTarget;
+  private BooleanSupplier mergeGate = () -> true;
   private @Nullable String problem;
   private int schemaVersion;
   private long mergedEditCount;
@@ -78,15 +74,10 @@ public final class Applier {
     return problem;
   }
 
-  /**
-   * Delays merges, but not migrations, until the log covers {@code target} or a moment has passed.
-   */
-  public void gatherBacklog(VersionVector target) {
-    if (!log.getHeads().covers(target)) {
-      gatherTarget = target;
-      environment.getEventLoop().schedule(MAX_GATHER_MILLIS, () -> endGathering(target));
-    }
-  }
+  /** Lets {@code gate} delay merges, but not migrations or replays. It is asked before each step. */
+public void setMergeGate(BooleanSupplier gate) {
+mergeGate = gate;
+}
 
   /**
    * Completes when the log's batches within {@code target} are applied or held and nothing held can
@@ -121,10 +112,7 @@ public final class Applier {
     }
     isRequested = false;
     isRunning = true;
-    if (gatherTarget != null && log.getHeads().covers(gatherTarget)) {
-      gatherTarget = null;
-    }
-    boolean canMerge = gatherTarget == null;
+    boolean canMerge = !waiters.isEmpty() || mergeGate.getAsBoolean();
     List<Waiter> earlierWaiters = List.copyOf(waiters);
     long startNanos = environment.getClock().getMonotonicNanos();
     Futures.handleOutcome(
@@ -138,12 +126,7 @@ public final class Applier {
     return CompletableFuture.allOf(replica.close(stepper::close));
   }
 
-  private void endGathering(VersionVector target) {
-    if (Objects.equals(target, gatherTarget)) {
-      gatherTarget = null;
-      requestStep();
-    }
-  }
+
 
   private void finishStep(MergeStepper.Step step, List<Waiter> earlierWaiters, long startNanos) {
     applied = step.applied();
