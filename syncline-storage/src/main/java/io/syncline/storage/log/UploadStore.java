@@ -1,6 +1,7 @@
 package io.syncline.storage.log;
 
 import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.sqlite.Database;
@@ -68,7 +69,7 @@ public final class UploadStore {
     return true;
   }
 
-  /** Returns the bytes of an upload that has a fragment. They are read on demand. */
+  /** Returns the bytes of an upload. They are read on demand. */
   public ByteSource openUpload(int siteId, Hash batchHash) {
     String fragments = " FROM upload WHERE site_id = ? AND batch_hash = ?";
     List<Long> endPositions =
@@ -77,6 +78,9 @@ public final class UploadStore {
             row -> row.getLong(0),
             siteId,
             batchHash);
+    if (endPositions.isEmpty()) {
+      throw createMissingError(batchHash);
+    }
     return new FragmentedBytes(
         endPositions,
         index ->
@@ -87,7 +91,7 @@ public final class UploadStore {
                     siteId,
                     batchHash,
                     endPositions.get(index))
-                .orElseThrow());
+                .orElseThrow(() -> createMissingError(batchHash)));
   }
 
   public void deleteUpload(int siteId, Hash batchHash) {
@@ -101,5 +105,10 @@ public final class UploadStore {
         DELETE FROM upload WHERE (site_id, batch_hash) IN (SELECT site_id, batch_hash FROM upload
           GROUP BY site_id, batch_hash HAVING max(received_millis) < ?)""",
         clock.getEpochMillis() - MAX_AGE_MILLIS);
+  }
+
+  private static SynclineException createMissingError(Hash batchHash) {
+    return new SynclineException(
+        "another connection has ended the upload of batch %s; push again".formatted(batchHash));
   }
 }

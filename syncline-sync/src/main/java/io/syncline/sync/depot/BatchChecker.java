@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
 import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
@@ -13,13 +14,17 @@ import io.syncline.sync.protocol.ClockComparison;
 import io.syncline.sync.protocol.ClockSkewException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether a pushed batch may enter a stream. Confined to the log's writer. */
+/** Decides whether a pushed batch may enter a stream. Thread-safe. */
 final class BatchChecker {
   private final ControlStore controlStore;
   private final Clock clock;
   private final List<Migration> migrations = new ArrayList<>();
   private final List<Long> schemaHashes = new ArrayList<>();
+
+  /** The result of {@link #checkContents}; the failure is null for a valid batch. */
+  record Verdict(Hash batchHash, @Nullable MalformedDataException failure) {}
 
   BatchChecker(ControlStore controlStore, Clock clock) {
     this.controlStore = controlStore;
@@ -29,10 +34,11 @@ final class BatchChecker {
   /**
    * Checks author, timestamps, schema and structure, and returns the header.
    *
+   * @param known replaces the check of schema and structure if it is about this batch
    * @throws ClockSkewException if the batch is acceptable only later
    * @throws MalformedDataException if it is never acceptable
    */
-  BatchHeader checkBatch(ByteSource encoded, int authorId) {
+  BatchHeader checkBatch(ByteSource encoded, int authorId, @Nullable Verdict known) {
     Batch batch = Batch.decode(encoded);
     BatchHeader header = batch.header();
     if (header.siteId() != authorId) {
@@ -41,8 +47,22 @@ final class BatchChecker {
               .formatted(authorId, header.siteId()));
     }
     checkTimestamps(header);
-    BatchValidator.validateBatch(batch, findCatalog(header));
+    Verdict verdict =
+        known != null && known.batchHash().equals(batch.hash()) ? known : checkContents(batch);
+    if (verdict.failure() != null) {
+      throw verdict.failure();
+    }
     return header;
+  }
+
+  /** Checks schema and structure, which takes nearly all the time of {@link #checkBatch}. */
+  Verdict checkContents(Batch batch) {
+    try {
+      BatchValidator.validateBatch(batch, findCatalog(batch.header()));
+      return new Verdict(batch.hash(), null);
+    } catch (MalformedDataException e) {
+      return new Verdict(batch.hash(), e);
+    }
   }
 
   private void checkTimestamps(BatchHeader header) {
@@ -56,7 +76,7 @@ final class BatchChecker {
     }
   }
 
-  private Catalog findCatalog(BatchHeader header) {
+  private synchronized Catalog findCatalog(BatchHeader header) {
     int version = header.schemaVersion();
     if (version > migrations.size()) {
       controlStore.refreshView();

@@ -70,6 +70,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final Throttle statsPublisher;
   private volatile DepotStats stats;
   private @Nullable CompactVector replicatedVector;
+  private @Nullable CompletableFuture<DigestReply> digest;
   private ClockMonitor.@Nullable Disagreement recordedMajority;
   private long recordedAgreementMillis;
   private boolean isCaughtUp;
@@ -236,8 +237,12 @@ final class Depot implements Gossip.Host, LogService.Listener {
     return replicatedVector;
   }
 
+  /** Concurrent requests share one computation, so that they cannot queue up. */
   CompletableFuture<DigestReply> computeDigest() {
-    return fullReader.submit(ReplicaDigests::computeDigest);
+    if (digest == null || digest.isDone()) {
+      digest = fullReader.submit(ReplicaDigests::computeDigest);
+    }
+    return digest;
   }
 
   /** Takes the peer's time minus the depot's. Only a verified depot blames the peer. */

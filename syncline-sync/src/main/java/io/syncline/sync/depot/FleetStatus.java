@@ -1,6 +1,5 @@
 package io.syncline.sync.depot;
 
-import io.syncline.storage.capture.ClockRefusal;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.syncline.storage.log.SiteRecordStore;
 import io.syncline.storage.log.StreamLog;

@@ -26,12 +26,13 @@ final class Intake {
 
   /** Returns the state of one connection's pushes. */
   PushReceiver createReceiver(int authorId) {
-    return new PushReceiver(authorId, ownStream, checker);
+    return new PushReceiver(log, authorId, ownStream, checker);
   }
 
-  /** Completes after the fsync, in the order of the calls. */
+  /** Passes {@code push} to {@code receiver} and counts the outcome. */
   CompletableFuture<PushReceiver.Outcome> receivePush(PushReceiver receiver, Push push) {
-    return log.write(streamLog -> receiver.receivePush(streamLog, push))
+    return receiver
+        .receivePush(push)
         .thenApply(
             outcome -> {
               acceptedBatchCount +=

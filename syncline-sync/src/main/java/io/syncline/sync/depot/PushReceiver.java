@@ -1,12 +1,13 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.storage.log.UploadStore;
 import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.wire.Entries;
@@ -15,19 +16,30 @@ import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Receipt;
 import io.syncline.sync.protocol.wire.Rejection;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks one site's pushes and appends them to the depot's stream. After a rejection it ignores the
- * rest, which would lack their predecessor. Confined to the log's writer.
+ * Checks one connection's pushes and appends them to the depot's stream, in order. After a
+ * rejection or a failure it ignores the rest, which would lack their predecessor.
  */
 final class PushReceiver {
   /** Bounds the disk space that one unfinished push can take. */
   private static final long MAX_BATCH_BYTES = 16L << 30;
 
+  /** A larger batch is checked on a reader, so that other sites' writes commit meanwhile. */
+  private static final long MAX_INLINE_CHECK_BYTES = 1 << 20;
+
+  private final LogService log;
   private final int authorId;
   private final OwnStream ownStream;
   private final BatchChecker checker;
+
+  /** Completes when the last push's final write is queued. */
+  private CompletableFuture<?> lastSubmission = CompletableFuture.completedFuture(true);
+
+  /** Confined to the log's writer. */
   private boolean hasRejected;
 
   /**
@@ -38,21 +50,55 @@ final class PushReceiver {
    */
   record Outcome(@Nullable Receipt receipt, @Nullable Rejection rejection, long editCount) {}
 
-  PushReceiver(int authorId, OwnStream ownStream, BatchChecker checker) {
+  PushReceiver(LogService log, int authorId, OwnStream ownStream, BatchChecker checker) {
+    this.log = log;
     this.authorId = authorId;
     this.ownStream = ownStream;
     this.checker = checker;
   }
 
-  Outcome receivePush(StreamLog log, Push push) {
+  /** Completes after the fsync, in the order of the calls. */
+  CompletableFuture<Outcome> receivePush(Push push) {
+    CompletableFuture<CompletableFuture<Outcome>> submission =
+        lastSubmission
+            .thenCompose(unused -> checkLargeBatch(push.getFragment()))
+            .thenApply(
+                verdict ->
+                    log.write(streamLog -> storePush(streamLog, push, verdict.orElse(null))));
+    lastSubmission = submission;
+    return submission.thenCompose(outcome -> outcome);
+  }
+
+  private CompletableFuture<Optional<BatchChecker.Verdict>> checkLargeBatch(Fragment fragment) {
+    if (!fragment.getIsLast() || fragment.getPosition() < MAX_INLINE_CHECK_BYTES) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return log.write(
+            streamLog ->
+                hasRejected
+                    ? Optional.<Hash>empty()
+                    : Optional.of(storeFragment(streamLog, fragment)))
+        .thenCompose(
+            stored ->
+                log.read(
+                    streamLog ->
+                        stored.map(
+                            hash ->
+                                checker.checkContents(
+                                    Batch.decode(
+                                        streamLog.getUploads().openUpload(authorId, hash))))));
+  }
+
+  private Outcome storePush(
+      StreamLog streamLog, Push push, BatchChecker.@Nullable Verdict verdict) {
     if (hasRejected) {
       return new Outcome(null, null, 0);
     }
     hasRejected = true; // Stays set if this push fails.
     Outcome outcome =
         push.hasFragment()
-            ? receiveFragment(log, push.getFragment())
-            : appendBatches(log, decodeBatches(push.getBatches()));
+            ? receiveFragment(streamLog, push.getFragment(), verdict)
+            : appendBatches(streamLog, decodeBatches(push.getBatches()), null);
     hasRejected = outcome.rejection() != null;
     return outcome;
   }
@@ -63,35 +109,50 @@ final class PushReceiver {
         .toList();
   }
 
-  private Outcome receiveFragment(StreamLog log, Fragment fragment) {
-    UploadStore uploads = log.getUploads();
+  private Outcome receiveFragment(
+      StreamLog streamLog, Fragment fragment, BatchChecker.@Nullable Verdict verdict) {
+    Hash hash = storeFragment(streamLog, fragment);
+    if (!fragment.getIsLast()) {
+      return new Outcome(Receipt.getDefaultInstance(), null, 0);
+    }
+    Outcome outcome =
+        appendBatches(
+            streamLog, List.of(streamLog.getUploads().openUpload(authorId, hash)), verdict);
+    streamLog.getUploads().deleteUpload(authorId, hash);
+    return outcome;
+  }
+
+  /** Returns the key of the fragment's upload. Storing a fragment twice changes nothing. */
+  private Hash storeFragment(StreamLog streamLog, Fragment fragment) {
     Hash hash = RangeCodec.decodeHash(fragment.getBatchHash());
     byte[] data = fragment.getData().toByteArray();
-    if (data.length == 0 || fragment.getPosition() > MAX_BATCH_BYTES - data.length) {
+    if (data.length == 0
+        || data.length > RangeCodec.MAX_ENTRIES_BYTES
+        || fragment.getPosition() > MAX_BATCH_BYTES - data.length) {
       throw new ProtocolException(
-          "a fragment is empty, or its batch exceeds the limit of %d bytes"
-              .formatted(MAX_BATCH_BYTES));
+          "a fragment has 1 to %d bytes and a batch at most %d; got byteCount=%d at position=%d"
+              .formatted(
+                  RangeCodec.MAX_ENTRIES_BYTES,
+                  MAX_BATCH_BYTES,
+                  data.length,
+                  fragment.getPosition()));
     }
-    if (!uploads.addFragment(authorId, hash, fragment.getPosition(), data)) {
+    if (!streamLog.getUploads().addFragment(authorId, hash, fragment.getPosition(), data)) {
       throw new SynclineException(
           "position=%d does not continue the upload of batch %s; push again"
               .formatted(fragment.getPosition(), hash));
     }
-    if (!fragment.getIsLast()) {
-      return new Outcome(Receipt.getDefaultInstance(), null, 0);
-    }
-    Outcome outcome = appendBatches(log, List.of(uploads.openUpload(authorId, hash)));
-    uploads.deleteUpload(authorId, hash);
-    return outcome;
+    return hash;
   }
 
-  private Outcome appendBatches(StreamLog log, List<ByteSource> batches) {
+  private Outcome appendBatches(
+      StreamLog streamLog, List<ByteSource> batches, BatchChecker.@Nullable Verdict verdict) {
     int acceptedCount = 0;
     long editCount = 0;
     Rejection rejection = null;
     try {
       for (ByteSource batch : batches) {
-        editCount += checker.checkBatch(batch, authorId).editCount();
+        editCount += checker.checkBatch(batch, authorId, verdict).editCount();
         acceptedCount++;
       }
     } catch (ClockSkewException e) {
@@ -102,7 +163,7 @@ final class PushReceiver {
     Receipt receipt =
         acceptedCount == 0
             ? Receipt.getDefaultInstance()
-            : ownStream.appendBatches(log, batches.subList(0, acceptedCount));
+            : ownStream.appendBatches(streamLog, batches.subList(0, acceptedCount));
     return new Outcome(receipt, rejection, editCount);
   }
 

@@ -30,6 +30,9 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   /** A depot that sends only heartbeats for this long has a storage problem. */
   private static final int MAX_WAITING_TICK_COUNT = 120;
 
+  /** A large push extends that time, because the depot checks a batch before it answers. */
+  private static final long MIN_CHECKED_BYTES_PER_TICK = 1 << 20;
+
   private final NodeServices services;
   private final SyncRound round;
   private final OutboundHandshake.Agreement agreement;
@@ -37,7 +40,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final PushSender pushSender;
   private final RangeSender relaySender;
   private final StatusReporter reporter;
-private final PullProgress pullProgress;
+  private final PullProgress pullProgress;
   private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
   private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
   private final Deque<Push> unsentPushes = new ArrayDeque<>();
@@ -46,7 +49,7 @@ private final PullProgress pullProgress;
   private @Nullable String pullProblem;
   private boolean isPushing;
   private boolean isReporting;
-  
+
   private long mergedByteCount;
   private long reportedPushByteCount = -1;
   private int waitingTickCount;
@@ -71,7 +74,7 @@ private final PullProgress pullProgress;
             this);
     relaySender = new RangeSender(link, services, streamIds -> finishRoundIfDone());
     reporter = new StatusReporter(services, link);
-pullProgress = new PullProgress(services.getClock(), agreement.welcome().getBacklogByteCount());
+    pullProgress = new PullProgress(services.getClock(), agreement.welcome().getBacklogByteCount());
   }
 
   /** Returns the status that the site reported at the end of the round. */
@@ -84,7 +87,13 @@ pullProgress = new PullProgress(services.getClock(), agreement.welcome().getBack
       link.continueWith(
           services.getApplier().awaitApplied(new VersionVector()), unused -> loadSnapshot());
     } else {
-      services.getApplier().setMergeGate(() -> link.isClosed() || pullState != PullState.RECEIVING || pullProgress.isPartWorthMerging());
+      services
+          .getApplier()
+          .setMergeGate(
+              () ->
+                  link.isClosed()
+                      || pullState != PullState.RECEIVING
+                      || pullProgress.isPartWorthMerging());
       services.getApplier().requestStep();
       mergeIfReceived();
     }
@@ -147,17 +156,18 @@ pullProgress = new PullProgress(services.getClock(), agreement.welcome().getBack
             || reporter.isAwaitingReply()
             || (pullState == PullState.RECEIVING && !link.hasPendingInput());
     waitingTickCount = isWaiting ? waitingTickCount + 1 : 0;
-    if (waitingTickCount > MAX_WAITING_TICK_COUNT) {
+    if (waitingTickCount
+        > MAX_WAITING_TICK_COUNT + pushSender.getTotalByteCount() / MIN_CHECKED_BYTES_PER_TICK) {
       throw Link.createUnreachableError(
-          "no progress for %d heartbeats".formatted(MAX_WAITING_TICK_COUNT));
+          "no progress for %d heartbeats".formatted(waitingTickCount));
     }
     if (roundEnd.isDone()) {
       if (isPushing) {
         pushSender.pushAllBatches();
       }
       reporter.reportIfDue();
-}
-services.getApplier().requestStep();
+    }
+    services.getApplier().requestStep();
   }
 
   @Override
@@ -240,10 +250,10 @@ services.getApplier().requestStep();
           SyncProgress.Phase.PULL, receivedByteCount, agreement.welcome().getBacklogByteCount());
     }
     mergeIfReceived();
-services.getApplier().requestStep();
-}
+    services.getApplier().requestStep();
+  }
 
-private void mergeIfReceived() {
+  private void mergeIfReceived() {
     if (pullState == PullState.RECEIVING
         && services.getLog().getHeads().covers(agreement.peerVector())) {
       pullState = PullState.MERGING;

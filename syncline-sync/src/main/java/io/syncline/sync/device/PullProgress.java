@@ -4,9 +4,9 @@ import io.syncline.core.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Follows the download of a round's backlog, and decides when merging starts. One large merge writes
- * each page once, so it beats overlapping unless the rest of the download takes longer than a second
- * merge would cost.
+ * Follows the download of a round's backlog, and decides when merging starts. One large merge
+ * writes each page once, so it beats overlapping unless the rest of the download takes longer than
+ * a second merge would cost.
  */
 final class PullProgress {
   private static final long SECOND_MERGE_MILLIS = 500;
@@ -39,7 +39,12 @@ final class PullProgress {
     if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > SECOND_MERGE_MILLIS) {
       return true;
     }
-    double remainingMillis = (nowNanos - startNanos) / 1e6 * (totalByteCount - receivedByteCount) / Math.max(1, receivedByteCount);
-    return remainingMillis > SECOND_MERGE_MILLIS && receivedByteCount >= Math.min(totalByteCount / MIN_PART_DIVISOR, MAX_MIN_PART_BYTES);
+    double remainingMillis =
+        (nowNanos - startNanos)
+            / 1e6
+            * (totalByteCount - receivedByteCount)
+            / Math.max(1, receivedByteCount);
+    return remainingMillis > SECOND_MERGE_MILLIS
+        && receivedByteCount >= Math.min(totalByteCount / MIN_PART_DIVISOR, MAX_MIN_PART_BYTES);
   }
 }

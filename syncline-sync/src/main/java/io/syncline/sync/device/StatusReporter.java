@@ -115,8 +115,10 @@ final class StatusReporter {
         .exceptionally(
             failure -> {
               if (link.isOpen()) {
-LOGGER.warn("cannot delete replicated data: {}", Futures.unwrapFailure(failure).getMessage());
-}
+                LOGGER.warn(
+                    "cannot delete replicated data: {}",
+                    Futures.unwrapFailure(failure).getMessage());
+              }
               return false;
             });
   }

@@ -1,6 +1,5 @@
 package io.syncline.sync.protocol;
 
-import java.util.function.BooleanSupplier;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
@@ -10,9 +9,9 @@ import io.syncline.sync.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link MergeStepper}'s steps on the replica's worker whenever there may be work. */
@@ -74,10 +73,12 @@ public final class Applier {
     return problem;
   }
 
-  /** Lets {@code gate} delay merges, but not migrations or replays. It is asked before each step. */
-public void setMergeGate(BooleanSupplier gate) {
-mergeGate = gate;
-}
+  /**
+   * Lets {@code gate} delay merges, but not migrations or replays. It is asked before each step.
+   */
+  public void setMergeGate(BooleanSupplier gate) {
+    mergeGate = gate;
+  }
 
   /**
    * Completes when the log's batches within {@code target} are applied or held and nothing held can
@@ -125,8 +126,6 @@ mergeGate = gate;
     isClosed = true;
     return CompletableFuture.allOf(replica.close(stepper::close));
   }
-
-
 
   private void finishStep(MergeStepper.Step step, List<Waiter> earlierWaiters, long startNanos) {
     applied = step.applied();

@@ -3,6 +3,7 @@ package io.syncline.sync.device;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.depot.FleetStatus;
@@ -72,6 +73,25 @@ class LoopbackSyncTest {
     }
 
     assertThat(reader.queryLong(COUNT_JOBS)).isEqualTo(20);
+  }
+
+  @Test
+  void keepsCommitOrderAroundABatchThatExceedsThePushWindow() {
+    Site first = fleet.joinSite("first", Role.DEVICE);
+    Site second = fleet.joinSite("second", Role.DEVICE);
+    try (Replica replica = first.openReplica()) {
+      replica.getDatabase().execute("INSERT INTO job VALUES ('large', randomblob(20000000))");
+      replica.seal();
+      insertJobs(replica.getDatabase(), 1);
+    }
+
+    assertThat(Futures.awaitResult(fleet.createDevice(first).syncOnce()).pushedEditCount())
+        .isEqualTo(2);
+    Futures.awaitResult(fleet.createDevice(second).syncOnce());
+
+    assertThat(fleet.openDatabase(second).queryLong("SELECT max(length(state)) FROM job"))
+        .isEqualTo(20_000_000);
+    assertThat(fleet.openDatabase(second).queryLong(COUNT_JOBS)).isEqualTo(2);
   }
 
   @Test
