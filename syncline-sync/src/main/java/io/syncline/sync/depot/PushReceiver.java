@@ -50,6 +50,8 @@ final class PushReceiver {
    */
   record Outcome(@Nullable Receipt receipt, @Nullable Rejection rejection, long editCount) {}
 
+  private record Submission(CompletableFuture<Outcome> outcome) {}
+
   PushReceiver(LogService log, int authorId, OwnStream ownStream, BatchChecker checker) {
     this.log = log;
     this.authorId = authorId;
@@ -59,14 +61,15 @@ final class PushReceiver {
 
   /** Completes after the fsync, in the order of the calls. */
   CompletableFuture<Outcome> receivePush(Push push) {
-    CompletableFuture<CompletableFuture<Outcome>> submission =
+    CompletableFuture<Submission> submission =
         lastSubmission
             .thenCompose(unused -> checkLargeBatch(push.getFragment()))
             .thenApply(
                 verdict ->
-                    log.write(streamLog -> storePush(streamLog, push, verdict.orElse(null))));
+                    new Submission(
+                        log.write(streamLog -> storePush(streamLog, push, verdict.orElse(null)))));
     lastSubmission = submission;
-    return submission.thenCompose(outcome -> outcome);
+    return submission.thenCompose(Submission::outcome);
   }
 
   private CompletableFuture<Optional<BatchChecker.Verdict>> checkLargeBatch(Fragment fragment) {
