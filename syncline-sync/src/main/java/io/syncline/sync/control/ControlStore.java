@@ -77,9 +77,14 @@ public final class ControlStore implements AutoCloseable {
     return view;
   }
 
+  /** Returns the depots that the site was enrolled with, in their order of preference. */
+  public List<Address> getEnrolmentAddresses() {
+    return identityFile.depotAddresses();
+  }
+
   /** Returns the addresses given at enrolment, then those that other depots announced. */
   public List<Address> getDepotAddresses() {
-    Set<Address> addresses = new LinkedHashSet<>(identityFile.depotAddresses());
+    Set<Address> addresses = new LinkedHashSet<>(getEnrolmentAddresses());
     for (DepotInfo depot : view.getDepots()) {
       if (depot.address() != null && !depot.identity().equals(getIdentity())) {
         addresses.add(depot.address());

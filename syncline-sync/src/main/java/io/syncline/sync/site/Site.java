@@ -92,9 +92,8 @@ public final class Site implements AutoCloseable {
   public Replica openReplica() {
     if (!hasDatabase()) {
       throw new SynclineException(
-          ("%s is missing; restore a backup, or run 'syncline join' into a new directory with"
-                  + " --credentials %s")
-              .formatted(getDatabaseFile(), layout.getIdentityFile()));
+          getDatabaseFile()
+              + " is missing; restore a backup, or let 'syncline sync' or 'syncline serve' load a depot's snapshot");
     }
     return Replica.open(getDatabaseFile(), clock).setServer(getIdentity().role().isDepot());
   }
