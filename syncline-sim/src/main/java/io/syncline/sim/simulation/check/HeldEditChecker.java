@@ -1,5 +1,8 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.core.Clock;
+import io.syncline.core.row.Timestamp;
+import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.SqlValue;
 import io.syncline.sim.simulation.workload.ItemColumn;
 import io.syncline.sim.simulation.workload.Observation;
@@ -25,7 +28,7 @@ final class HeldEditChecker implements PromiseChecker {
       }
     }
     for (Round round : history.rounds()) {
-      if (!round.hasPullProblem()) {
+      if (!round.isPullLimited()) {
         checkSchemaVersion(round);
         checkPulledEdits(history, round);
       }
@@ -58,6 +61,18 @@ final class HeldEditChecker implements PromiseChecker {
     }
   }
 
+  /** A slow device defers a batch stamped over five minutes ahead of it, and so its successors. */
+  private static boolean isAuthorDeferred(History history, Round round, int editId) {
+    int siteId = history.editTimes().getOrDefault(editId, EditTime.ZERO).siteId();
+    return round.depotAtStart().editIds().stream()
+        .mapToObj(id -> history.editTimes().getOrDefault(id, EditTime.ZERO))
+        .anyMatch(
+            time ->
+                time.siteId() == siteId
+                    && Timestamp.toEpochMillis(time.clock())
+                        > round.deviceStartMillis() + Clock.MAX_SKEW_MILLIS);
+  }
+
   /** The depot's own edits are exempt, because it can show them before it has sealed them. */
   private static void checkPulledEdits(History history, Round round) {
     Observation depot = round.depotAtStart();
@@ -67,7 +82,8 @@ final class HeldEditChecker implements PromiseChecker {
       if (depot.editIds().get(editId)
           && !depot.ownEditIds().get(editId)
           && transaction.before().schemaVersion() <= device.schemaVersion()
-          && !device.editIds().get(editId)) {
+          && !device.editIds().get(editId)
+          && !isAuthorDeferred(history, round, editId)) {
         throw new ViolationException("%s did not apply %s".formatted(round, transaction));
       }
     }

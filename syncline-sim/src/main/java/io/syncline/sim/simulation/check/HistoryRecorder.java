@@ -159,6 +159,7 @@ public final class HistoryRecorder {
   /** Records that the disk of {@code site} was replaced by a copy that holds {@code contents}. */
   public void recordDiskReplacement(SimulatedSite site, DiskContents contents) {
     SiteRecord record = new SiteRecord();
+    record.isDiskReplaced = true;
     record.ownEditIds = contents.ownEditIds();
     record.replicatedEditIds.or(contents.replicatedEditIds());
     record.disturbanceCount = getRecord(site).disturbanceCount + 1;
@@ -187,12 +188,18 @@ public final class HistoryRecorder {
   private record SiteState(
       SimulatedSite site,
       int disturbanceCount,
+      long wallMillis,
       BitSet ownEditIds,
       @Nullable Observation observation) {}
 
   private SiteState getState(SimulatedSite site) {
     SiteRecord record = getRecord(site);
-    return new SiteState(site, record.disturbanceCount, record.ownEditIds, record.lastObservation);
+    return new SiteState(
+        site,
+        record.disturbanceCount,
+        site.getHost().getEpochMillis(),
+        record.ownEditIds,
+        record.lastObservation);
   }
 
   private boolean isUndisturbed(SiteState state) {
@@ -217,7 +224,9 @@ public final class HistoryRecorder {
                   device.site().getReplica().getSchema().getPin().orElse(Integer.MAX_VALUE),
                   device.site().getHost().getWallOffsetMillis()
                       - depot.site().getHost().getWallOffsetMillis(),
-                  result.pullProblem() != null,
+                  device.wallMillis(),
+                  result.pullProblem() != null
+                      || (result.isIsolated() && getRecord(depot.site()).isDiskReplaced),
                   result.isSnapshotLoaded()));
     }
   }

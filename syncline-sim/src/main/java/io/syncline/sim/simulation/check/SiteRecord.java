@@ -23,6 +23,9 @@ final class SiteRecord {
   /** Whether a verified depot has refused the clock since its last step. */
   boolean isClockRefused;
 
+  /** Whether the site was restored, emptied or joined during the run. */
+  boolean isDiskReplaced;
+
   /** Counts the events after which a running round can no longer be judged. */
   int disturbanceCount;
 

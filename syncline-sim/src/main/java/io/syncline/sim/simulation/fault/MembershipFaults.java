@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.fault;
 
+import io.syncline.sim.simulation.check.DiskContents;
 import io.syncline.sim.simulation.check.History;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
@@ -23,6 +24,9 @@ final class MembershipFaults implements FaultGroup {
 
   /** Hosts whose revocation every depot has known since the last loss of a depot. */
   private final Set<String> enforcedSiteNames = new HashSet<>();
+
+  /** Until {@code revoke} returns, the serving process of headquarters need not know of it. */
+  private boolean hasRevocationReturned;
 
   private int knownDepotLossCount;
   private int joinCount;
@@ -98,7 +102,8 @@ final class MembershipFaults implements FaultGroup {
   }
 
   private boolean isRevocationEnforced(SimulatedSite site) {
-    if (context.isRevoked(site)
+    if (hasRevocationReturned
+        && context.isRevoked(site)
         && fleet.getDepots().stream()
             .filter(context::isMember)
             .allMatch(
@@ -127,7 +132,12 @@ final class MembershipFaults implements FaultGroup {
     String name = "new-" + role + ++joinCount;
     context.observeOperation(
         "enrol " + name,
-        fleet.enrollSite(name, role).thenAccept(credentials -> fleet.addHost(name, credentials)));
+        fleet
+            .enrollSite(name, role)
+            .thenAccept(
+                credentials ->
+                    context.recorder.recordDiskReplacement(
+                        fleet.addHost(name, credentials), DiskContents.EMPTY)));
     return true;
   }
 
@@ -142,10 +152,12 @@ final class MembershipFaults implements FaultGroup {
   private void revokeSite(SimulatedSite site) {
     String name = site.getCredentials().getIdentity().name();
     context.revokedSiteNames.add(name);
+    hasRevocationReturned = false;
     context.observeOperation(
         "revoke " + name,
         fleet
             .getHeadquarters()
-            .callSite((environment, open) -> new Headquarters(environment, open).revokeSite(name)));
+            .callSite((environment, open) -> new Headquarters(environment, open).revokeSite(name))
+            .thenRun(() -> hasRevocationReturned = true));
   }
 }
