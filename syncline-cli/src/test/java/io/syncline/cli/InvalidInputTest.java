@@ -22,6 +22,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -96,6 +97,13 @@ class InvalidInputTest {
     fleet.runCommand("enroll", "foreign-headquarters", "--name=foreign", depot, "--output=" + file);
     assertFailure(fleet.tryCommand("join", "foreign", "--credentials=" + file), "certificate");
     assertFailure(fleet.tryCommand("status", "foreign"), "foreign");
+  }
+
+  @Test
+  void secondServerOnOneDirectory() {
+    assertFailure(
+        fleet.getCluster().tryCommand(List.of(), "serve", HEADQUARTERS, "--listen=127.0.0.1:0"),
+        "another process serves");
   }
 
   @Test

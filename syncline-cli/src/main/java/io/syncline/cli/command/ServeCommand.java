@@ -14,6 +14,8 @@ import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,6 +71,19 @@ final class ServeCommand extends SiteCommand {
   @Override
   int runOnSite(Site site) throws IOException, InterruptedException {
     checkDepot(site);
+    // A second server would replace the advertised address of the first.
+    try (FileChannel lockFile =
+        FileChannel.open(
+            directory.resolve("serve.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (lockFile.tryLock() == null) {
+        throw new SynclineException("another process serves " + directory + "; stop it first");
+      }
+      serveUntilStopped(site);
+    }
+    return ExitCode.DONE;
+  }
+
+  private void serveUntilStopped(Site site) throws IOException, InterruptedException {
     if (advertisedAddress == null && isWildcard(listenAddress) && listenAddress.port() != 0) {
       advertisedAddress = new Address(readHostName(), listenAddress.port());
       printWarning("advertising " + advertisedAddress + "; pass --advertise to choose the address");
@@ -90,7 +105,6 @@ final class ServeCommand extends SiteCommand {
       printLine(site.getIdentity().name() + " is listening on " + depot.getAddress());
       shutdown.awaitRequest();
     }
-    return ExitCode.DONE;
   }
 
   private static String readHostName() {

@@ -25,8 +25,8 @@ abstract class SiteCommand extends BaseCommand {
   final void checkDepot(Site site) {
     if (!site.getIdentity().role().isDepot()) {
       throw new SynclineException(
-          "%s is the device %s; run '%s' on a depot or headquarters"
-              .formatted(directory, site.getIdentity().name(), specification.name()));
+          "%s is a device; run '%s' on a depot or headquarters"
+              .formatted(directory, specification.name()));
     }
   }
 

@@ -98,7 +98,7 @@ final class SyncCommand extends SiteCommand {
   }
 
   private static String summarizeResult(SyncResult result) {
-    return "Synced with %s in %s: pushed %s, pulled %s (%s%s). Schema version %d%s.%s"
+    return "Synced with %s in %s: pushed %s, pulled %s (%s received%s). Schema version %d%s.%s"
         .formatted(
             result.depotName(),
             formatDuration(Duration.ofMillis(result.durationMillis())),

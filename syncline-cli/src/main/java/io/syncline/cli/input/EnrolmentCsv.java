@@ -61,7 +61,9 @@ public final class EnrolmentCsv {
   }
 
   private static String readText(Path file) throws IOException {
-    if (Files.size(file) > MAX_FILE_BYTES) {
+    if (Files.isDirectory(file)) {
+      throw new SynclineException(file + " is a directory; pass a CSV file");
+    } else if (Files.size(file) > MAX_FILE_BYTES) {
       throw new SynclineException(
           "%s is larger than %d bytes; split it".formatted(file, MAX_FILE_BYTES));
     }
