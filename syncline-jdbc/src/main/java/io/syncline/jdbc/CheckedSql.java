@@ -8,7 +8,9 @@ record CheckedSql(String text, Access access) {
     NONE,
     READ,
     WRITE,
+    /** BEGIN with the write lock. */
     BEGIN,
+    BEGIN_DEFERRED,
     /** COMMIT or ROLLBACK. */
     END,
     SAVEPOINT

@@ -64,6 +64,7 @@ record ConnectionOptions(
     sqliteProperties.remove("password");
     SQLiteConfig config = new SQLiteConfig(sqliteProperties);
     config.resetOpenMode(SQLiteOpenMode.CREATE);
+    config.setOpenMode(SQLiteOpenMode.NOMUTEX); // sqlite-jdbc already serializes native calls.
     config.setJournalMode(SQLiteConfig.JournalMode.WAL);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
     config.enableFullSync(true);

@@ -82,13 +82,9 @@ final class StatementGuard {
     return switch (statement.getKind()) {
       case QUERY -> new CheckedSql(sql, classifyQuery(SqlText.foldCase(sql)));
       case BEGIN ->
-          new CheckedSql(
-              connection.isReadOnly()
-                      || statement.getTokens().stream()
-                          .anyMatch(token -> token.matchesAny("DEFERRED", "EXCLUSIVE"))
-                  ? sql
-                  : "BEGIN IMMEDIATE",
-              Access.BEGIN);
+          connection.isReadOnly() || statement.containsSequence("DEFERRED")
+              ? new CheckedSql(sql, Access.BEGIN_DEFERRED)
+              : new CheckedSql("BEGIN IMMEDIATE", Access.BEGIN);
       case COMMIT, ROLLBACK -> new CheckedSql(sql, Access.END);
       case SAVEPOINT -> new CheckedSql(sql, Access.SAVEPOINT);
       case PRAGMA, MAINTENANCE, OTHER -> {

@@ -14,6 +14,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.jdbc4.JDBC4Connection;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
 import org.sqlite.jdbc4.JDBC4Statement;
@@ -30,6 +31,8 @@ final class SynclineConnection extends JDBC4Connection {
 
   /** False while the superclass's constructor applies its pragmas. */
   private final boolean isInitialized;
+
+  private @Nullable PreparedStatement lastRowidQuery;
 
   private SynclineConnection(SharedSite site, ConnectionOptions options) throws SQLException {
     super(
@@ -70,6 +73,16 @@ final class SynclineConnection extends JDBC4Connection {
 
   StatementGuard getGuard() {
     return guard;
+  }
+
+  synchronized long readLastInsertRowid() throws SQLException {
+    if (lastRowidQuery == null) {
+      lastRowidQuery = new JDBC4PreparedStatement(this, "SELECT last_insert_rowid()");
+    }
+    try (ResultSet row = lastRowidQuery.executeQuery()) {
+      row.next();
+      return row.getLong(1);
+    }
   }
 
   /** Runs one of the driver's own queries, without beginning a transaction. */

@@ -1,20 +1,42 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.sql.SqlText;
 import io.syncline.jdbc.CheckedSql.Access;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.OptionalLong;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
 
 /** A prepared statement that runs under the connection's {@link TransactionControl}. */
 class SynclinePreparedStatement extends JDBC4PreparedStatement {
   private final SynclineConnection connection;
   private final Access access;
+  private final boolean canInsert;
+  private OptionalLong insertedRowid = OptionalLong.empty();
 
   SynclinePreparedStatement(SynclineConnection connection, CheckedSql statement)
       throws SQLException {
     super(connection, statement.text());
     this.connection = connection;
     access = statement.access();
+    canInsert = access == Access.WRITE && SqlText.foldCase(statement.text()).contains("into");
+  }
+
+  /** Replaces sqlite-jdbc's version, which prepares a new query after every insert. */
+  @Override
+  public void updateGeneratedKeys() throws SQLException {
+    insertedRowid =
+        canInsert && getDatabase().changes() > 0
+            ? OptionalLong.of(connection.readLastInsertRowid())
+            : OptionalLong.empty();
+  }
+
+  @Override
+  public ResultSet getGeneratedKeys() throws SQLException {
+    return GeneratedKeys.createResultSet(
+        List.of("last_insert_rowid()"),
+        insertedRowid.stream().mapToObj(rowid -> new Object[] {rowid}).toList());
   }
 
   @Override

@@ -71,11 +71,14 @@ final class TransactionControl {
     try {
       prepareTransaction(access);
       result = statement.call();
+      if (access == Access.BEGIN) {
+        startWriteTransaction();
+      }
     } catch (SQLException e) {
       throw handleFailure(e);
     }
-    if (access == Access.BEGIN || access == Access.END) {
-      state = access == Access.BEGIN ? State.ACTIVE : State.IDLE;
+    if (access == Access.BEGIN_DEFERRED || access == Access.END) {
+      state = access == Access.END ? State.IDLE : State.ACTIVE;
     }
     if (state == State.IDLE && access != Access.READ) {
       reportCommit();
@@ -114,11 +117,16 @@ final class TransactionControl {
     site.signalWriter();
     if (!isAutoCommit) {
       database._exec("BEGIN IMMEDIATE");
-      state = State.ACTIVE;
-      if (site.claimCommitPoint()) {
-        database._exec(Outbox.RECORD_COMMIT_POINT_SQL);
-      }
-    } else if (site.claimCommitPoint() && !isInTransaction()) {
+      startWriteTransaction();
+    } else if (access == Access.WRITE && site.claimCommitPoint() && !isInTransaction()) {
+      database._exec(Outbox.RECORD_COMMIT_POINT_SQL);
+    }
+  }
+
+  /** A transaction's start is a commit point, and recording it there costs no extra fsync. */
+  private void startWriteTransaction() throws SQLException {
+    state = State.ACTIVE;
+    if (site.claimCommitPoint()) {
       database._exec(Outbox.RECORD_COMMIT_POINT_SQL);
     }
   }

@@ -78,7 +78,15 @@ class StatementTest extends FleetTestBase {
 
   @Test
   void returnsKeyThatWasNotRequested() throws SQLException {
-    statement.executeUpdate(INSERT);
+    try (PreparedStatement insert =
+        connection.prepareStatement(INSERT.replace("INSERT", "INSERT OR IGNORE"))) {
+      insert.executeUpdate();
+      assertThat(readColumn(insert.getGeneratedKeys()))
+          .isEqualTo(queryColumn(connection, SELECT_IDS));
+      insert.executeUpdate();
+      assertThat(readColumn(insert.getGeneratedKeys())).isEmpty();
+    }
+    statement.executeUpdate("DELETE FROM work_order;" + INSERT);
     assertThat(readColumn(statement.getGeneratedKeys()))
         .isEqualTo(queryColumn(connection, SELECT_IDS));
   }

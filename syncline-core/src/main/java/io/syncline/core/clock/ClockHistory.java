@@ -114,7 +114,11 @@ public final class ClockHistory {
     if (isClockSlow(step.wallMillis() - Math.max(0, amountMillis))) {
       return; // The step starts or ends a slow period, whose readings are ignored too.
     }
-    addBoundary(step, Long.MAX_VALUE);
+    addBoundary(
+        canIncludeSleep(-amountMillis)
+            ? new ClockEvent(step.sequence(), Kind.STEP, step.wallMillis(), -UNKNOWN_ERROR)
+            : step,
+        Long.MAX_VALUE);
     if (amountMillis > 0) {
       forwardStepMillis.add(amountMillis);
     } else {
@@ -122,8 +126,21 @@ public final class ClockHistory {
     }
     isAfterLargeBackwardStep |= amountMillis < -MAX_SKEW_MILLIS;
     if (previousWallMillis != NO_TIME) {
-      previousWallMillis += amountMillis; // What the step leaves unexplained is still a regression.
+      // What the step leaves unexplained is still a regression. Its position is known only to
+      // within MIN_STEP_MILLIS, which must not make one.
+      previousWallMillis += amountMillis - (amountMillis > 0 ? ClockSample.MIN_STEP_MILLIS : 0);
     }
+  }
+
+  /**
+   * A correction during sleep is measured too small by the sleep's length. That is assumed once
+   * forward steps show that the monotonic clock may stop, unless other evidence confirms the size.
+   */
+  private boolean canIncludeSleep(long backwardStepMillis) {
+    return backwardStepMillis > MAX_SKEW_MILLIS
+        && !forwardStepMillis.isEmpty()
+        && !isMatch(carriedErrorMillis, backwardStepMillis)
+        && forwardStepMillis.stream().noneMatch(step -> isMatch(step, backwardStepMillis));
   }
 
   /** A time that runs backward becomes a READING boundary whose amount is the estimated step. */
@@ -186,6 +203,11 @@ public final class ClockHistory {
     } else if (amountMillis == -UNKNOWN_ERROR) {
       // A regression into a time that was measured as slow is the start of that slowness.
       return errorMillis < -MAX_SKEW_MILLIS ? 0 : UNKNOWN_ERROR;
+    } else if (event.kind() == Kind.READING
+        && amountMillis <= -ClockSample.MIN_STEP_MILLIS
+        && errorMillis > MAX_SKEW_MILLIS) {
+      return UNKNOWN_ERROR; // It left the clock wrong, so it was neither routine nor the
+      // correction.
     }
     for (int index = 0; index < unexplainedSteps.size(); index++) {
       if (-amountMillis > MAX_SKEW_MILLIS && isMatch(unexplainedSteps.get(index), -amountMillis)) {

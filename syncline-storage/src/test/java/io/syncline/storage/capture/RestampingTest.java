@@ -180,6 +180,41 @@ class RestampingTest {
   }
 
   @Test
+  void movesNoEditForSleepOfAboutOneGapBetweenEdits() {
+    outbox.recordClockSample();
+    commitEdit();
+    commitEdit();
+    clock.suspendMachine(MINUTE + 500);
+    outbox.recordClockSample();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void movesEditWhoseErrorIsCorrectedDuringSleep() {
+    outbox.recordClockSample();
+    clock.setError(2 * HOUR);
+    commitEdit();
+    outbox.recordClockSample();
+    clock.suspendMachine(HOUR);
+    clock.setError(0);
+
+    assertNoEditIsLate(sealEdits(), "corrected during sleep");
+  }
+
+  @Test
+  void movesEditBeforeRegressionThatLeavesClockWrong() {
+    clock.setError(2 * HOUR + 4 * MINUTE);
+    commitEdit();
+    clock.advanceTime(MINUTE);
+    clock.setError(2 * HOUR);
+    outbox.recordClockRefusal(2 * HOUR, true);
+    clock.setError(0);
+
+    assertNoEditIsLate(sealEdits(), "partial correction");
+  }
+
+  @Test
   void doesNotMistakeSleepForStartOfError() {
     clock.setError(2 * HOUR);
     outbox.recordClockSample();

@@ -1,0 +1,36 @@
+# Assigned keys: a marker that is never stored
+
+## Problem
+
+`INTEGER PRIMARY KEY` must yield keys that no other site yields, from any client, and `last_insert_rowid()` must report
+them. A trigger can influence the key only by advancing the AUTOINCREMENT counter, which takes an insert.
+
+## Options for the marker
+
+| Option | Outcome |
+|---|---|
+| Insert a marker row and delete it | Every trigger on the table sees it. Local and TEMP AFTER triggers, the usual audit and search-index kind, would record phantom rows |
+| Let a NOT NULL column reject it | Key-only tables have none, and a migration can drop it |
+| **Reject it by `CHECK (last_insert_rowid() <> constant)`** | Chosen |
+
+SQLite advances the counter before it checks constraints, allows this function in a CHECK, and restores its value when
+a trigger returns. So it is a flag that needs no table, names no column and cannot stay set. Only BEFORE INSERT triggers
+need a guard. Syncline's own BEFORE trigger fires last and confirms that the marker got through; otherwise the insert fails.
+
+The counter of a running statement can exceed both `max(id)` and `sqlite_sequence`, after an ignored row with a large
+explicit key. A state row tracks that, but only for keys above 2^58: smaller ones cannot affect an assigned key, so
+ordinary explicit keys pay nothing.
+
+## Options for the layout
+
+The site id takes 18 of 63 bits. The other 45 trade clone collisions against exhaustion. These are calculations.
+
+| Option | Outcome |
+|---|---|
+| Milliseconds and 4 random bits | Clones collide 1 time in 16 once the table is ahead of the clock |
+| A new second and 13 random bits for every insert | A site that inserts ten rows a second exhausts the keys in 13 years |
+| Always the previous key plus one within a site's block | Clones collide with certainty |
+| **Follow the clock at 8,192 a second, with a random step; plus one only on the same connection** | Chosen: 17 billion separate inserts per table at worst, and time separates clones normally |
+
+A clone is always a new connection, so it cannot take the plus-one path first. That path also lets bulk inserts skip the
+marker. The measured collision rates in [the capture page](../docs/capture.md#assigned-keys) match the calculation.

@@ -1,0 +1,41 @@
+# The driver: subclass sqlite-jdbc, and begin transactions lazily
+
+## Subclass or wrapper
+
+A dynamic proxy is shorter, but adds a reflective call to every bind, and `ResultSet.getStatement()` would return the
+unchecked statement unless result sets were proxied too. Subclassing costs nothing on those paths. It ties the driver to
+sqlite-jdbc's class hierarchy, whose version the build fixes anyway. The proxy was not built.
+
+## Transactions
+
+sqlite-jdbc's IMMEDIATE mode begins the next transaction as soon as one commits, so an idle pooled connection holds the
+write lock for ever and no merge runs. Its DEFERRED mode fails a read-then-write transaction whenever a merge commits in
+between. The driver therefore keeps its own state and runs `BEGIN IMMEDIATE` at the first statement that reads or writes a
+table. Beginning at the first write would block less but allows lost updates between local connections, so that is
+what `READ_COMMITTED` selects, and not the default.
+
+## Commit points
+
+Recording one at each commit would dirty another page each time. A background thread would seldom get the lock under
+back-to-back transactions, which is when the points matter. Recording after a commit changes `changes()`. The driver
+records one at the *start* of a write transaction, about every 200 edits.
+
+The first version spent a separate transaction on it when the application ran `BEGIN` itself, and kept sqlite-jdbc's
+freshly prepared `last_insert_rowid()` query after every insert. `bench local --scale 0.25 --repeats 5` on a 32-core AMD EPYC
+machine that was busy with other work gave these ratios to plain SQLite. The fixes, with SQLite's connection mutex turned
+off, were measured together only.
+
+| | Commits | Bulk writes | Reads |
+|---|---|---|---|
+| A plain connection to the replica, first run | 1.26 | 1.65 | 0.98 |
+| The driver, first version | 1.55 | 1.86 | 1.02 |
+| A plain connection, two later runs of 7 repeats | 1.02, 1.15 | 1.64, 1.77 | 1.15, 1.00 |
+| The driver after the fixes, in the same two runs | 1.18, 1.17 | 1.83, 1.77 | 1.18, 1.03 |
+
+The load average fell from about 45 to 20 and 15 across the three runs. A read through a plain connection runs no
+Syncline code, so its range of 0.98 to 1.15 shows the noise.
+
+## Generated keys
+
+`last_insert_rowid()` is stale after an ignored row or an upsert's update, names one row of many, and is not the key of a
+table with a text key. When keys are requested, the driver appends `RETURNING` with the primary key's columns.
