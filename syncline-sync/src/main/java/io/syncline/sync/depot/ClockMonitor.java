@@ -2,6 +2,7 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.Clock;
 import io.syncline.sync.protocol.ClockStepDetector;
+import io.syncline.sync.security.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class ClockMonitor {
   private long tickCount;
   private boolean isVerified;
   private boolean hasWitness;
+  private boolean hasDepotWitness;
   private @Nullable Disagreement majority;
 
   /** A peer's refusal. The offset is this depot's time minus the peer's. */
@@ -52,9 +54,10 @@ final class ClockMonitor {
     disagreements.remove(depotId);
   }
 
-  /** Notes a device whose clock agrees. Without peers, that is the only outside check. */
-  void recordWitness() {
+  /** Notes a site, other than a neighbour, whose clock agrees. It may be the only outside check. */
+  void recordWitness(Role role) {
     hasWitness = true;
+    hasDepotWitness |= role.isDepot();
   }
 
   void tick() {
@@ -73,6 +76,7 @@ final class ClockMonitor {
     disagreements.clear();
     isVerified = false;
     hasWitness = false;
+    hasDepotWitness = false;
     majority = null;
     return true;
   }
@@ -131,7 +135,8 @@ final class ClockMonitor {
 
   /** Returns whether another site has checked the clock, so the depot may seal its own edits. */
   boolean isChecked() {
-    return isVerified() || (hasWitness && isPlausible() && disagreements.isEmpty());
+    return isVerified()
+        || ((hasDepotWitness || (hasWitness && isPlausible())) && disagreements.isEmpty());
   }
 
   private boolean hasJumpedSinceAgreement() {

@@ -126,7 +126,7 @@ final class DeviceSession implements Link.Listener {
     acceptsPushes = depot.getClockMonitor().isPlausible();
     if (!acceptsPushes) {
       welcome.setPushRefusal(
-          "the depot's clock is far from the time that it last agreed on with its peers");
+          "the depot's clock is far from the time that it last agreed on with its peers; correct it, connect another depot, or revoke the depots that are gone");
     }
     if (plan.isSnapshotNeeded()) {
       welcome.setSnapshotVersion(services.getApplier().getSchemaVersion());

@@ -12,6 +12,7 @@ import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.protocol.wire.Welcome;
+import io.syncline.sync.security.Role;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * control records, and hands the link to the session that the Hello asks for.
  */
 final class InboundHandshake implements Link.Listener {
-  private static final int MAX_HELLO_TICKS = 30;
 
   /** A device waits this long for a depot that is catching up, and then tries another one. */
   private static final int MAX_READY_TICKS = 8;
@@ -67,7 +67,14 @@ final class InboundHandshake implements Link.Listener {
           "%s may not connect in mode %d".formatted(link.getPeer(), hello.getModeValue()));
     }
     depot.updateState();
-    if (link.isOpen() && checkClock(hello)) {
+    if (!link.isOpen() || !checkClock(hello)) {
+      return;
+    }
+    if (hello.getMode() == Hello.Mode.CLOCK_PROBE) {
+      depot.getClockMonitor().recordWitness(link.getPeer().role());
+      depot.updateState();
+      link.close();
+    } else {
       isWaiting = true;
       tickCount = 0;
       CompletableFuture<Void> exchange = services.getControl().awaitExchange(link.getConnection());
@@ -80,9 +87,7 @@ final class InboundHandshake implements Link.Listener {
   @Override
   public void onTick() {
     tickCount++;
-    if (!isWaiting && tickCount > MAX_HELLO_TICKS) {
-      throw Link.createUnreachableError("no Hello for %d heartbeats".formatted(MAX_HELLO_TICKS));
-    }
+    link.checkHandshakeProgress();
     if (isWaiting && tickCount > MAX_READY_TICKS) {
       ready.complete(false);
     }
@@ -125,7 +130,7 @@ final class InboundHandshake implements Link.Listener {
   }
 
   private CompletableFuture<Void> prepareForDevice() {
-    depot.getClockMonitor().recordWitness();
+    depot.getClockMonitor().recordWitness(Role.DEVICE);
     depot.notifyWhenReady(ready);
     return ready.thenCompose(
         isReady ->

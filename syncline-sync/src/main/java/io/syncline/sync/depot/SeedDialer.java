@@ -4,9 +4,8 @@ import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Futures;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * While a depot reaches no peer, exchanges control records with the addresses given at its
@@ -40,12 +39,9 @@ final class SeedDialer {
   }
 
   void dialNextSeed() {
-    Set<Address> announced = new HashSet<>();
-    services.getControl().getView().getDepots().forEach(depot -> announced.add(depot.address()));
     List<Address> seeds =
-        services.getSite().getDepotAddresses().stream()
-            .filter(address -> !announced.contains(address))
-            .toList();
+        new ArrayList<>(services.getSite().getControlStore().getEnrolmentAddresses());
+    services.getControl().getView().getDepots().forEach(depot -> seeds.remove(depot.address()));
     if (!isDialing && !seeds.isEmpty()) {
       isDialing = true;
       tickCount = 0;

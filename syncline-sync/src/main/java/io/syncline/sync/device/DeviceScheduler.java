@@ -11,9 +11,12 @@ import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -196,8 +199,18 @@ final class DeviceScheduler {
     return failover;
   }
 
+  /** The site's own list: the depots named at enrolment, then the others in random order. */
   private List<Address> listAddresses(List<Address> depots) {
-    return depots.isEmpty() ? services.getSite().getDepotAddresses() : depots;
+    if (!depots.isEmpty()) {
+      return depots;
+    }
+    List<Address> addresses = new ArrayList<>(services.getSite().getDepotAddresses());
+    int enrolledCount =
+        Set.copyOf(services.getSite().getControlStore().getEnrolmentAddresses()).size();
+    Collections.shuffle(
+        addresses.subList(enrolledCount, addresses.size()),
+        new Random(services.getEnvironment().getRandom().nextLong()));
+    return addresses;
   }
 
   private void removeFailover(Failover<?> failover) {

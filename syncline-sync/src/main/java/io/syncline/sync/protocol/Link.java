@@ -27,6 +27,11 @@ public final class Link implements ConnectionHandler {
   /** What a message costs in memory beyond its bytes, so that tiny ones are bounded too. */
   private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
+  /** The traffic of one tick, with TLS, up to which a link counts as carrying only heartbeats. */
+  private static final int MAX_HEARTBEAT_BYTES = 256;
+
+  private static final int MAX_QUIET_HANDSHAKE_TICKS = 60;
+
   private final Clock clock;
   private final TrafficCounters counters;
   private final long maxPendingByteCount;
@@ -41,6 +46,8 @@ public final class Link implements ConnectionHandler {
   private long unsentControlByteCount;
   private long lastReceivedByteCount;
   private int silentTickCount;
+  private long lastTrafficByteCount;
+  private int quietTickCount;
 
   /** Receives a link's events. */
   public interface Listener {
@@ -159,6 +166,7 @@ public final class Link implements ConnectionHandler {
    */
   public void tick(int maxSilentTickCount) {
     long receivedByteCount = isOpen ? getConnection().getReceivedByteCount() : 0;
+    countQuietTicks();
     boolean isSilent = receivedByteCount == lastReceivedByteCount && !isReadPaused();
     lastReceivedByteCount = receivedByteCount;
     silentTickCount = isSilent ? silentTickCount + 1 : 0;
@@ -170,6 +178,14 @@ public final class Link implements ConnectionHandler {
     hasSentSinceTick = false;
     if (!isClosed) {
       runCallback(listener::onTick);
+    }
+  }
+
+  /** Throws if a handshake has long carried nothing but heartbeats. Call it on each tick. */
+  public void checkHandshakeProgress() {
+    if (quietTickCount > MAX_QUIET_HANDSHAKE_TICKS) {
+      throw createUnreachableError(
+          "the handshake made no progress for %d heartbeats".formatted(quietTickCount));
     }
   }
 
@@ -237,6 +253,14 @@ public final class Link implements ConnectionHandler {
       }
       listener.onClose(failure);
     }
+  }
+
+  private void countQuietTicks() {
+    long byteCount =
+        isOpen ? getConnection().getReceivedByteCount() + getConnection().getSentByteCount() : 0;
+    quietTickCount =
+        byteCount - lastTrafficByteCount > MAX_HEARTBEAT_BYTES ? 0 : quietTickCount + 1;
+    lastTrafficByteCount = byteCount;
   }
 
   private void receiveMessage(Message message) {

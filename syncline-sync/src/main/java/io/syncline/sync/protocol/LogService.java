@@ -30,6 +30,7 @@ public final class LogService {
 
   private final StorageWorker<StreamLog> writer;
   private final List<StorageWorker<StreamLog>> readers = new ArrayList<>();
+  private final ReadLimiter backlogLimiter;
   private Listener listener = new Listener() {};
   private final VersionVector heads = new VersionVector();
   private List<Write<?>> queuedWrites = new ArrayList<>();
@@ -46,6 +47,7 @@ public final class LogService {
   }
 
   LogService(Environment environment, Supplier<StreamLog> opener, int readerCount) {
+    backlogLimiter = new ReadLimiter(readerCount);
     writer = new StorageWorker<>(environment.createWorker("log-writer"), opener, StreamLog::close);
     for (int index = 0; index < readerCount; index++) {
       readers.add(
@@ -97,6 +99,11 @@ public final class LogService {
     return Collections.min(readers, Comparator.comparingInt(StorageWorker::getQueuedTaskCount))
         .submit(task)
         .whenComplete((result, failure) -> repairIfCorrupt(failure));
+  }
+
+  /** Like {@link #read}, for one of many steps of a backlog. Other reads go first. */
+  <T> CompletableFuture<T> readBacklog(Function<StreamLog, T> task) {
+    return backlogLimiter.submit(() -> read(task));
   }
 
   /** Truncates in steps, between which other writes commit. Returns whether it deleted a range. */

@@ -162,8 +162,8 @@ public final class NodeServices {
     if (site.hasDatabase() || depots.isEmpty()) {
       return CompletableFuture.completedFuture(null); // Opening a missing file names the remedy.
     }
-    return control
-        .openSession(depots.get(0))
+    return ClockProbe.sendProbe(environment, control, depots.get(0))
+        .thenCompose(unused -> control.openSession(depots.get(0)))
         .thenCompose(
             connection ->
                 control

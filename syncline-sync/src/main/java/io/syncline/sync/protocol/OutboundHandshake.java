@@ -18,6 +18,8 @@ public final class OutboundHandshake implements Link.Listener {
   /** Large enough that a download continues during a group commit. */
   private static final long MAX_PENDING_BYTES = 4 << 20;
 
+  private static final long MAX_EVIDENCE_ROUND_TRIP_MILLIS = 10_000;
+
   private final NodeServices services;
   private final CompletableFuture<Hello.Builder> helloTemplate;
   private final Link link;
@@ -86,6 +88,11 @@ public final class OutboundHandshake implements Link.Listener {
   }
 
   @Override
+  public void onTick() {
+    link.checkHandshakeProgress();
+  }
+
+  @Override
   public void onClose(@Nullable RuntimeException failure) {
     result.completeExceptionally(Link.describeClose(failure));
   }
@@ -131,8 +138,13 @@ public final class OutboundHandshake implements Link.Listener {
     ClockComparison comparison =
         new ClockComparison(sentMillis, peerMillis, services.getClock().getEpochMillis());
     clockSteps.checkNoStep();
-    long offsetMillis = comparison.getOffsetMillis();
     if (comparison.isSkewed()) {
+      if (comparison.receivedMillis() - sentMillis > MAX_EVIDENCE_ROUND_TRIP_MILLIS) {
+        throw Link.createUnreachableError(
+            "the clocks differ, and the answer was too late to measure by how much");
+      }
+      // The upper bound: restamped edits may lose a round trip, and never gain one.
+      long offsetMillis = comparison.receivedMillis() - peerMillis;
       throw new ClockSkewException(
           ("refused for clock skew: this site's clock is %s the clock of %s, and the limit is 5"
                   + " minutes; correct %s and sync again; local edits are saved")
@@ -143,6 +155,6 @@ public final class OutboundHandshake implements Link.Listener {
           offsetMillis,
           isPeerVerified);
     }
-    return offsetMillis;
+    return comparison.getOffsetMillis();
   }
 }

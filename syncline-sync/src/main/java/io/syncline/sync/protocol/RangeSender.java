@@ -29,6 +29,7 @@ public final class RangeSender {
   private final Listener listener;
   private int rangeByteCount;
   private boolean isReading;
+  private boolean isBehind;
 
   /** Observes the sender. */
   public interface Listener {
@@ -77,7 +78,9 @@ public final class RangeSender {
     if (!isReading && !unsentIntervals.isEmpty() && link.isWritable()) {
       isReading = true;
       Step step = new Step(new ArrayList<>(unsentIntervals.values()), rangeByteCount);
-      link.continueWith(log.read(step::readRanges), this::sendStep);
+      link.continueWith(
+          isBehind ? log.readBacklog(step::readRanges) : log.read(step::readRanges),
+          this::sendStep);
     }
   }
 
@@ -90,6 +93,7 @@ public final class RangeSender {
       link.send(
           Message.newBuilder().setUnavailable(VectorCodec.encodeOffsets(step.unavailableFloors)));
     }
+    isBehind = !isDrained() && step.byteCount >= stepByteCount / 2;
     listener.onStep(step.unavailableFloors.keySet());
     resumeSending();
   }

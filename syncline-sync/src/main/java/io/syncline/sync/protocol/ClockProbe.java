@@ -1,0 +1,59 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.Clock;
+import io.syncline.sync.control.ControlService;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows this site's clock to a depot before asking it for a snapshot. A depot with unsent edits of
+ * its own cannot write one until another site has confirmed its clock, and the requester may be the
+ * only site there is.
+ */
+public final class ClockProbe implements Link.Listener {
+  private static final long TIMEOUT_MILLIS = 5_000;
+
+  private final Clock clock;
+  private final Link link;
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+
+  private ClockProbe(Clock clock) {
+    this.clock = clock;
+    link = new Link(clock, new TrafficCounters(), 0, this);
+  }
+
+  /** Completes when the depot has seen the time or cannot be reached. Never fails. */
+  public static CompletableFuture<Boolean> sendProbe(
+      Environment environment, ControlService control, Address address) {
+    ClockProbe probe = new ClockProbe(environment.getClock());
+    probe.link.setConnection(control.connect(address, probe.link));
+    EventLoop.Timer timeout =
+        environment.getEventLoop().schedule(TIMEOUT_MILLIS, probe.link::close);
+    return probe.closed.whenComplete((result, failure) -> timeout.cancel());
+  }
+
+  @Override
+  public void onOpen() {
+    Hello.Builder hello =
+        Hello.newBuilder()
+            .setProtocolVersion(Handshakes.PROTOCOL_VERSION)
+            .setMode(Hello.Mode.CLOCK_PROBE)
+            .setEpochMillis(clock.getEpochMillis());
+    link.send(Message.newBuilder().setHello(hello));
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    link.close();
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    closed.complete(true);
+  }
+}
