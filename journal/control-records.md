@@ -33,3 +33,7 @@ and the whole fleet if headquarters stays down. So TLS checks only the issuer. E
 against the earlier of the local clock and the newest record of headquarters, and a renewal record counts for
 a site that has not fetched it yet. Renewal on request was rejected because it needs the laptop and headquarters
 online together.
+
+The simulator found the case that this missed: headquarters at 1970 issued a certificate that ended in 1972,
+before its own earlier records, so every other site refused it. It now dates what it signs no earlier than its
+newest record.

@@ -43,3 +43,8 @@ result is reused for the joins that follow.
 - A join whose depot lost power waited 120 s before it tried the next one. Heartbeats now run every 3 s.
 - Each upload was bounded, but their number was not. There are now 64 slots that share one allowance of chunks.
 - `backup DIR other/data.db` replaced that database. An archive now replaces only a file of its own kind.
+- A crash while `join` was turning the download into a replica left `download.db-wal`. The next attempt
+  rewrote the file to a newer snapshot, SQLite replayed the old WAL onto it, and the site wrote values into the
+  wrong columns. Every chunk hash had matched. The simulator found it; journals are now deleted before each write.
+- Reviewing that bug showed a second way to the same result: `sync` beside `sync --watch`, both behind
+  retention, shared one download file. Each open site now locks a file of its own.

@@ -115,7 +115,7 @@ public final class Authority {
   int renewCertificates() {
     return store.callInTransaction(
         view -> {
-          long nowMillis = clock.getEpochMillis();
+          long nowMillis = getIssueMillis();
           List<SiteCertificate> dueCertificates =
               store.callWithTable(RecordTable::listCertificates).stream()
                   .filter(due -> due.expiryMillis() - nowMillis < RENEWAL_WINDOW_MILLIS)
@@ -235,7 +235,7 @@ public final class Authority {
   }
 
   private CredentialsFile enrollSite(SiteIdentity identity, List<Address> depotAddresses) {
-    long nowMillis = clock.getEpochMillis();
+    long nowMillis = getIssueMillis();
     Credentials credentials =
         new CertificateAuthority(signer).issueCredentials(identity, nowMillis, random);
     ControlRecord record = signCertificate(credentials.certificate(), nowMillis, signer);
@@ -243,8 +243,13 @@ public final class Authority {
     return new CredentialsFile(credentials, record.signed().toByteString(), depotAddresses, null);
   }
 
+  /** A clock that has fallen back would issue certificates that peers see as expired. */
+  private long getIssueMillis() {
+    return Math.max(clock.getEpochMillis(), store.getView().getPosition().authorityMillis());
+  }
+
   private ControlRecord signRecord(RecordBody.Builder body) {
-    return ControlRecord.signRecord(body, clock.getEpochMillis(), signer);
+    return ControlRecord.signRecord(body, getIssueMillis(), signer);
   }
 
   private static ControlRecord signCertificate(

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 /** What a serving headquarters does unasked: it renews certificates and appoints voters. */
 final class AuthorityMaintenance {
   private static final long RENEWAL_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(6);
+  private static final long ADVANCED_RENEWAL_DELAY_MILLIS = 10_000;
   private static final long MIN_RETRY_DELAY_MILLIS = 1000;
   private static final long MAX_RETRY_DELAY_MILLIS = TimeUnit.HOURS.toMillis(1);
 
@@ -19,6 +20,7 @@ final class AuthorityMaintenance {
   private Timer renewalTimer = () -> {};
   private Timer retryTimer = () -> {};
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private boolean isRenewalAdvanced;
   private boolean isAppointing;
   private boolean isClosed;
 
@@ -32,6 +34,7 @@ final class AuthorityMaintenance {
 
   void start() {
     renewCertificates();
+    service.addListener(this::advanceRenewal);
     service.addListener(this::appointVoters);
     appointVoters();
   }
@@ -42,7 +45,17 @@ final class AuthorityMaintenance {
     retryTimer.cancel();
   }
 
+  /** A peer can return an enrolment that a restore had lost, and it can be due already. */
+  private void advanceRenewal() {
+    if (!isRenewalAdvanced) {
+      isRenewalAdvanced = true;
+      renewalTimer.cancel();
+      renewalTimer = eventLoop.schedule(ADVANCED_RENEWAL_DELAY_MILLIS, this::renewCertificates);
+    }
+  }
+
   private void renewCertificates() {
+    isRenewalAdvanced = false;
     renewalTimer = eventLoop.schedule(RENEWAL_INTERVAL_MILLIS, this::renewCertificates);
     Futures.handleOutcome(
         service.submitTask(authority::renewCertificates),

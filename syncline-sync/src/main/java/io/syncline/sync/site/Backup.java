@@ -5,6 +5,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.files.SqliteFiles;
 import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.SiteCertificate;
 import io.syncline.sync.snapshot.TransferProgress;

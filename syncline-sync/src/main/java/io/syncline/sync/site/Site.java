@@ -8,6 +8,7 @@ import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.files.SqliteFiles;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Credentials;
 import io.syncline.sync.security.CredentialsFile;
@@ -16,12 +17,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A site's directory, open. Thread-safe; several processes may open one directory. */
 public final class Site implements AutoCloseable {
   private final SiteLayout layout;
   private final Clock clock;
   private final ControlStore controlStore;
+  private @Nullable DownloadSlot downloadSlot;
 
   private Site(SiteLayout layout, Clock clock, ControlStore controlStore) {
     this.layout = layout;
@@ -78,9 +81,12 @@ public final class Site implements AutoCloseable {
     return layout.getSnapshotDirectory();
   }
 
-  /** Returns where a snapshot download is kept, so that the next attempt can resume it. */
-  public Path getSnapshotDownloadFile() {
-    return layout.getDownloadFile();
+  /** Returns where to download a snapshot. No other open site uses the file until this closes. */
+  public synchronized Path getSnapshotDownloadFile() {
+    if (downloadSlot == null) {
+      downloadSlot = DownloadSlot.claimSlot(layout);
+    }
+    return downloadSlot.file();
   }
 
   /** Returns false if {@code data.db} was lost; {@link #installSnapshot} then replaces it. */
@@ -114,8 +120,12 @@ public final class Site implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     controlStore.close();
+    if (downloadSlot != null) {
+      downloadSlot.releaseSlot();
+      downloadSlot = null;
+    }
   }
 
   SiteLayout getLayout() {

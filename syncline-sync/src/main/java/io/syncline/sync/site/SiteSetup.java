@@ -5,13 +5,13 @@ import io.syncline.core.SynclineException;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.files.FileLocks;
+import io.syncline.sync.files.SqliteFiles;
 import io.syncline.sync.security.CredentialsFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.regex.Pattern;
 
 /**
@@ -109,23 +109,15 @@ final class SiteSetup implements AutoCloseable {
   }
 
   private static FileChannel lockMarker(SiteLayout layout) throws IOException {
-    FileChannel marker =
-        FileChannel.open(
-            layout.getSetupMarkerFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (!tryLockFile(marker) || Files.exists(layout.getIdentityFile())) {
+    FileChannel marker = FileLocks.tryLockFile(layout.getSetupMarkerFile());
+    if (marker != null && !Files.exists(layout.getIdentityFile())) {
+      return marker;
+    }
+    if (marker != null) { // Another setup has finished since the first check.
       marker.close();
-      throw new SynclineException(
-          "another init, join or restore is using " + layout.directory() + "; wait for it");
     }
-    return marker;
-  }
-
-  private static boolean tryLockFile(FileChannel channel) throws IOException {
-    try {
-      return channel.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      return false;
-    }
+    throw new SynclineException(
+        "another init, join or restore is using " + layout.directory() + "; wait for it");
   }
 
   /** Deletes by name, so a file that a user has put here since survives. */

@@ -162,6 +162,15 @@ class AuthorizationTest extends ControlFleetFixture {
   }
 
   @Test
+  void acceptsSiteThatWasEnrolledWhileClockOfHeadquartersShowed1970() {
+    long nowMillis = fleet.clock.getEpochMillis();
+    fleet.clock.setEpochMillis(0);
+    SiteCertificate certificate = fleet.enrollSite("late", Role.DEVICE).credentials().certificate();
+    assertThat(PeerAuthorizer.findRefusal(certificate, laptop.site.getControlStore(), nowMillis))
+        .isNull();
+  }
+
+  @Test
   void keepsAcceptingCertificatesWhileHeadquartersIsAbsent() {
     ControlNode depot = fleet.addVoter("depot");
     headquarters.stopServing();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.security.CredentialsFile;
@@ -13,6 +15,7 @@ import io.syncline.sync.snapshot.TransferProgress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +57,25 @@ class JoinTest extends ControlFleetFixture {
     ControlNode laptop = fleet.joinSite(credentials, JoinOptions.DEFAULT);
     assertThat(laptop.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
     assertThat(depot.site.getControlStore().findSite("laptop")).isPresent();
+  }
+
+  @Test
+  void ignoresJournalOfInterruptedInstallation() throws IOException {
+    for (JoinOptions options : List.of(JoinOptions.DEFAULT, exportSnapshot())) {
+      Path snapshots = Files.createDirectories(root.resolve("laptop/snapshots"));
+      Files.createFile(root.resolve("laptop/setup.incomplete"));
+      try (Database stale = Database.create(root.resolve("stale.db"), fleet.clock)) {
+        stale.executeScript("CREATE TABLE stale(value)");
+        Files.copy(root.resolve("stale.db"), snapshots.resolve("download.db"));
+        Files.copy(root.resolve("stale.db-wal"), snapshots.resolve("download.db-wal"));
+      }
+      ControlNode laptop = fleet.joinSite(enrollLaptop(), options);
+      assertThat(laptop.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
+      fleet.closeNode(laptop);
+      ControlFleet.awaitResult(headquarters.getHeadquarters().revokeSite("laptop"));
+      List.of("laptop", "stale.db")
+          .forEach(name -> DurableFiles.deleteRecursively(root.resolve(name)));
+    }
   }
 
   @Test

@@ -67,6 +67,16 @@ class SiteTest extends ControlFleetFixture {
   }
 
   @Test
+  void givesEachOpenSiteItsOwnDownloadFileAndReusesFirstOne() {
+    Path firstFile = headquarters.site.getSnapshotDownloadFile();
+    ControlNode second = fleet.openNode(root.resolve("hq"), fleet.clock);
+    assertThat(second.site.getSnapshotDownloadFile()).isNotEqualTo(firstFile);
+    fleet.closeNode(headquarters);
+    ControlNode third = fleet.openNode(root.resolve("hq"), fleet.clock);
+    assertThat(third.site.getSnapshotDownloadFile()).isEqualTo(firstFile);
+  }
+
+  @Test
   void refusesNewerControlFormat() {
     try (Database database = Database.open(root.resolve("hq/control.db"), fleet.clock)) {
       database.execute("PRAGMA user_version = 2");

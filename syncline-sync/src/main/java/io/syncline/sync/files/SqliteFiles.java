@@ -1,10 +1,9 @@
-package io.syncline.sync.site;
+package io.syncline.sync.files;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.schema.DatabaseFiles;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
-import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,19 +15,19 @@ import java.util.stream.Stream;
 import org.sqlite.SQLiteConfig;
 
 /** Handles an SQLite database as files. */
-final class SqliteFiles {
+public final class SqliteFiles {
 
   private SqliteFiles() {}
 
   /** Copies one read snapshot of a database that others may be writing. */
-  static void copyDatabase(Path source, Path target, Clock clock) {
+  public static void copyDatabase(Path source, Path target, Clock clock) {
     try (Database database = Database.open(source, clock)) {
       DatabaseFiles.copyPages(database, target);
     }
   }
 
   /** Returns whether another connection, in any process, has the WAL database open. */
-  static boolean isInUse(Path file) {
+  public static boolean isInUse(Path file) {
     SQLiteConfig config = new SQLiteConfig();
     config.setBusyTimeout(0);
     try (Connection connection = config.createConnection("jdbc:sqlite:" + Database.toUri(file));
@@ -40,11 +39,21 @@ final class SqliteFiles {
     }
   }
 
-  static void deleteDatabase(Path file) {
+  public static void deleteDatabase(Path file) {
     listDatabaseFiles(file).forEach(DurableFiles::deleteRecursively);
   }
 
-  static void moveDatabase(Path file, Path targetDirectory) throws IOException {
+  /**
+   * Deletes the WAL and journal of a file that is about to be rewritten from outside SQLite, which
+   * would otherwise replay them onto the new content.
+   */
+  public static void deleteJournals(Path file) {
+    listDatabaseFiles(file).stream()
+        .filter(path -> !path.equals(file))
+        .forEach(DurableFiles::deleteRecursively);
+  }
+
+  public static void moveDatabase(Path file, Path targetDirectory) throws IOException {
     for (Path source : listDatabaseFiles(file)) {
       Files.move(source, targetDirectory.resolve(source.getFileName()));
     }
