@@ -34,7 +34,7 @@ public final class Chunk {
   /** The strong level saves a tenth of the bytes at 15 MB/s, too slow for bulk writes. */
   private static final int MAX_STRONG_STREAM_BYTES = 1 << 20;
 
-  private static final long HEAP_BYTES_PER_SECTION = 120;
+  private static final long HEAP_BYTES_PER_SECTION = 200;
   private static final long HEAP_BYTES_PER_TIMESTAMP = 40;
 
   private final int siteId;

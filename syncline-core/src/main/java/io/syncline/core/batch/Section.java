@@ -2,6 +2,7 @@ package io.syncline.core.batch;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -12,7 +13,9 @@ import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -38,11 +41,6 @@ public final class Section {
   /** Columns share reference integers by their id modulo this count. */
   private static final int REFERENCE_COUNT = 32;
 
-  private static final long HEAP_BYTES_PER_ROW = 180;
-
-  /** A cell takes at least two bytes of STRUCTURE. */
-  private static final long HEAP_BYTES_PER_STRUCTURE_BYTE = 28;
-
   /** Bounds the heap that prefix-compressed keys can expand to. */
   private static final int MAX_SHARED_KEY_BYTES = 63;
 
@@ -52,7 +50,6 @@ public final class Section {
   private final int[] starts;
   private final int[] ends;
   private final TimestampDictionary timestamps;
-  private int timestampIndex;
 
   Section(
       int tableId,
@@ -73,60 +70,78 @@ public final class Section {
     return tableId;
   }
 
-  public int getRowCount() {
-    return rowCount;
+  /** Decodes the rows lazily, in ascending key order. */
+  public Iterator<RowState> readRows() {
+    return new RowReader();
   }
 
-  /** Returns an estimate of the heap that the decoded rows take. */
-  public long estimateHeapBytes() {
-    return rowCount * HEAP_BYTES_PER_ROW
-        + (ends[STRUCTURE] - starts[STRUCTURE]) * HEAP_BYTES_PER_STRUCTURE_BYTE
-        + (ends[KEYS] - starts[KEYS])
-        + (ends[BYTES] - starts[BYTES]);
-  }
-
-  /** Decodes the rows in key order. Call it once. */
   public void forEachRow(Consumer<RowState> consumer) {
-    ByteReader[] streams = new ByteReader[STREAM_COUNT];
-    Arrays.setAll(
-        streams, index -> new ByteReader(chunkStreams[index], starts[index], ends[index]));
-    long[] references = new long[REFERENCE_COUNT];
-    RowKey key = RowKey.MINIMUM;
-    for (int index = 0; index < rowCount; index++) {
+    readRows().forEachRemaining(consumer);
+  }
+
+  private final class RowReader implements Iterator<RowState> {
+    private final ByteReader[] streams = new ByteReader[STREAM_COUNT];
+    private final long[] references = new long[REFERENCE_COUNT];
+    private RowKey key = RowKey.MINIMUM;
+    private int rowIndex;
+    private int timestampIndex;
+
+    RowReader() {
+      Arrays.setAll(
+          streams, index -> new ByteReader(chunkStreams[index], starts[index], ends[index]));
+    }
+
+    @Override
+    public boolean hasNext() {
+      return rowIndex < rowCount;
+    }
+
+    @Override
+    public RowState next() {
+      Objects.checkIndex(rowIndex++, rowCount);
+      readKey();
+      int flags = streams[STRUCTURE].readBoundedInt("rowFlags", MAX_CELLS_PER_ROW << 2 | 3);
+      Timestamp deleteTime = (flags & 2) != 0 ? readTimestamp() : null;
+      Timestamp insertTime = (flags & 1) != 0 ? readTimestamp() : null;
+      return new RowState(key, insertTime, deleteTime, readCells(flags >> 2));
+    }
+
+    private void readKey() {
+      RowKey previousKey = key;
       int sharedLength =
           streams[KEY_LENGTHS].readBoundedInt("sharedKeyLength", MAX_SHARED_KEY_BYTES);
       key =
           key.readSuccessor(sharedLength, streams[KEY_LENGTHS].readInt("keyLength"), streams[KEYS]);
-      consumer.accept(readRow(key, references, streams));
-    }
-  }
-
-  private RowState readRow(RowKey key, long[] references, ByteReader[] streams) {
-    ByteReader structure = streams[STRUCTURE];
-    int flags = structure.readBoundedInt("rowFlags", MAX_CELLS_PER_ROW << 2 | 3);
-    Timestamp deleteTime = (flags & 2) != 0 ? readTimestamp(streams) : null;
-    Timestamp insertTime = (flags & 1) != 0 ? readTimestamp(streams) : null;
-    List<Cell> cells = new ArrayList<>(flags >> 2);
-    int columnId = 0;
-    for (int index = 0; index < flags >> 2; index++) {
-      int cellFlags = structure.readBoundedInt("cellFlags", 2 * (Column.MAX_ID - columnId) - 1);
-      columnId += 1 + (cellFlags >> 1);
-      Timestamp cellTime =
-          (cellFlags & 1) != 0 ? readTimestamp(streams) : timestamps.getTimestamp(timestampIndex);
-      int slot = columnId % REFERENCE_COUNT;
-      Value value =
-          ValueCodec.readValue(references[slot], structure, streams[NUMBERS], streams[BYTES]);
-      if (value instanceof IntegerValue integer) {
-        references[slot] = integer.value();
+      if (key.compareTo(previousKey) <= 0) {
+        throw new MalformedDataException("the keys of tableId=%d do not ascend".formatted(tableId));
       }
-      cells.add(new Cell(columnId, cellTime, value));
     }
-    return new RowState(key, insertTime, deleteTime, cells);
-  }
 
-  private Timestamp readTimestamp(ByteReader[] streams) {
-    timestampIndex = timestamps.readIndex(timestampIndex, streams[TIMESTAMPS]);
-    return timestamps.getTimestamp(timestampIndex);
+    private List<Cell> readCells(int cellCount) {
+      List<Cell> cells = new ArrayList<>(cellCount);
+      int columnId = 0;
+      for (int index = 0; index < cellCount; index++) {
+        int cellFlags =
+            streams[STRUCTURE].readBoundedInt("cellFlags", 2 * (Column.MAX_ID - columnId) - 1);
+        columnId += 1 + (cellFlags >> 1);
+        Timestamp cellTime =
+            (cellFlags & 1) != 0 ? readTimestamp() : timestamps.getTimestamp(timestampIndex);
+        int slot = columnId % REFERENCE_COUNT;
+        Value value =
+            ValueCodec.readValue(
+                references[slot], streams[STRUCTURE], streams[NUMBERS], streams[BYTES]);
+        if (value instanceof IntegerValue integer) {
+          references[slot] = integer.value();
+        }
+        cells.add(new Cell(columnId, cellTime, value));
+      }
+      return cells;
+    }
+
+    private Timestamp readTimestamp() {
+      timestampIndex = timestamps.readIndex(timestampIndex, streams[TIMESTAMPS]);
+      return timestamps.getTimestamp(timestampIndex);
+    }
   }
 
   /** Appends sorted {@code rows} to {@code streams} and returns their cell count. */

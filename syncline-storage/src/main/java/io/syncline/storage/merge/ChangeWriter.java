@@ -9,20 +9,20 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.UnsealedRows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes folded changes to the application's tables within one merge transaction. */
-final class ChangeWriter {
+final class ChangeWriter implements AutoCloseable {
   private static final long MAX_PENDING_DROPPED_BYTES = 8 << 20;
   private static final int HEAP_BYTES_PER_CELL = 200;
 
   private final MergeStores stores;
-  private final List<Runnable> droppedValueWrites = new ArrayList<>();
   private final Catalog catalog;
   private final RowClocks rowClocks;
-
+  private final List<Runnable> droppedValueWrites = new ArrayList<>();
   private @Nullable UnsealedRows unsealedRows;
+  private @Nullable TableMerger merger;
   private long pendingDroppedBytes;
 
   ChangeWriter(MergeStores stores, Catalog catalog) {
@@ -39,54 +39,66 @@ final class ChangeWriter {
     }
     stores.outbox.reconcile(catalog);
     refreshShadowedRows();
-    flush();
+  }
+
+  void writeReceivedRows(TableChanges changes) {
+    writeChanges(
+        changes, (tableMerger, row) -> tableMerger.mergeReceivedRow(row, getUnsealedRows()));
+  }
+
+  void writeSealedRows(TableChanges changes) {
+    writeChanges(changes, TableMerger::mergeSealedRow);
   }
 
   /**
    * Writes the bookkeeping, which is deferred for the reason in {@link RowClocks}. Call it last.
    */
   void flush() {
+    finishTable();
     rowClocks.flush();
     flushDroppedValues();
   }
 
-  void writeReceivedRows(TableChanges changes, Consumer<RowKey> changeListener) {
-    writeChanges(
-        changes,
-        merger -> merger.mergeReceivedRows(changes.rows(), getUnsealedRows(), changeListener));
-  }
-
-  void writeSealedRows(TableChanges changes) {
-    writeChanges(changes, merger -> merger.mergeSealedRows(changes.rows()));
-  }
-
   /** Shows each shadowed row under the current timestamps of its edits. */
-  void refreshShadowedRows() {
-    for (int tableId :
-        stores.database.queryList(
-            "SELECT DISTINCT table_id FROM _syncline_shadowed", row -> row.getInt(0))) {
-      Table table = catalog.getTable(tableId);
-      if (table.isDropped()) {
-        stores.database.execute("DELETE FROM _syncline_shadowed WHERE table_id = ?", tableId);
-        continue;
-      }
-      try (TableMerger merger = new TableMerger(stores.database, table, rowClocks)) {
-        stores.database.forEachRow(
-            "SELECT row_key FROM _syncline_shadowed WHERE table_id = ?",
-            row -> merger.refreshShadowedRow(RowKey.fromBytes(row.getBytes(0)), getUnsealedRows()),
-            tableId);
-      }
-    }
+  private void refreshShadowedRows() {
+    stores.database.forEachRow(
+        "SELECT table_id, row_key FROM _syncline_shadowed ORDER BY table_id, row_key",
+        row -> {
+          Table table = catalog.getTable(row.getInt(0));
+          RowKey key = RowKey.fromBytes(row.getBytes(1));
+          if (table.isDropped()
+              || !getMerger(table, key).refreshShadowedRow(key, getUnsealedRows())) {
+            stores.database.execute(
+                "DELETE FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?",
+                table.getId(),
+                key.getBytes());
+          }
+        });
+    flush();
   }
 
-  private void writeChanges(TableChanges changes, Consumer<TableMerger> merge) {
+  private void writeChanges(TableChanges changes, BiConsumer<TableMerger, RowState> merge) {
     if (!changes.droppedRows().isEmpty()) {
       addDroppedValues(changes.table(), changes.droppedRows());
     }
     if (!changes.rows().isEmpty()) {
-      try (TableMerger merger = new TableMerger(stores.database, changes.table(), rowClocks)) {
-        merge.accept(merger);
-      }
+      TableMerger tableMerger = getMerger(changes.table(), changes.rows().get(0).key());
+      changes.rows().forEach(row -> merge.accept(tableMerger, row));
+    }
+  }
+
+  private TableMerger getMerger(Table table, RowKey nextKey) {
+    if (merger == null || !merger.canContinueWith(table, nextKey)) {
+      finishTable();
+      merger = new TableMerger(stores.database, table, rowClocks.openCursor(table));
+    }
+    return merger;
+  }
+
+  private void finishTable() {
+    if (merger != null) {
+      merger.finish();
+      close();
     }
   }
 
@@ -114,5 +126,13 @@ final class ChangeWriter {
       unsealedRows = new UnsealedRows(stores.database, stores.outbox, catalog);
     }
     return unsealedRows;
+  }
+
+  @Override
+  public void close() {
+    if (merger != null) {
+      merger.close();
+      merger = null;
+    }
   }
 }

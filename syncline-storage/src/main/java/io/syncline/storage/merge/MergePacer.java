@@ -67,13 +67,17 @@ final class MergePacer {
 
   MergeBudget getBudget(boolean isReplay) {
     if (isRecent(lastEditMillis) || isWriterWaiting()) {
-      return createBudget(
-          contendedEditsPerMillis * CONTENDED_TRANSACTION_MILLIS,
-          getRetryMillis(lastLockMillis) + PAUSE_MARGIN_MILLIS);
+      return getContendedBudget();
     }
     boolean isLive = isReplay && isRecent(lastLiveMergeMillis);
     return createBudget(
         editsPerMillis * (isLive ? LIVE_REPLAY_TRANSACTION_MILLIS : idleTransactionMillis), 0);
+  }
+
+  MergeBudget getContendedBudget() {
+    return createBudget(
+        contendedEditsPerMillis * CONTENDED_TRANSACTION_MILLIS,
+        getRetryMillis(lastLockMillis) + PAUSE_MARGIN_MILLIS);
   }
 
   boolean isWriterWaiting() {

@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,12 +9,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** What a merge or replay step did. */
 public final class MergeResult {
   /** Beyond this many rows of a table, a result names only the table. */
-  public static final int MAX_KEY_COUNT = 10_000;
+  public static final int MAX_KEY_COUNT = 1_000;
 
   private final Map<String, List<RowKey>> changedKeys = new TreeMap<>();
   private long appliedEditCount;
@@ -57,19 +58,21 @@ public final class MergeResult {
     failedBatchCount++;
   }
 
-  Consumer<RowKey> createKeyRecorder(String tableName) {
+  void addChangedKeys(TableChanges changes) {
+    if (!changes.rows().isEmpty()) {
+      addChangedKeys(changes.table().getName(), changes.rows().stream().map(RowState::key));
+    }
+  }
+
+  private void addChangedKeys(String tableName, Stream<RowKey> newKeys) {
     List<RowKey> keys = changedKeys.computeIfAbsent(tableName, name -> new ArrayList<>());
-    return key -> {
-      if (keys.size() <= MAX_KEY_COUNT) {
-        keys.add(key);
-      }
-    };
+    newKeys.limit(MAX_KEY_COUNT + 1L - keys.size()).forEach(keys::add);
   }
 
   void addResult(MergeResult other) {
     appliedEditCount += other.appliedEditCount;
     heldEditCount += other.heldEditCount;
     failedBatchCount += other.failedBatchCount;
-    other.changedKeys.forEach((tableName, keys) -> keys.forEach(createKeyRecorder(tableName)));
+    other.changedKeys.forEach((tableName, keys) -> addChangedKeys(tableName, keys.stream()));
   }
 }

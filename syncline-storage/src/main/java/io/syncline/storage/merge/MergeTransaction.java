@@ -3,7 +3,6 @@ package io.syncline.storage.merge;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
-import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,14 +15,13 @@ import java.util.function.Consumer;
 
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
-  private static final int ROWS_PER_YIELD_CHECK = 4_096;
+
   private static final long MIN_PREALLOCATED_EDIT_COUNT = 50_000;
 
   private final MergeStores stores;
   private final Catalog catalog;
   private final MergeResult result = new MergeResult();
   private final Map<Integer, Long> schemaHashes = new HashMap<>();
-  private int rowCount;
 
   /** Rolls a transaction back so that a waiting application can write. */
   static final class YieldException extends RuntimeException {
@@ -98,23 +96,7 @@ final class MergeTransaction {
       return;
     }
     batches.forEach(batch -> checkSchemaHash(batch.header()));
-    ChangeWriter writer = new ChangeWriter(stores, catalog);
-    writer.prepareMerge();
-    long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
-    try (WalPreallocator unused =
-        editCount >= MIN_PREALLOCATED_EDIT_COUNT ? WalPreallocator.start(stores.database) : null) {
-      BatchFolder.foldBatches(
-          batches,
-          catalog,
-          changes -> {
-            Consumer<RowKey> keyRecorder =
-                changes.rows().isEmpty()
-                    ? key -> {}
-                    : result.createKeyRecorder(changes.table().getName());
-            writer.writeReceivedRows(changes, keyRecorder.andThen(key -> checkYield(shouldYield)));
-          });
-      writer.flush();
-    }
+    writeRows(batches, shouldYield);
     boolean hasHeldBatches = !stores.held.isEmpty();
     long maxClock = 0;
     for (Batch batch : batches) {
@@ -128,9 +110,24 @@ final class MergeTransaction {
     stores.advanceClock(maxClock);
   }
 
-  private void checkYield(BooleanSupplier shouldYield) {
-    if (++rowCount % ROWS_PER_YIELD_CHECK == 0 && shouldYield.getAsBoolean()) {
-      throw new YieldException();
+  private void writeRows(List<Batch> batches, BooleanSupplier shouldYield) {
+    boolean isLarge =
+        batches.stream().mapToLong(batch -> batch.header().editCount()).sum()
+            >= MIN_PREALLOCATED_EDIT_COUNT;
+    try (ChangeWriter writer = new ChangeWriter(stores, catalog);
+        WalPreallocator unused = isLarge ? WalPreallocator.start(stores.database) : null) {
+      writer.prepareMerge();
+      BatchFolder.foldBatches(
+          batches,
+          catalog,
+          changes -> {
+            if (shouldYield.getAsBoolean()) {
+              throw new YieldException();
+            }
+            writer.writeReceivedRows(changes);
+            result.addChangedKeys(changes);
+          });
+      writer.flush();
     }
   }
 

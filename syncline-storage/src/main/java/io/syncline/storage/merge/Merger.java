@@ -177,7 +177,7 @@ public final class Merger implements AutoCloseable {
     MergeBudget budget = getBudget(isReplay);
     long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
     boolean canYield =
-        batches.size() > 1 && (budget.pauseMillis() == 0 || editCount > 2 * budget.maxEditCount());
+        batches.size() > 1 && editCount > 2 * pacer.getContendedBudget().maxEditCount();
     long[] startNanos = new long[1];
     MergeResult result =
         runTransaction(

@@ -90,17 +90,18 @@ final class Sealer {
   }
 
   private void mergeOwnBatches(List<Batch> batches, Catalog catalog) {
-    ChangeWriter writer = new ChangeWriter(stores, catalog);
-    BatchFolder.foldBatches(batches, catalog, writer::writeSealedRows);
-    writer.flush();
+    try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+      BatchFolder.foldBatches(batches, catalog, writer::writeSealedRows);
+      writer.flush();
+    }
     for (Batch batch : batches) {
       stores.applied.recordApplied(batch);
       stores.held.releaseBatch(
           stores.siteId, batch.hash()); // A clone may have sealed the same one.
       headers.add(batch.header());
     }
-    try {
-      stores.database.runInTransaction(new ChangeWriter(stores, catalog)::prepareMerge);
+    try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+      stores.database.runInTransaction(writer::prepareMerge);
     } catch (SynclineException e) {
       if (!Merger.isCausedByBatch(e)) {
         throw e;

@@ -3,7 +3,6 @@ package io.syncline.storage.merge;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
@@ -15,8 +14,6 @@ import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Joins a snapshot into a live replica. A snapshot's edited rows with their clocks are changes like
@@ -25,13 +22,9 @@ import java.util.List;
  * has.
  */
 final class SnapshotMerger {
-  private static final long MAX_GROUP_BYTES = 16 << 20;
-  private static final int HEAP_BYTES_PER_CELL = 80;
 
   private final MergeStores stores;
   private final MergeResult result = new MergeResult();
-  private List<RowState> group = new ArrayList<>();
-  private long groupBytes;
 
   SnapshotMerger(MergeStores stores) {
     this.stores = stores;
@@ -61,12 +54,13 @@ final class SnapshotMerger {
           "the snapshot has another definition of schemaVersion=%d; it belongs to another fleet"
               .formatted(version));
     }
-    ChangeWriter writer = new ChangeWriter(stores, catalog);
-    writer.prepareMerge();
-    for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
-      mergeTable(snapshot, table, catalog.getTable(table.getId()), writer);
+    try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+      writer.prepareMerge();
+      for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
+        mergeTable(snapshot, table, catalog.getTable(table.getId()), writer);
+      }
+      writer.flush();
     }
-    writer.flush();
     stores.applied.copyFrom(snapshot);
     stores.dropped.copyFrom(snapshot);
     stores.advanceClock(Merger.readMaxClock(snapshot));
@@ -81,34 +75,20 @@ final class SnapshotMerger {
           .forEachClock(
               snapshotTable,
               clock -> {
-                addChange(clock.isVisible() ? rows.loadValues(clock.key(), clock) : clock);
-                if (groupBytes > MAX_GROUP_BYTES) {
-                  writeGroup(table, writer);
-                }
+                TableChanges changes = new TableChanges(table);
+                changes.addChange(
+                    removeTimeZeroState(
+                        clock.isVisible() ? rows.loadValues(clock.key(), clock) : clock));
+                writer.writeReceivedRows(changes);
+                result.addChangedKeys(changes);
               });
     }
-    writeGroup(table, writer);
   }
 
   /** Keeps what edits wrote: time-zero state is the same on every replica. */
-  private void addChange(RowState row) {
-    List<Cell> cells = row.cells().stream().filter(cell -> cell.timestamp().clock() > 0).toList();
-    group.add(
-        row.withCells(cells)
-            .withInsertTime(Timestamp.ZERO.equals(row.insertTime()) ? null : row.insertTime()));
-    groupBytes +=
-        HEAP_BYTES_PER_CELL
-            + cells.stream()
-                .mapToLong(cell -> HEAP_BYTES_PER_CELL + cell.requireValue().getByteCount())
-                .sum();
-  }
-
-  private void writeGroup(Table table, ChangeWriter writer) {
-    TableChanges changes = TableChanges.fold(table, group);
-    writer.writeReceivedRows(
-        changes, changes.rows().isEmpty() ? key -> {} : result.createKeyRecorder(table.getName()));
-    group = new ArrayList<>();
-    groupBytes = 0;
+  private static RowState removeTimeZeroState(RowState row) {
+    return row.withCells(row.cells().stream().filter(cell -> cell.timestamp().clock() > 0).toList())
+        .withInsertTime(Timestamp.ZERO.equals(row.insertTime()) ? null : row.insertTime());
   }
 
   private void mergeQuarantines(Database snapshot) {

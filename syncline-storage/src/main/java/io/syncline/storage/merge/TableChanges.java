@@ -7,31 +7,32 @@ import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Changes to one table, sorted by key and folded.
+ * Changes to one table, in key order.
  *
- * @param rows the changes to live columns
+ * @param rows the changes to live columns, one per row
  * @param droppedRows the cells of dropped columns, unfolded so that every author's value is kept
  */
 record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows) {
-  /** Takes ownership of {@code changes}. Pure, so it can run on any thread. */
-  static TableChanges fold(Table table, List<RowState> changes) {
-    List<RowState> droppedRows = new ArrayList<>();
-    changes.replaceAll(change -> separateDroppedCells(table, change, droppedRows));
-    changes.removeIf(
-        change ->
-            change.cells().isEmpty() && change.insertTime() == null && change.deleteTime() == null);
-    RowState.sortAndFold(changes);
-    droppedRows.sort(Comparator.comparing(RowState::key));
-    return new TableChanges(table, changes, droppedRows);
+  TableChanges(Table table) {
+    this(table, new ArrayList<>(), new ArrayList<>());
   }
 
-  private static RowState separateDroppedCells(
-      Table table, RowState change, List<RowState> droppedRows) {
+  /** Folds in a change whose key is not less than the previous one's. */
+  void addChange(RowState change) {
+    RowState live = separateDroppedCells(change);
+    int lastIndex = rows.size() - 1;
+    if (lastIndex >= 0 && rows.get(lastIndex).key().equals(live.key())) {
+      rows.set(lastIndex, rows.get(lastIndex).join(live));
+    } else if (!live.cells().isEmpty() || live.insertTime() != null || live.deleteTime() != null) {
+      rows.add(live);
+    }
+  }
+
+  private RowState separateDroppedCells(RowState change) {
     if (table.isDropped()) {
       boolean isKeyOnlyInsert = change.cells().isEmpty() && change.isVisible();
       droppedRows.add(
@@ -43,7 +44,7 @@ record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows
     }
     boolean hasDroppedCell = false;
     for (Cell cell : change.cells()) {
-      hasDroppedCell |= isDropped(table, cell);
+      hasDroppedCell |= isDropped(cell);
     }
     if (!hasDroppedCell) {
       return change;
@@ -51,13 +52,13 @@ record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows
     List<Cell> liveCells = new ArrayList<>(change.cells().size());
     List<Cell> droppedCells = new ArrayList<>(1);
     for (Cell cell : change.cells()) {
-      (isDropped(table, cell) ? droppedCells : liveCells).add(cell);
+      (isDropped(cell) ? droppedCells : liveCells).add(cell);
     }
     droppedRows.add(change.withCells(droppedCells));
     return change.withCells(liveCells);
   }
 
-  private static boolean isDropped(Table table, Cell cell) {
+  private boolean isDropped(Cell cell) {
     Column column = table.findColumn(cell.columnId());
     if (column == null) {
       throw new MalformedDataException(

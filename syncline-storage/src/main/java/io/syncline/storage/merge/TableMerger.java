@@ -12,11 +12,10 @@ import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Joins changes into one table and its row clocks. Each call takes rows in ascending key order.
+ * Joins changes into one table and its row clocks. Keys must ascend.
  *
  * <p>A row is in one of three forms. Visible: the table holds the values and the clock only their
  * timestamps. Invisible: the clock holds the values that a later INSERT could reveal. Shadowed: a
@@ -27,13 +26,18 @@ final class TableMerger implements AutoCloseable {
   private final Database database;
   private final Table table;
   private final TableRows rows;
-  private final RowClocks rowClocks;
+  private final RowClocks.Cursor clocks;
+  private final boolean hadShadowedRows;
 
-  TableMerger(Database database, Table table, RowClocks rowClocks) {
-    this.rowClocks = rowClocks;
+  TableMerger(Database database, Table table, RowClocks.Cursor clocks) {
     this.database = database;
     this.table = table;
     this.rows = new TableRows(database, table);
+    this.clocks = clocks;
+    hadShadowedRows =
+        database.queryLong(
+                "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId())
+            != 0;
   }
 
   static void createTables(Database database) {
@@ -41,62 +45,47 @@ final class TableMerger implements AutoCloseable {
         "CREATE TABLE _syncline_shadowed(table_id INTEGER, row_key BLOB, PRIMARY KEY(table_id, row_key)) WITHOUT ROWID");
   }
 
-  /** Merges changes that the table does not show yet, and reports the rows that it writes. */
-  void mergeReceivedRows(
-      List<RowState> changes, UnsealedRows unsealedRows, Consumer<RowKey> changeListener) {
-    RowClocks.Cursor clocks = rowClocks.openCursor(table);
-    for (RowState change : changes) {
-      RowState clock = clocks.findClock(change.key());
-      RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
-      if (unsealedEdits != null) {
-        RowState merged = rows.loadValues(change.key(), clock).join(change);
-        database.execute(
-            "INSERT OR IGNORE INTO _syncline_shadowed VALUES (?, ?)",
-            table.getId(),
-            change.key().getBytes());
-        clocks.putClock(merged, true);
-        showRow(merged.join(unsealedEdits));
-      } else {
-        RowState merged =
-            clock == null ? mergeIntoUnedited(change) : mergeIntoEdited(clock, change);
-        clocks.putClock(merged, !merged.isVisible());
-      }
-      changeListener.accept(change.key());
+  boolean canContinueWith(Table nextTable, RowKey nextKey) {
+    return nextTable.getId() == table.getId() && clocks.isBefore(nextKey);
+  }
+
+  /** Merges a change that the table does not show yet. */
+  void mergeReceivedRow(RowState change, UnsealedRows unsealedRows) {
+    RowState clock = clocks.findClock(change.key());
+    RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
+    if (unsealedEdits != null) {
+      RowState merged = rows.loadValues(change.key(), clock).join(change);
+      database.execute(
+          "INSERT OR IGNORE INTO _syncline_shadowed VALUES (?, ?)",
+          table.getId(),
+          change.key().getBytes());
+      clocks.putClock(merged, true);
+      showRow(merged.join(unsealedEdits));
+    } else {
+      RowState merged = clock == null ? mergeIntoUnedited(change) : mergeIntoEdited(clock, change);
+      clocks.putClock(merged, !merged.isVisible());
     }
-    clocks.finish();
   }
 
   /** Records the site's own edits, which the table already shows, as they are sealed. */
-  void mergeSealedRows(List<RowState> changes) {
-    boolean hasShadowedRows =
-        database.queryLong(
-                "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId())
-            != 0;
-    RowClocks.Cursor clocks = rowClocks.openCursor(table);
-    for (RowState change : changes) {
-      RowState clock = clocks.findClock(change.key());
-      RowState merged = clock != null ? clock.join(change) : adoptIfUpdate(change);
-      clocks.putClock(merged, !merged.isVisible() || (hasShadowedRows && isShadowed(change.key())));
-    }
-    clocks.finish();
+  void mergeSealedRow(RowState change) {
+    RowState clock = clocks.findClock(change.key());
+    RowState merged = clock != null ? clock.join(change) : adoptIfUpdate(change);
+    clocks.putClock(merged, !merged.isVisible() || (hadShadowedRows && isShadowed(change.key())));
   }
 
-  /**
-   * Shows a shadowed row under its edits' current timestamps, and ends the form if none is left.
-   */
-  void refreshShadowedRow(RowKey key, UnsealedRows unsealedRows) {
-    RowClocks.Cursor clocks = rowClocks.openCursor(table);
+  /** Shows a shadowed row under its edits' current timestamps, and returns whether it has any. */
+  boolean refreshShadowedRow(RowKey key, UnsealedRows unsealedRows) {
     RowState clock = Objects.requireNonNull(clocks.findClock(key));
     RowState unsealedEdits = unsealedRows.findEdits(table, key);
     showRow(unsealedEdits != null ? clock.join(unsealedEdits) : clock);
     clocks.putClock(clock, unsealedEdits != null || !clock.isVisible());
+    return unsealedEdits != null;
+  }
+
+  /** Call after the last row. */
+  void finish() {
     clocks.finish();
-    if (unsealedEdits == null) {
-      database.execute(
-          "DELETE FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?",
-          table.getId(),
-          key.getBytes());
-    }
   }
 
   /** Without a clock, the row is either adopted or was never inserted; the write tells which. */

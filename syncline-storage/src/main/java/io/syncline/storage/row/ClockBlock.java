@@ -36,7 +36,7 @@ final class ClockBlock {
    * Returns the blocks that succeed this one after {@code replacements}, which are in key order.
    */
   List<ClockBlock> replaceClocks(Table table, List<Replacement> replacements) {
-    Writer writer = new Writer(firstKey);
+    Writer writer = new Writer(firstKey, MAX_BYTES);
     Reader reader = new Reader(this);
     ByteWriter record = new ByteWriter();
     for (Replacement replacement : replacements) {
@@ -52,6 +52,16 @@ final class ClockBlock {
     copyEntriesBefore(null, reader, writer);
     writer.endBlock();
     return writer.blocks;
+  }
+
+  /** Returns a block with the entries from {@code startKey} up to {@code limit}, exclusive. */
+  ClockBlock selectRange(RowKey startKey, @Nullable RowKey limit) {
+    Reader reader = new Reader(this);
+    reader.skipEntriesBefore(startKey);
+    Writer writer = new Writer(startKey, Integer.MAX_VALUE);
+    copyEntriesBefore(limit, reader, writer);
+    writer.endBlock();
+    return writer.blocks.get(0);
   }
 
   private static void copyEntriesBefore(@Nullable RowKey limit, Reader reader, Writer writer) {
@@ -82,10 +92,14 @@ final class ClockBlock {
 
     /** Skips the entries before {@code target} and returns its clock, or null if it has none. */
     @Nullable RowState seekClock(Table table, RowKey target) {
+      skipEntriesBefore(target);
+      return target.equals(key) ? readClock(table) : null;
+    }
+
+    private void skipEntriesBefore(RowKey target) {
       while (key != null && key.compareTo(target) < 0) {
         advance();
       }
-      return target.equals(key) ? readClock(table) : null;
     }
 
     private void advance() {
@@ -101,16 +115,18 @@ final class ClockBlock {
   private static final class Writer {
     private final List<ClockBlock> blocks = new ArrayList<>(2);
     private final ByteWriter output = new ByteWriter();
+    private final int maxBytes;
     private RowKey firstKey;
     private RowKey previousKey = RowKey.MINIMUM;
 
-    Writer(RowKey firstKey) {
+    Writer(RowKey firstKey, int maxBytes) {
+      this.maxBytes = maxBytes;
       this.firstKey = firstKey;
     }
 
     void appendEntry(RowKey key, byte[] record) {
       if (output.getSize() > 0
-          && output.getSize() + key.getBytes().length + record.length > MAX_BYTES) {
+          && output.getSize() + key.getBytes().length + record.length > maxBytes) {
         endBlock();
         firstKey = key;
       }

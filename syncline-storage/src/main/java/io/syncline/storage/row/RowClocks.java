@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowClocks {
   private static final int MIN_PARALLEL_ROW_COUNT = 1_000;
-  private static final int MAX_TASK_ROW_COUNT = 8_192;
+  private static final int MAX_TASK_ROW_COUNT = 2_048;
   private static final long MAX_PENDING_BYTES = 24 << 20;
   private static final int ESTIMATED_RECORD_BYTES = 32;
 
@@ -112,6 +112,7 @@ public final class RowClocks {
     private List<Replacement> replacements = new ArrayList<>();
     private ClockBlock.@Nullable Reader reader;
     private @Nullable RowKey nextBlockKey;
+    private RowKey lastKey = RowKey.MINIMUM;
     private int rowCount;
 
     private Cursor(Table table) {
@@ -120,17 +121,24 @@ public final class RowClocks {
 
     /** Returns the clock of {@code key}, or null if the row was never edited. Keys must ascend. */
     public @Nullable RowState findClock(RowKey key) {
-      if (reader == null || (nextBlockKey != null && key.compareTo(nextBlockKey) >= 0)) {
+      lastKey = key;
+      boolean isInBlock =
+          reader != null && (nextBlockKey == null || key.compareTo(nextBlockKey) < 0);
+      if (reader == null || !isInBlock || rowCount >= MAX_TASK_ROW_COUNT) {
+        ClockBlock block = isInBlock ? splitLastBlock(key) : loadBlock(key);
         if (rowCount >= MAX_TASK_ROW_COUNT) {
           finish();
         }
-        ClockBlock block = loadBlock(key);
         reader = new ClockBlock.Reader(block);
         replacements = new ArrayList<>();
         changes.add(new BlockChange(block, replacements));
         pendingBytes += block.bytes.length;
       }
       return reader.seekClock(table, key);
+    }
+
+    public boolean isBefore(RowKey key) {
+      return lastKey.compareTo(key) < 0;
     }
 
     /** Replaces the clock last looked up. Every lookup of a cursor that is finished needs one. */
@@ -167,6 +175,15 @@ public final class RowClocks {
       blockChanges.forEach(
           change -> blocks.addAll(change.block().replaceClocks(table, change.replacements())));
       return blocks;
+    }
+
+    /**
+     * Ends the current block before {@code key} and returns the rest, so its rows can be released.
+     */
+    private ClockBlock splitLastBlock(RowKey key) {
+      ClockBlock block = changes.remove(changes.size() - 1).block();
+      changes.add(new BlockChange(block.selectRange(block.firstKey, key), replacements));
+      return block.selectRange(key, null);
     }
 
     private ClockBlock loadBlock(RowKey key) {

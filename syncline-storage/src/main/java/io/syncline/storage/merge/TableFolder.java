@@ -1,0 +1,82 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.batch.Section;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Merges the sorted sections of one table into blocks of folded rows. Used by one thread at a time.
+ */
+final class TableFolder {
+  /** Small blocks die young, so the collector has little to copy. */
+  private static final int MAX_BLOCK_ROW_COUNT = 2_048;
+
+  private static final long MAX_BLOCK_BYTES = 4 << 20;
+  private static final int HEAP_BYTES_PER_CELL = 64;
+
+  private final Table table;
+  private final PriorityQueue<Head> heads;
+
+  private static final class Head implements Comparable<Head> {
+    final Iterator<RowState> remainingRows;
+    RowState row;
+    RowKey key;
+
+    Head(Iterator<RowState> rows) {
+      row = rows.next();
+      key = row.key();
+      remainingRows = rows.hasNext() ? rows : Collections.emptyIterator();
+    }
+
+    @Override
+    public int compareTo(Head other) {
+      return key.compareTo(other.key);
+    }
+  }
+
+  TableFolder(Table table, List<Section> sections) {
+    this.table = table;
+    heads =
+        new PriorityQueue<>(
+            sections.stream()
+                .map(Section::readRows)
+                .filter(Iterator::hasNext)
+                .map(Head::new)
+                .toList());
+  }
+
+  boolean hasRows() {
+    return !heads.isEmpty();
+  }
+
+  /** Returns the next rows in key order. All changes to one row are in one block. */
+  TableChanges foldNextBlock() {
+    TableChanges changes = new TableChanges(table);
+    RowKey previousKey = RowKey.MINIMUM;
+    long byteCount = 0;
+    for (int rowCount = 0; hasRows(); ) {
+      if (!heads.element().key.equals(previousKey)
+          && (rowCount++ >= MAX_BLOCK_ROW_COUNT || byteCount >= MAX_BLOCK_BYTES)) {
+        break;
+      }
+      Head head = heads.remove();
+      previousKey = head.key;
+      changes.addChange(head.row);
+      for (Cell cell : head.row.cells()) {
+        byteCount += HEAP_BYTES_PER_CELL + cell.requireValue().getByteCount();
+      }
+      if (head.remainingRows.hasNext()) {
+        head.row = head.remainingRows.next();
+        head.key = head.row.key();
+        heads.add(head);
+      }
+    }
+    return changes;
+  }
+}
