@@ -1,0 +1,84 @@
+package io.syncline.sim.checker;
+
+import io.syncline.core.SynclineException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The parameters that all recorders and the verifier share. A device's behaviour follows from its
+ * index. Depot 0 is headquarters.
+ */
+record CheckPlan(
+    long seed,
+    List<String> depotAddresses,
+    int deviceCount,
+    int loadSeconds,
+    int faultIntervalSeconds,
+    int drainTimeoutSeconds) {
+  static final int REVOKED_DEVICE = 5;
+  private static final int MIN_DEVICE_COUNT = REVOKED_DEVICE + 1;
+  private static final String FILE_NAME = "plan.json";
+
+  CheckPlan {
+    if (depotAddresses.size() < 3
+        || deviceCount < MIN_DEVICE_COUNT
+        || loadSeconds < 1
+        || faultIntervalSeconds < 1
+        || drainTimeoutSeconds < 1) {
+      throw new SynclineException(
+          "a check needs at least 3 depots, %d devices and positive durations; got %d depots and %d devices"
+              .formatted(MIN_DEVICE_COUNT, depotAddresses.size(), deviceCount));
+    }
+  }
+
+  static CheckPlan readPlan(Path planDirectory) throws IOException {
+    return EventLog.JSON.readValue(planDirectory.resolve(FILE_NAME).toFile(), CheckPlan.class);
+  }
+
+  void writePlan(Path planDirectory) throws IOException {
+    EventLog.JSON.writeValue(planDirectory.resolve(FILE_NAME).toFile(), this);
+  }
+
+  static String getDepotName(int depotIndex) {
+    return depotIndex == 0 ? "headquarters" : "depot-" + depotIndex;
+  }
+
+  static String getDeviceName(int deviceIndex) {
+    return "device-" + deviceIndex;
+  }
+
+  /** Whether the device runs {@code sync --watch}, and not one {@code sync} after another. */
+  static boolean usesWatch(int deviceIndex) {
+    return deviceIndex % 3 != 0;
+  }
+
+  /** Whether the device writes through the JDBC driver, and not a plain SQLite connection. */
+  static boolean usesDriver(int deviceIndex) {
+    return deviceIndex % 2 == 0;
+  }
+
+  static boolean hasClockFaults(int deviceIndex) {
+    return deviceIndex % 7 == 1;
+  }
+
+  /** Whether the device joins in the middle of the load. */
+  static boolean joinsLate(int deviceIndex) {
+    return deviceIndex % 25 == 4;
+  }
+
+  static Optional<Integer> findPinnedVersion(int deviceIndex) {
+    return deviceIndex % 5 == 2
+        ? Optional.of(1 + deviceIndex / 5 % (Workload.LAST_VERSION - 1))
+        : Optional.empty();
+  }
+
+  /** Whether {@code authors} contains every device that is never revoked. */
+  boolean containsAllAuthors(Set<Integer> authors) {
+    return IntStream.range(0, deviceCount)
+        .allMatch(index -> index == REVOKED_DEVICE || authors.contains(index));
+  }
+}

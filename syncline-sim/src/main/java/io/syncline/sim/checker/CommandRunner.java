@@ -1,0 +1,99 @@
+package io.syncline.sim.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.syncline.cli.process.SynclineLauncher;
+import io.syncline.core.SynclineException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs Syncline commands as child processes, with their output in one log file. Thread-safe. */
+final class CommandRunner implements AutoCloseable {
+  private final Path logFile;
+  private final List<Process> processes = new ArrayList<>();
+  private boolean isClosed;
+
+  CommandRunner(Path logFile) {
+    this.logFile = logFile;
+  }
+
+  Process startCommand(Duration clockOffset, Object... arguments) throws IOException {
+    return startProcess(createBuilder(clockOffset, arguments));
+  }
+
+  /** Returns the exit code. */
+  int runCommand(Object... arguments) throws IOException, InterruptedException {
+    return startCommand(Duration.ZERO, arguments).waitFor();
+  }
+
+  void requireSuccess(Object... arguments) throws IOException, InterruptedException {
+    int exitCode = runCommand(arguments);
+    if (exitCode != 0) {
+      throw new SynclineException(
+          "%s ended with exit code %d; see %s".formatted(List.of(arguments), exitCode, logFile));
+    }
+  }
+
+  JsonNode queryJson(Object... arguments) throws IOException, InterruptedException {
+    Process process =
+        startProcess(
+            createBuilder(Duration.ZERO, arguments).redirectOutput(ProcessBuilder.Redirect.PIPE));
+    JsonNode output = EventLog.JSON.readTree(process.getInputStream());
+    if (process.waitFor() != 0) {
+      throw new SynclineException("%s failed; see %s".formatted(List.of(arguments), logFile));
+    }
+    return output;
+  }
+
+  /** Sends {@code STOP} or {@code CONT}, for which Java has no API. */
+  static void sendSignal(Process process, String signalName)
+      throws IOException, InterruptedException {
+    if (process.isAlive()) {
+      new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + process.pid()).start().waitFor();
+    }
+  }
+
+  static void killProcess(Process process) {
+    process.destroyForcibly().onExit().join();
+  }
+
+  private ProcessBuilder createBuilder(Duration clockOffset, Object... arguments)
+      throws IOException {
+    List<String> words = Stream.of(arguments).map(Object::toString).toList();
+    List<String> options =
+        clockOffset.isZero() ? List.of() : List.of("-Dsyncline.clock.offset=" + clockOffset);
+    Files.writeString(
+        logFile,
+        "%s %s %s%n".formatted(Instant.now(), options, words),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+    ProcessBuilder.Redirect log = ProcessBuilder.Redirect.appendTo(logFile.toFile());
+    String profile = words.get(0).equals("serve") ? "serve" : "device";
+    return SynclineLauncher.createJavaProcessBuilder(
+            profile, options, "io.syncline.cli.Main", words)
+        .redirectOutput(log)
+        .redirectError(log);
+  }
+
+  private synchronized Process startProcess(ProcessBuilder builder) throws IOException {
+    if (isClosed) {
+      throw new IOException("the recorder has stopped");
+    }
+    processes.removeIf(process -> !process.isAlive());
+    Process process = builder.start();
+    processes.add(process);
+    return process;
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    processes.forEach(CommandRunner::killProcess);
+  }
+}

@@ -1,0 +1,146 @@
+package io.syncline.sim.checker;
+
+import io.syncline.sim.checker.Event.AuditStage;
+import io.syncline.sim.checker.Event.FaultKind;
+import io.syncline.sync.files.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Runs a depot, reads its tables and injects its faults. Headquarters also migrates and revokes.
+ */
+final class DepotDriver implements SiteDriver {
+  private static final int READ_INTERVAL_MILLIS = 500;
+  private static final int REVOCATION_VERSION = 3;
+
+  private final RecordedSite site;
+  private final boolean isHeadquarters;
+  private final SupervisedProcess server;
+  private final FaultSchedule faults;
+  private final Path backupFile;
+
+  /** Keeps an operator's command from running while the directory is being restored. */
+  private final Object directoryLock = new Object();
+
+  DepotDriver(RecordedSite site, int depotIndex, String listenHost) {
+    this.site = site;
+    isHeadquarters = depotIndex == 0;
+    String address = site.plan().depotAddresses().get(depotIndex);
+    String listenAddress = listenHost + address.substring(address.lastIndexOf(':'));
+    server =
+        new SupervisedProcess(
+            site, "serve", site.directory(), "--listen", listenAddress, "--advertise", address);
+    faults =
+        new FaultSchedule(
+            site,
+            List.of(
+                FaultKind.KILL,
+                isHeadquarters ? FaultKind.KILL : FaultKind.EMPTY,
+                FaultKind.RESTORE,
+                FaultKind.PAUSE),
+            depotIndex);
+    backupFile = site.directory().resolveSibling(site.name() + ".backup");
+  }
+
+  @Override
+  public void setUpSite() throws IOException, InterruptedException {
+    if (!isHeadquarters) {
+      site.joinFleet();
+    } else if (!Files.exists(site.directory())
+        || site.runner().runCommand("status", site.directory()) != 0) {
+      restoreSite(site.planDirectory().resolve(PlanCommand.HEADQUARTERS_BACKUP));
+    }
+    server.ensureRunning();
+  }
+
+  @Override
+  public List<Task> listTasks() {
+    return isHeadquarters ? List.of(this::runDepot, this::runOperator) : List.of(this::runDepot);
+  }
+
+  @Override
+  public void keepRunning() throws IOException {
+    server.ensureRunning();
+  }
+
+  private void runDepot() throws IOException, InterruptedException, SQLException {
+    site.timeline().waitUntil(0);
+    createBackup();
+    while (!site.checkConvergence()) {
+      Optional<FaultKind> fault = faults.pollFault();
+      if (fault.isPresent()) {
+        injectFault(fault.get());
+      }
+      server.ensureRunning();
+      Thread.sleep(READ_INTERVAL_MILLIS);
+    }
+    site.recordAudit(AuditStage.FINAL);
+  }
+
+  private void injectFault(FaultKind kind) throws IOException, InterruptedException {
+    if (kind == FaultKind.PAUSE) {
+      faults.pauseProcess(server.ensureRunning());
+      createBackup();
+      return;
+    }
+    server.killProcess();
+    site.recordFault(kind);
+    faults.waitForOutage();
+    if (kind == FaultKind.EMPTY) {
+      DurableFiles.deleteRecursively(site.directory());
+      site.joinFleet();
+    } else if (kind == FaultKind.RESTORE) {
+      restoreSite(backupFile);
+    }
+  }
+
+  private void createBackup() throws IOException, InterruptedException {
+    Files.deleteIfExists(backupFile);
+    site.runner().requireSuccess("backup", site.directory(), backupFile);
+  }
+
+  private void restoreSite(Path sourceFile) throws IOException, InterruptedException {
+    synchronized (directoryLock) {
+      DurableFiles.deleteRecursively(site.directory());
+      site.runner().requireSuccess("restore", site.directory(), sourceFile);
+    }
+  }
+
+  /** Publishes the migrations at even intervals. A restarted recorder repeats the commands. */
+  private void runOperator() throws IOException, InterruptedException {
+    Path migrationDirectory =
+        Files.createDirectories(site.directory().resolveSibling("migrations"));
+    for (int version = 2; version <= Workload.LAST_VERSION; version++) {
+      site.timeline().waitUntil((version - 1.0) / (Workload.LAST_VERSION + 1));
+      Files.writeString(
+          migrationDirectory.resolve("V" + version + "__step.sql"),
+          Workload.formatMigration(version));
+      runOperatorCommand(
+          FaultKind.MIGRATION, "migrate", site.directory(), migrationDirectory, "--yes");
+      if (version == REVOCATION_VERSION) {
+        runOperatorCommand(
+            FaultKind.REVOCATION,
+            "revoke",
+            site.directory(),
+            CheckPlan.getDeviceName(CheckPlan.REVOKED_DEVICE));
+      }
+    }
+  }
+
+  private void runOperatorCommand(FaultKind kind, Object... arguments)
+      throws IOException, InterruptedException {
+    while (true) {
+      synchronized (directoryLock) {
+        if (site.runner().runCommand(arguments) == 0) {
+          site.recordFault(kind);
+          return;
+        }
+      }
+      Thread.sleep(1000);
+    }
+  }
+}

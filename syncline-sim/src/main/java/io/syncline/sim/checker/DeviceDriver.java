@@ -1,0 +1,230 @@
+package io.syncline.sim.checker;
+
+import io.syncline.sim.checker.Event.Audit;
+import io.syncline.sim.checker.Event.AuditStage;
+import io.syncline.sim.checker.Event.FaultKind;
+import io.syncline.sim.checker.Event.Round;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** Runs a device: one thread commits transactions, and another syncs and injects faults. */
+final class DeviceDriver implements SiteDriver {
+  private static final int MAX_TRANSACTION_INTERVAL_MILLIS = 1000;
+  private static final int POLL_INTERVAL_MILLIS = 500;
+  private static final Duration FAST_CLOCK_OFFSET = Duration.ofHours(2);
+
+  private final RecordedSite site;
+  private final int deviceIndex;
+  private final TransactionWriter writer;
+  private final SupervisedProcess watcher;
+  private final FaultSchedule faults;
+  private final Random random;
+  private final CountDownLatch joinLatch = new CountDownLatch(1);
+  private final CountDownLatch lastCommitLatch = new CountDownLatch(1);
+  private long roundDurationMillis = 1000;
+
+  DeviceDriver(RecordedSite site, int deviceIndex) {
+    this.site = site;
+    this.deviceIndex = deviceIndex;
+    writer = new TransactionWriter(site, deviceIndex);
+    watcher = new SupervisedProcess(site, "sync", site.directory(), "--watch");
+    random = site.createRandom("rounds");
+    FaultKind firstKind =
+        CheckPlan.hasClockFaults(deviceIndex) && !isRevoked()
+            ? FaultKind.CLOCK_OFFSET
+            : FaultKind.KILL;
+    faults = new FaultSchedule(site, List.of(firstKind, FaultKind.PAUSE, FaultKind.KILL), 0);
+  }
+
+  @Override
+  public void setUpSite() throws IOException, InterruptedException {
+    if (!CheckPlan.joinsLate(deviceIndex)) {
+      site.joinFleet(
+          CheckPlan.findPinnedVersion(deviceIndex).stream()
+              .map(version -> "--pin=" + version)
+              .toArray(String[]::new));
+    }
+  }
+
+  @Override
+  public List<Task> listTasks() {
+    return List.of(this::runWriter, this::runSync);
+  }
+
+  /** A device that keeps syncing can push again what a destroyed depot had acknowledged. */
+  @Override
+  public void keepRunning() throws IOException {
+    if (!isRevoked()) {
+      watcher.ensureRunning();
+    }
+  }
+
+  private boolean isRevoked() {
+    return deviceIndex == CheckPlan.REVOKED_DEVICE;
+  }
+
+  private void runWriter() throws IOException, InterruptedException, SQLException {
+    Random intervals = site.createRandom("intervals");
+    joinLatch.await();
+    try {
+      while (!site.timeline().hasReached(1)) {
+        writer.commitTransaction(false);
+        Thread.sleep(intervals.nextInt(MAX_TRANSACTION_INTERVAL_MILLIS));
+      }
+      while (!writer.commitTransaction(true)) {
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    } finally {
+      lastCommitLatch.countDown();
+      writer.closeClient();
+    }
+  }
+
+  private void runSync() throws IOException, InterruptedException, SQLException {
+    site.timeline().waitUntil(0);
+    if (CheckPlan.joinsLate(deviceIndex)) {
+      site.timeline().waitUntil(0.5);
+      site.joinFleet();
+    }
+    joinLatch.countDown();
+    while (!site.timeline().hasReached(1)) {
+      Optional<FaultKind> fault = faults.pollFault();
+      if (fault.isPresent()) {
+        injectFault(fault.get());
+      }
+      continueSync();
+    }
+    lastCommitLatch.await();
+    drainSite();
+  }
+
+  private void drainSite() throws IOException, InterruptedException, SQLException {
+    if (isRevoked()) {
+      runRound(Duration.ZERO);
+      site.recordAudit(AuditStage.REVOKED);
+      return;
+    }
+    if (CheckPlan.findPinnedVersion(deviceIndex).isPresent()) {
+      releasePin();
+    } else {
+      while (!site.checkConvergence()) {
+        continueSync();
+      }
+    }
+    site.recordAudit(AuditStage.FINAL);
+  }
+
+  /** Audits the site once everything is applied or held, then allows it one round after unpin. */
+  private void releasePin() throws IOException, InterruptedException, SQLException {
+    watcher.killProcess();
+    while (!tryPinnedAudit()) {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    site.runner().requireSuccess("unpin", site.directory());
+    while (runRound(Duration.ZERO) != 0) {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private boolean tryPinnedAudit() throws IOException, InterruptedException, SQLException {
+    if (runRound(Duration.ZERO) != 0
+        || site.runner()
+                .queryJson("status", site.directory(), "--json")
+                .required("latest_schema_version")
+                .asInt()
+            < Workload.LAST_VERSION) {
+      return false;
+    }
+    RecordedSite.Quarantine quarantine = site.readQuarantine();
+    Audit audit = site.readAudit(AuditStage.PINNED, quarantine);
+    Set<Integer> finishedAuthors = new HashSet<>(quarantine.finishedAuthors());
+    finishedAuthors.addAll(audit.read().finishedAuthors());
+    if (!site.plan().containsAllAuthors(finishedAuthors)) {
+      return false;
+    }
+    site.log().appendEvent(audit);
+    return true;
+  }
+
+  /** While the machine's clock is wrong a watching device also runs rounds, to record refusals. */
+  private void continueSync() throws IOException, InterruptedException {
+    if (!usesWatch()
+        || site.timeline().measureClockOffsetMillis() > Transaction.MAX_CLOCK_SKEW_MILLIS) {
+      runRound(Duration.ZERO);
+      Thread.sleep(random.nextLong(3 * roundDurationMillis) % 5000);
+    }
+    if (usesWatch()) {
+      watcher.ensureRunning();
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /** The revoked device runs single rounds, whose exit codes show whether it was served. */
+  private boolean usesWatch() {
+    return CheckPlan.usesWatch(deviceIndex) && !isRevoked();
+  }
+
+  private int runRound(Duration clockOffset) throws IOException, InterruptedException {
+    long startMillis = site.timeline().getTimeMillis();
+    long initialOffsetMillis = site.timeline().measureClockOffsetMillis();
+    int exitCode = site.runner().startCommand(clockOffset, "sync", site.directory()).waitFor();
+    long machineOffsetMillis =
+        Math.min(initialOffsetMillis, site.timeline().measureClockOffsetMillis());
+    site.log()
+        .appendEvent(
+            new Round(startMillis, exitCode, clockOffset.toMillis() + machineOffsetMillis));
+    if (exitCode == 0) {
+      roundDurationMillis = Math.max(1, site.timeline().getTimeMillis() - startMillis);
+    }
+    return exitCode;
+  }
+
+  private void injectFault(FaultKind kind) throws IOException, InterruptedException, SQLException {
+    if (kind == FaultKind.CLOCK_OFFSET) {
+      runWithFastClock();
+      return;
+    }
+    Process process = usesWatch() ? watcher.ensureRunning() : startPartialRound();
+    if (kind == FaultKind.PAUSE) {
+      faults.pauseProcess(process);
+      if (!usesWatch()) {
+        process.waitFor();
+      }
+    } else if (process.isAlive()) {
+      watcher.killProcess();
+      CommandRunner.killProcess(process);
+      site.recordFault(kind);
+      faults.waitForOutage();
+    }
+  }
+
+  /** Starts a round and returns at a random point in its second half, which follows JVM start. */
+  private Process startPartialRound() throws IOException, InterruptedException {
+    Process process = site.runner().startCommand(Duration.ZERO, "sync", site.directory());
+    process.waitFor(
+        (long) (roundDurationMillis * random.nextDouble(0.5, 1)), TimeUnit.MILLISECONDS);
+    return process;
+  }
+
+  /** Writes with a fast clock, syncs until a depot answers, and stays offline for a while. */
+  private void runWithFastClock() throws IOException, InterruptedException, SQLException {
+    watcher.killProcess();
+    site.recordFault(FaultKind.CLOCK_OFFSET);
+    synchronized (writer) {
+      writer.commitWithClockOffset(FAST_CLOCK_OFFSET);
+      writer.commitWithClockOffset(FAST_CLOCK_OFFSET);
+      while (runRound(FAST_CLOCK_OFFSET) == HistoryVerifier.EXIT_UNREACHABLE) {
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    }
+    faults.waitForOutage();
+  }
+}

@@ -1,0 +1,93 @@
+package io.syncline.sim.checker;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One line of a site's record. Times are true times: they exclude any clock error of the site. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Read.class), @JsonSubTypes.Type(Event.Prepared.class),
+  @JsonSubTypes.Type(Event.Committed.class), @JsonSubTypes.Type(Event.Round.class),
+  @JsonSubTypes.Type(Event.Audit.class), @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Failure.class)
+})
+sealed interface Event {
+  /**
+   * What one SQL transaction saw.
+   *
+   * @param sequences by device index, the highest transaction number in the ledger
+   * @param ledgerRowCounts by device index, the number of ledger rows
+   * @param finishedAuthors the devices whose last transaction is visible
+   * @param sharedRows by key and column name, the values that are not NULL
+   */
+  record Read(
+      long timeMillis,
+      int schemaVersion,
+      List<Integer> sequences,
+      List<Integer> ledgerRowCounts,
+      Set<Integer> finishedAuthors,
+      Map<String, Map<String, String>> sharedRows)
+      implements Event {}
+
+  /**
+   * Precedes a commit. Without a {@link Committed} event, the site's next read gives the outcome.
+   */
+  record Prepared(
+      int sequence, Read read, List<Edit> edits, boolean lastTransaction, long clockOffsetMillis)
+      implements Event {}
+
+  /** The commit returned. */
+  record Committed(int sequence, long timeMillis) implements Event {}
+
+  /** A {@code sync} command ended. */
+  record Round(long timeMillis, int exitCode, long clockOffsetMillis) implements Event {}
+
+  /**
+   * A site's whole contents and quarantine, after the faults have stopped.
+   *
+   * @param privateRowChecksums by device index, the sum of the checksums of its private rows
+   * @param heldValues the values and ledger rows that the quarantine lists as held
+   */
+  record Audit(
+      AuditStage stage,
+      Read read,
+      List<Long> privateRowChecksums,
+      Set<String> heldValues,
+      Set<String> droppedValues)
+      implements Event {}
+
+  /** The recorder injected a fault, or an operator's command succeeded. */
+  record Fault(long timeMillis, FaultKind kind) implements Event {}
+
+  /** Something that no promise allows: a failed local write, a crash or a stall. */
+  record Failure(long timeMillis, String message) implements Event {}
+
+  /** A row-level edit of the table {@code item}. A DELETE has no columns. */
+  record Edit(Operation operation, String key, List<Integer> columnIds) {}
+
+  enum Operation {
+    INSERT,
+    UPDATE,
+    DELETE
+  }
+
+  enum AuditStage {
+    PINNED,
+    FINAL,
+    REVOKED
+  }
+
+  enum FaultKind {
+    RECORDER_START,
+    KILL,
+    PAUSE,
+    EMPTY,
+    RESTORE,
+    CLOCK_OFFSET,
+    MIGRATION,
+    REVOCATION
+  }
+}

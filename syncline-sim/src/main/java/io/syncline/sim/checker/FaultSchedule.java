@@ -1,0 +1,52 @@
+package io.syncline.sim.checker;
+
+import io.syncline.sim.checker.Event.FaultKind;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+
+/** A site's faults: the given kinds in rotation, at seeded intervals during the load phase. */
+final class FaultSchedule {
+  private final RecordedSite site;
+  private final List<FaultKind> kinds;
+  private final Random random;
+  private int kindIndex;
+  private long dueMillis;
+
+  FaultSchedule(RecordedSite site, List<FaultKind> kinds, int firstKindIndex) {
+    this.site = site;
+    this.kinds = kinds;
+    this.kindIndex = firstKindIndex;
+    random = site.createRandom("faults");
+  }
+
+  /** Returns the fault that is due. The next interval starts at the following call. */
+  Optional<FaultKind> pollFault() {
+    long nowMillis = site.timeline().getTimeMillis();
+    if (!site.timeline().isLoadRunning()) {
+      return Optional.empty();
+    }
+    if (dueMillis == 0) {
+      dueMillis =
+          nowMillis + (long) (site.plan().faultIntervalSeconds() * random.nextDouble(500, 1500));
+    }
+    if (nowMillis < dueMillis) {
+      return Optional.empty();
+    }
+    dueMillis = 0;
+    return Optional.of(kinds.get(kindIndex++ % kinds.size()));
+  }
+
+  /** Waits for the length of one outage: at most half of the fault interval. */
+  void waitForOutage() throws InterruptedException {
+    Thread.sleep(random.nextLong(site.plan().faultIntervalSeconds() * 500L));
+  }
+
+  void pauseProcess(Process process) throws IOException, InterruptedException {
+    CommandRunner.sendSignal(process, "STOP");
+    site.recordFault(FaultKind.PAUSE);
+    waitForOutage();
+    CommandRunner.sendSignal(process, "CONT");
+  }
+}

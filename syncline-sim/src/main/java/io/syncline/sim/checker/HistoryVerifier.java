@@ -1,0 +1,235 @@
+package io.syncline.sim.checker;
+
+import io.syncline.sim.checker.Event.Audit;
+import io.syncline.sim.checker.Event.AuditStage;
+import io.syncline.sim.checker.Event.Committed;
+import io.syncline.sim.checker.Event.Failure;
+import io.syncline.sim.checker.Event.Fault;
+import io.syncline.sim.checker.Event.FaultKind;
+import io.syncline.sim.checker.Event.Prepared;
+import io.syncline.sim.checker.Event.Read;
+import io.syncline.sim.checker.Event.Round;
+import io.syncline.sim.checker.Report.Rule;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the records of a run against the promises. It holds one site's reads at a time. */
+final class HistoryVerifier {
+  static final int EXIT_CLOCK_SKEW = 3;
+  static final int EXIT_UNREACHABLE = 4;
+  private static final int EXIT_ISOLATED = 5;
+  private static final int NO_DEVICE = -1;
+
+  private final CheckPlan plan;
+  private final Function<String, List<Event>> eventsBySite;
+  private final List<List<Transaction>> transactionsByAuthor = new ArrayList<>();
+  private final SharedRowModel model = new SharedRowModel();
+  private final Report report = new Report();
+  private @Nullable Audit referenceAudit;
+  private long lastCommitMillis;
+
+  private HistoryVerifier(CheckPlan plan, Function<String, List<Event>> eventsBySite) {
+    this.plan = plan;
+    this.eventsBySite = eventsBySite;
+  }
+
+  static Report verifyHistory(CheckPlan plan, Function<String, List<Event>> eventsBySite) {
+    HistoryVerifier verifier = new HistoryVerifier(plan, eventsBySite);
+    IntStream.range(0, plan.deviceCount()).forEach(verifier::loadTransactions);
+    IntStream.range(0, plan.depotAddresses().size())
+        .forEach(index -> verifier.checkSite(CheckPlan.getDepotName(index), NO_DEVICE));
+    IntStream.range(0, plan.deviceCount())
+        .forEach(index -> verifier.checkSite(CheckPlan.getDeviceName(index), index));
+    return verifier.report;
+  }
+
+  private void loadTransactions(int author) {
+    List<Event> events = eventsBySite.apply(CheckPlan.getDeviceName(author));
+    List<Transaction> transactions = Transaction.listCommitted(author, events);
+    transactionsByAuthor.add(transactions);
+    for (Transaction transaction : transactions) {
+      model.addTransaction(transaction);
+      report.addCount("transactions", 1);
+      report.addCount("edits", transaction.edits().size() + Workload.LEDGER_ROWS_PER_TRANSACTION);
+    }
+    for (Event event : events) {
+      if (event instanceof Committed committed) {
+        lastCommitMillis = Math.max(lastCommitMillis, committed.timeMillis());
+      }
+    }
+  }
+
+  private void checkSite(String siteName, int deviceIndex) {
+    SiteChecker checker = new SiteChecker(siteName, deviceIndex);
+    eventsBySite.apply(siteName).forEach(checker::checkEvent);
+    checker.checkAuditsExist();
+  }
+
+  /** Follows one site's record in order. */
+  private final class SiteChecker {
+    private final String siteName;
+    private final int deviceIndex;
+    private final Map<Integer, Read> firstReads = new HashMap<>();
+    private final Set<AuditStage> auditStages = new HashSet<>();
+    private int committedSequence;
+    private int lastExitCode;
+
+    SiteChecker(String siteName, int deviceIndex) {
+      this.siteName = siteName;
+      this.deviceIndex = deviceIndex;
+    }
+
+    void checkEvent(Event event) {
+      if (event instanceof Read read) {
+        checkRead(read);
+      } else if (event instanceof Prepared prepared) {
+        checkRead(prepared.read());
+      } else if (event instanceof Committed committed) {
+        committedSequence = committed.sequence();
+      } else if (event instanceof Round round) {
+        checkRound(round);
+      } else if (event instanceof Audit audit) {
+        checkAudit(audit);
+      } else if (event instanceof Fault fault) {
+        report.addCount("events " + fault.kind(), 1);
+        // A power loss, a restore or a snapshot can change whether an edit preceded a drop.
+        if (Set.of(FaultKind.RECORDER_START, FaultKind.EMPTY, FaultKind.RESTORE)
+            .contains(fault.kind())) {
+          firstReads.clear();
+        }
+      } else if (event instanceof Failure failure) {
+        addViolation(Rule.PROGRESS, failure.timeMillis(), failure.message());
+      }
+    }
+
+    void checkAuditsExist() {
+      AuditStage expectedStage =
+          deviceIndex == CheckPlan.REVOKED_DEVICE ? AuditStage.REVOKED : AuditStage.FINAL;
+      if (!auditStages.contains(expectedStage)) {
+        report.addViolation(
+            Rule.PROGRESS,
+            siteName,
+            "no %s audit within drainTimeoutSeconds=%d"
+                .formatted(expectedStage, plan.drainTimeoutSeconds()));
+      }
+    }
+
+    private void checkRead(Read read) {
+      report.addCount("reads", 1);
+      firstReads.putIfAbsent(read.schemaVersion(), read);
+      for (int author = 0; author < plan.deviceCount(); author++) {
+        int sequence = read.sequences().get(author);
+        int rowCount = read.ledgerRowCounts().get(author);
+        if (rowCount != sequence * Workload.LEDGER_ROWS_PER_TRANSACTION
+            || sequence > transactionsByAuthor.get(author).size()) {
+          addViolation(
+              Rule.TRANSACTION_ORDER,
+              read.timeMillis(),
+              "author %d has %d ledger rows up to transaction %d"
+                  .formatted(author, rowCount, sequence));
+        }
+      }
+      model
+          .findMismatches(read)
+          .forEach(mismatch -> addViolation(Rule.MERGE_RESULT, read.timeMillis(), mismatch));
+      if (read.finishedAuthors().stream()
+          .anyMatch(
+              author ->
+                  author != deviceIndex
+                      && (author == CheckPlan.REVOKED_DEVICE
+                          || deviceIndex == CheckPlan.REVOKED_DEVICE))) {
+        addViolation(
+            Rule.REVOCATION,
+            read.timeMillis(),
+            "a last transaction was exchanged with the revoked device");
+      }
+      if (deviceIndex != NO_DEVICE) {
+        checkDeviceRead(read);
+      }
+    }
+
+    private void checkDeviceRead(Read read) {
+      int sequence = read.sequences().get(deviceIndex);
+      if (sequence < committedSequence) {
+        addViolation(
+            Rule.READ_YOUR_WRITES,
+            read.timeMillis(),
+            "committed transaction %d, but reads %d".formatted(committedSequence, sequence));
+      }
+      int pinnedVersion = CheckPlan.findPinnedVersion(deviceIndex).orElse(Workload.LAST_VERSION);
+      if (read.schemaVersion() > pinnedVersion && !auditStages.contains(AuditStage.PINNED)) {
+        addViolation(
+            Rule.PIN,
+            read.timeMillis(),
+            "schemaVersion=%d exceeds pinnedVersion=%d"
+                .formatted(read.schemaVersion(), pinnedVersion));
+      }
+    }
+
+    private void checkRound(Round round) {
+      lastExitCode = round.exitCode();
+      report.addCount("rounds with exit code " + lastExitCode, 1);
+      if (round.clockOffsetMillis() > Transaction.MAX_CLOCK_SKEW_MILLIS && wasServed()) {
+        addViolation(
+            Rule.CLOCK_REFUSAL,
+            round.timeMillis(),
+            "synced with clockOffsetMillis=" + round.clockOffsetMillis());
+      }
+    }
+
+    private boolean wasServed() {
+      return lastExitCode == 0 || lastExitCode == EXIT_ISOLATED;
+    }
+
+    private void checkAudit(Audit audit) {
+      report.addCount("audits " + audit.stage(), 1);
+      checkRead(audit.read());
+      auditStages.add(audit.stage());
+      if (audit.stage() == AuditStage.REVOKED) {
+        if (wasServed()) {
+          addViolation(Rule.REVOCATION, audit.read().timeMillis(), "the last round was served");
+        }
+        return;
+      }
+      EditAccounting accounting = new EditAccounting(siteName, audit, firstReads, report);
+      IntStream.range(0, plan.deviceCount())
+          .forEach(author -> accounting.checkAuthor(author, transactionsByAuthor.get(author)));
+      if (audit.stage() == AuditStage.FINAL) {
+        checkFinalAudit(audit);
+      }
+    }
+
+    private void checkFinalAudit(Audit audit) {
+      Read read = audit.read();
+      report.raiseMaximum(
+          "milliseconds from last commit to last audit", read.timeMillis() - lastCommitMillis);
+      if (referenceAudit == null) {
+        referenceAudit = audit;
+      }
+      Read expected = referenceAudit.read();
+      if (read.schemaVersion() != Workload.LAST_VERSION
+          || !read.sequences().equals(expected.sequences())
+          || !read.sharedRows().equals(expected.sharedRows())
+          || !audit.privateRowChecksums().equals(referenceAudit.privateRowChecksums())) {
+        addViolation(
+            Rule.EQUAL_CONTENTS,
+            read.timeMillis(),
+            "differs from the first final audit: schemaVersion=%d, sequences=%s, expected %s"
+                .formatted(read.schemaVersion(), read.sequences(), expected.sequences()));
+      }
+    }
+
+    private void addViolation(Rule rule, long timeMillis, String message) {
+      report.addViolation(
+          rule, siteName, "at " + Instant.ofEpochMilli(timeMillis) + ": " + message);
+    }
+  }
+}

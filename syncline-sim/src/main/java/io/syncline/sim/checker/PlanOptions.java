@@ -1,0 +1,39 @@
+package io.syncline.sim.checker;
+
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options that define a run, apart from its addresses. */
+final class PlanOptions {
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Selects edits and fault times. Default: 1.")
+  long seed = 1;
+
+  @Option(names = "--devices", paramLabel = "N", description = "At least 6. Default: 6.")
+  int deviceCount = 6;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "The duration of load and faults. Default: 60.")
+  int loadSeconds = 60;
+
+  @Option(
+      names = "--fault-interval",
+      paramLabel = "SECONDS",
+      description = "The mean time between one site's faults. Default: 10.")
+  int faultIntervalSeconds = 10;
+
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "SECONDS",
+      description = "The time to converge after the faults stop. Default: 120.")
+  int drainTimeoutSeconds = 120;
+
+  CheckPlan createPlan(List<String> depotAddresses) {
+    return new CheckPlan(
+        seed, depotAddresses, deviceCount, loadSeconds, faultIntervalSeconds, drainTimeoutSeconds);
+  }
+}

@@ -1,0 +1,68 @@
+package io.syncline.sim.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The verifier's counts and violations. */
+final class Report {
+  private static final int MAX_EXAMPLES_PER_RULE = 5;
+
+  /** What a violation breaks, with the promises of {@code docs/guarantees.md}. */
+  enum Rule {
+    EDIT_ACCOUNTING("P1, P3"),
+    EQUAL_CONTENTS("P2"),
+    MERGE_RESULT("P2, P3, P5, P6"),
+    READ_YOUR_WRITES("P1, P4"),
+    CLOCK_REFUSAL("P5"),
+    TRANSACTION_ORDER("P6"),
+    PROGRESS("P7"),
+    REVOCATION("P8"),
+    PIN("P3");
+
+    private final String promises;
+
+    Rule(String promises) {
+      this.promises = promises;
+    }
+  }
+
+  private final Map<String, Long> counts = new TreeMap<>();
+  private final Map<Rule, List<String>> violations = new TreeMap<>();
+
+  void addCount(String name, long amount) {
+    counts.merge(name, amount, Long::sum);
+  }
+
+  void raiseMaximum(String name, long value) {
+    counts.merge(name, value, Math::max);
+  }
+
+  long getCount(String name) {
+    return counts.getOrDefault(name, 0L);
+  }
+
+  void addViolation(Rule rule, String siteName, String message) {
+    addCount("violations", 1);
+    List<String> examples = violations.computeIfAbsent(rule, key -> new ArrayList<>());
+    if (examples.size() < MAX_EXAMPLES_PER_RULE) {
+      examples.add(siteName + ": " + message);
+    }
+  }
+
+  Set<Rule> getViolatedRules() {
+    return violations.keySet();
+  }
+
+  String formatReport() {
+    StringBuilder text = new StringBuilder();
+    counts.forEach((name, count) -> text.append("%-44s %,12d%n".formatted(name, count)));
+    violations.forEach(
+        (rule, examples) ->
+            examples.forEach(
+                example -> text.append("%s (%s) %s%n".formatted(rule, rule.promises, example))));
+    return text.append(violations.isEmpty() ? "PASSED" : "FAILED").toString();
+  }
+}

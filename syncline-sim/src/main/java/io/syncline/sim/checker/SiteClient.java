@@ -1,0 +1,120 @@
+package io.syncline.sim.checker;
+
+import io.syncline.sim.checker.Event.Read;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** An application's SQL connection to one site. Not thread-safe. */
+final class SiteClient implements AutoCloseable {
+  private static final int SQLITE_BUSY = 5;
+  private static final int SQLITE_PROTOCOL = 15;
+
+  private final Connection connection;
+  private final int deviceCount;
+
+  SiteClient(Path siteDirectory, boolean usesDriver, int deviceCount) throws SQLException {
+    this.deviceCount = deviceCount;
+    connection =
+        DriverManager.getConnection(
+            usesDriver
+                ? "jdbc:syncline:" + siteDirectory
+                : "jdbc:sqlite:" + siteDirectory.resolve("data.db") + "?synchronous=FULL");
+  }
+
+  /** Whether another process held a lock for too long, which a paused process does. */
+  static boolean isLockTimeout(SQLException exception) {
+    int primaryCode = exception.getErrorCode() & 0xff;
+    return primaryCode == SQLITE_BUSY || primaryCode == SQLITE_PROTOCOL;
+  }
+
+  void executeSql(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Reads inside the caller's transaction. */
+  Read readState(Timeline timeline) throws SQLException {
+    List<Integer> sequences = new ArrayList<>(Collections.nCopies(deviceCount, 0));
+    List<Integer> ledgerRowCounts = new ArrayList<>(sequences);
+    Set<Integer> finishedAuthors = new TreeSet<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT author, max(sequence), count(*), max(is_last) FROM ledger GROUP BY author")) {
+      while (rows.next()) {
+        sequences.set(rows.getInt(1), rows.getInt(2));
+        ledgerRowCounts.set(rows.getInt(1), rows.getInt(3));
+        if (rows.getBoolean(4)) {
+          finishedAuthors.add(rows.getInt(1));
+        }
+      }
+    }
+    return new Read(
+        timeline.getTimeMillis(),
+        readSchemaVersion(),
+        sequences,
+        ledgerRowCounts,
+        finishedAuthors,
+        readRows("id >= 'shared'"));
+  }
+
+  List<Long> computePrivateRowChecksums() throws SQLException {
+    List<Long> checksums = new ArrayList<>(Collections.nCopies(deviceCount, 0L));
+    readRows("id < 'shared'")
+        .forEach(
+            (key, values) -> {
+              int author = Workload.parseAuthor(key);
+              checksums.set(
+                  author, checksums.get(author) + Workload.computeRowChecksum(key, values));
+            });
+    return checksums;
+  }
+
+  private int readSchemaVersion() throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT substr(name, 2) FROM pragma_table_info('version_marker') WHERE cid = 1")) {
+      rows.next();
+      return rows.getInt(1);
+    }
+  }
+
+  private Map<String, Map<String, String>> readRows(String condition) throws SQLException {
+    Map<String, Map<String, String>> result = new TreeMap<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT * FROM item WHERE " + condition)) {
+      while (rows.next()) {
+        Map<String, String> values = new TreeMap<>();
+        for (int column = 2; column <= rows.getMetaData().getColumnCount(); column++) {
+          Object value = rows.getObject(column);
+          if (value != null) {
+            values.put(
+                rows.getMetaData().getColumnName(column),
+                value instanceof String text ? text : "not text");
+          }
+        }
+        result.put(rows.getString(1), values);
+      }
+    }
+    return result;
+  }
+
+  /** Rolls back an open transaction. */
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

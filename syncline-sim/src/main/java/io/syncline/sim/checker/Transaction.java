@@ -1,0 +1,89 @@
+package io.syncline.sim.checker;
+
+import io.syncline.sim.checker.Event.Committed;
+import io.syncline.sim.checker.Event.Edit;
+import io.syncline.sim.checker.Event.Prepared;
+import io.syncline.sim.checker.Event.Round;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A committed transaction, with what the promises say about its timestamps.
+ *
+ * @param seenSequences by device index, the last transaction that its author had merged
+ * @param earliestMillis a lower bound of its timestamps, in true time
+ * @param latestMillis an upper bound of its timestamps, in true time
+ */
+record Transaction(
+    int author,
+    int sequence,
+    List<Integer> seenSequences,
+    List<Edit> edits,
+    long earliestMillis,
+    long latestMillis) {
+  static final long MAX_CLOCK_SKEW_MILLIS = 300_000;
+
+  /** Covers the difference between machines' clocks and the error of a measured clock offset. */
+  private static final long CLOCK_TOLERANCE_MILLIS = 500;
+
+  /** Whether the merge rules require this transaction's timestamps to be below the other's. */
+  boolean precedes(Transaction other) {
+    return other.seenSequences.get(author) >= sequence
+        || latestMillis + CLOCK_TOLERANCE_MILLIS < other.earliestMillis;
+  }
+
+  /**
+   * Returns a device's committed transactions in order. An attempt that was rolled back is replaced
+   * by the next attempt, which has the same sequence.
+   */
+  static List<Transaction> listCommitted(int author, List<Event> events) {
+    NavigableMap<Integer, Prepared> attempts = new TreeMap<>();
+    Map<Integer, Long> commitTimes = new HashMap<>();
+    int lastSkewedSequence = 0;
+    int firstUnrefusedSequence = Integer.MAX_VALUE;
+    int firstUnboundedSequence = Integer.MAX_VALUE;
+    boolean isRefused = false;
+    for (Event event : events) {
+      if (event instanceof Prepared prepared) {
+        attempts.put(prepared.sequence(), prepared);
+        if (prepared.clockOffsetMillis() > MAX_CLOCK_SKEW_MILLIS) {
+          lastSkewedSequence = prepared.sequence();
+          firstUnrefusedSequence =
+              isRefused ? Integer.MAX_VALUE : Math.min(firstUnrefusedSequence, prepared.sequence());
+        } else {
+          firstUnboundedSequence = Math.min(firstUnboundedSequence, firstUnrefusedSequence);
+          isRefused = false;
+        }
+      } else if (event instanceof Committed committed) {
+        commitTimes.put(committed.sequence(), committed.timeMillis());
+      } else if (event instanceof Round round
+          && round.exitCode() == HistoryVerifier.EXIT_CLOCK_SKEW
+          && round.clockOffsetMillis() > MAX_CLOCK_SKEW_MILLIS) {
+        firstUnrefusedSequence = Integer.MAX_VALUE;
+        isRefused = true;
+      }
+    }
+    // Restamping may move any unsealed edit back, so a device that had a fast clock has no lower
+    // bounds. An error that no depot measured leaves the later edits without upper bounds.
+    List<Transaction> transactions = new ArrayList<>();
+    long unboundedMillis = Long.MAX_VALUE / 2;
+    for (Prepared prepared : attempts.values()) {
+      int sequence = prepared.sequence();
+      transactions.add(
+          new Transaction(
+              author,
+              sequence,
+              prepared.read().sequences(),
+              prepared.edits(),
+              lastSkewedSequence > 0 ? 0 : prepared.read().timeMillis(),
+              sequence >= firstUnboundedSequence
+                  ? unboundedMillis
+                  : commitTimes.getOrDefault(sequence, unboundedMillis)));
+    }
+    return transactions;
+  }
+}
