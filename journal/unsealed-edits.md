@@ -23,6 +23,10 @@ pruned. The first draft treated a predecessor as applied if its *sequence* was b
 which would switch off ordering for thousands of batches of a site restored from an old backup. The
 header now carries the predecessor's *clock*; a fork's new batches have new clocks, so they stay ordered.
 
+That was still wrong. Simulator seed 103035 (1 of 40,000) pruned a clone's branch, and the per-site
+watermark then vouched for an older batch of the *other* branch that had not arrived. No watermark can
+describe a tree, so pruning now keeps 4 bytes of each hash.
+
 ## Snapshot catch-up is a merge
 
 Replacing `data.db` would have to carry over unsent edits and local tables while applications hold the

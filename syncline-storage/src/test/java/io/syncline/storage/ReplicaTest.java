@@ -158,6 +158,20 @@ class ReplicaTest {
   }
 
   @Test
+  void holdsBatchWhoseMissingPredecessorIsOlderThanPrunedEntries() {
+    Batch missing = fleet.commit(first, "UPDATE job SET state = 'missing'");
+    Batch skipped = fleet.commit(first, "UPDATE job SET note = 'skipped'");
+    second.skipPredecessor(first.getSiteId(), skipped.hash());
+    merge(second, fleet.commit(first, "INSERT INTO job(id) VALUES (2)"));
+    second.pruneHistory(fleet.getEpochMillis() + 1);
+
+    assertThat(merge(second, skipped).getHeldEditCount()).isEqualTo(1);
+    assertThat(second.getQuarantine().listMissingPredecessors())
+        .extracting(Quarantine.MissingPredecessor::hash)
+        .containsExactly(missing.hash());
+  }
+
+  @Test
   void listsAndPurgesDroppedValues() {
     Batch late = fleet.commit(first, "UPDATE job SET state = 'done', note = 'late'");
     fleet.publishMigration("ALTER TABLE job DROP COLUMN note");

@@ -5,15 +5,26 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.sqlite.Database;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Records which batches were applied, to skip duplicates and to apply each chain in order. Batches
- * are identified by hash because a restored site forks its chain. Old entries are pruned: applying
- * a batch again is harmless, and a predecessor no later than a pruned entry counts as applied.
+ * are identified by hash because a restored site forks its chain.
+ *
+ * <p>Old entries shrink to 4-byte fingerprints, packed by site and period. Those only prove a
+ * predecessor: a false match must not discard a batch, and applying one again is harmless.
  */
 public final class AppliedBatches {
+  /** A period is the clock without these low bits: about 70 minutes. */
+  private static final int PERIOD_BITS = Timestamp.COUNTER_BITS + 22;
+
   private final Database database;
 
   public AppliedBatches(Database database) {
@@ -25,7 +36,8 @@ public final class AppliedBatches {
         """
         CREATE TABLE _syncline_applied(site_id INTEGER, max_clock INTEGER, hash BLOB,
           PRIMARY KEY(site_id, max_clock, hash)) WITHOUT ROWID;
-        CREATE TABLE _syncline_pruned(site_id INTEGER PRIMARY KEY, max_clock INTEGER NOT NULL);
+        CREATE TABLE _syncline_pruned(site_id INTEGER, period INTEGER, fingerprints BLOB NOT NULL,
+          PRIMARY KEY(site_id, period)) WITHOUT ROWID;
         CREATE TABLE _syncline_skipped(site_id INTEGER, hash BLOB, PRIMARY KEY(site_id, hash)) WITHOUT ROWID;
         CREATE TABLE _syncline_vector(stream_id INTEGER PRIMARY KEY, end_offset INTEGER NOT NULL)""");
   }
@@ -44,14 +56,12 @@ public final class AppliedBatches {
   public boolean isPredecessorApplied(BatchHeader header) {
     return header.sequence() == 1
         || contains(header.siteId(), header.predecessorClock(), header.predecessor())
+        || readFingerprints(header.siteId(), header.predecessorClock() >> PERIOD_BITS)
+            .contains((int) header.predecessor().low())
         || database.queryLong(
-                """
-                SELECT EXISTS (SELECT 1 FROM _syncline_skipped WHERE site_id = ?1 AND hash = ?2)
-                  OR (EXISTS (SELECT 1 FROM _syncline_pruned WHERE site_id = ?1 AND max_clock >= ?3)
-                    AND NOT EXISTS (SELECT 1 FROM _syncline_held WHERE hash = ?2))""",
+                "SELECT 1 FROM _syncline_skipped WHERE site_id = ? AND hash = ?",
                 header.siteId(),
-                header.predecessor(),
-                header.predecessorClock())
+                header.predecessor())
             != 0;
   }
 
@@ -69,12 +79,22 @@ public final class AppliedBatches {
         > 0;
   }
 
-  /** Forgets the batches whose edits were all made before {@code beforeMillis}. */
+  /** Shrinks the entries of batches whose edits were all made before {@code beforeMillis}. */
   public void pruneEntries(long beforeMillis) {
     long clock = Timestamp.toClock(beforeMillis);
     database.forEachRow(
-        "SELECT site_id, max(max_clock) FROM _syncline_applied WHERE max_clock < ? GROUP BY site_id",
-        row -> recordPruned(row.getInt(0), row.getLong(1)),
+        "SELECT DISTINCT site_id, max_clock >> ? FROM _syncline_applied WHERE max_clock < ?",
+        row ->
+            addFingerprints(
+                row.getInt(0),
+                row.getLong(1),
+                database.queryList(
+                    "SELECT hash FROM _syncline_applied WHERE site_id = ? AND max_clock >= ? AND max_clock < ?",
+                    entry -> (int) entry.getHash(0).low(),
+                    row.getInt(0),
+                    row.getLong(1) << PERIOD_BITS,
+                    Math.min(clock, (row.getLong(1) + 1) << PERIOD_BITS))),
+        PERIOD_BITS,
         clock);
     database.execute("DELETE FROM _syncline_applied WHERE max_clock < ?", clock);
   }
@@ -113,19 +133,41 @@ public final class AppliedBatches {
                 row.getLong(1),
                 row.getBytes(2)));
     source.forEachRow(
-        "SELECT site_id, max_clock FROM _syncline_pruned",
-        row -> recordPruned(row.getInt(0), row.getLong(1)));
+        "SELECT site_id, period, fingerprints FROM _syncline_pruned",
+        row -> addFingerprints(row.getInt(0), row.getLong(1), decodeFingerprints(row.getBytes(2))));
     source.forEachRow(
         "SELECT site_id, hash FROM _syncline_skipped",
         row -> recordSkipped(row.getInt(0), row.getHash(1)));
     advanceVector(new AppliedBatches(source).getVector());
   }
 
-  private void recordPruned(int siteId, long maxClock) {
+  private void addFingerprints(int siteId, long period, Collection<Integer> fingerprints) {
+    Set<Integer> union = new TreeSet<>(fingerprints);
+    union.addAll(readFingerprints(siteId, period));
+    ByteBuffer encoded = ByteBuffer.allocate(union.size() * Integer.BYTES);
+    union.forEach(encoded::putInt);
     database.execute(
-        "INSERT INTO _syncline_pruned VALUES (?1, ?2) ON CONFLICT DO UPDATE SET max_clock = max(max_clock, ?2)",
+        "INSERT OR REPLACE INTO _syncline_pruned VALUES (?, ?, ?)",
         siteId,
-        maxClock);
+        period,
+        encoded.array());
+  }
+
+  private List<Integer> readFingerprints(int siteId, long period) {
+    return database
+        .queryFirst(
+            "SELECT fingerprints FROM _syncline_pruned WHERE site_id = ? AND period = ?",
+            row -> decodeFingerprints(row.getBytes(0)),
+            siteId,
+            period)
+        .orElse(List.of());
+  }
+
+  private static List<Integer> decodeFingerprints(byte[] encoded) {
+    ByteBuffer buffer = ByteBuffer.wrap(encoded);
+    return IntStream.range(0, encoded.length / Integer.BYTES)
+        .mapToObj(index -> buffer.getInt(index * Integer.BYTES))
+        .toList();
   }
 
   private boolean contains(int siteId, long maxClock, Hash hash) {
