@@ -54,4 +54,4 @@ crashes a proposer just after it has stored a decision.
 |---|---|
 | Planted: headquarters' vote always counts | 4 of 100 |
 | Planted: the proposer ignores an accepted entry | 61 of 100 |
-| As shipped | 0 of 100 |
+| As shipped | 0 of 1,000 |
