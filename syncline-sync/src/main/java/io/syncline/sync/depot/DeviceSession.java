@@ -11,6 +11,7 @@ import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.RangeSender;
+import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A depot's side of a device's connection: it sends the backlog, and takes pushes and reports. */
 final class DeviceSession implements Link.Listener {
+  /** What the ranges queued for all devices may take, as long as the stored records are smaller. */
+  private static final int MAX_TOTAL_RANGE_BYTES = 32 << 20;
+
   private final Depot depot;
   private final NodeServices services;
   private final Link link;
@@ -67,8 +71,7 @@ final class DeviceSession implements Link.Listener {
           sendWelcome(welcome, plan, deviceVector);
           if (!plan.isSnapshotNeeded()) {
             isWatching = hello.getMode() == Hello.Mode.WATCH;
-            rangeSender.setRangeByteCount(
-                RangeCodec.choosePieceBytes(plan.backlogByteCount(), services.getSettings()));
+            rangeSender.setRangeByteCount(() -> chooseRangeBytes(plan));
             rangeSender.sendIntervals(backlog);
             forwardAdvances(heads.listMissing(services.getLog().getHeads()));
           }
@@ -111,6 +114,15 @@ final class DeviceSession implements Link.Listener {
   public void onClose(@Nullable RuntimeException failure) {
     depot.removeDevice(this);
     depot.logSessionEnd(link, failure);
+  }
+
+  private int chooseRangeBytes(PullPlan plan) {
+    SyncSettings settings = services.getSettings();
+    int byteCount =
+        isInRound
+            ? RangeCodec.choosePieceBytes(plan.backlogByteCount(), settings)
+            : settings.maxRangeBytes();
+    return Math.min(byteCount, MAX_TOTAL_RANGE_BYTES / Math.max(1, depot.countDevices()));
   }
 
   /** A snapshot shortens the backlog only if {@code data.db} has most of it. */

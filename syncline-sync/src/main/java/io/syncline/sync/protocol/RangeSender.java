@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /**
  * Sends intervals of the log over one link: the site's own streams first, then the oldest ranges.
@@ -24,10 +25,10 @@ public final class RangeSender {
   private final Link link;
   private final LogService log;
   private final int siteId;
-  private final int stepByteCount;
+
   private final Map<Long, Interval> unsentIntervals = new TreeMap<>();
   private final Listener listener;
-  private int rangeByteCount;
+  private IntSupplier rangeByteCount;
   private boolean isReading;
   private boolean isBehind;
 
@@ -42,12 +43,11 @@ public final class RangeSender {
     this.listener = listener;
     log = services.getLog();
     siteId = services.getSiteId();
-    stepByteCount = services.getSettings().maxRangeBytes();
-    rangeByteCount = stepByteCount;
+    rangeByteCount = services.getSettings()::maxRangeBytes;
   }
 
-  /** Sets the size up to which stored records are joined into one range. */
-  public void setRangeByteCount(int byteCount) {
+  /** Sets the size of a step, up to which stored records are joined. It is read for each step. */
+  public void setRangeByteCount(IntSupplier byteCount) {
     rangeByteCount = byteCount;
   }
 
@@ -77,7 +77,7 @@ public final class RangeSender {
   public void resumeSending() {
     if (!isReading && !unsentIntervals.isEmpty() && link.isWritable()) {
       isReading = true;
-      Step step = new Step(new ArrayList<>(unsentIntervals.values()), rangeByteCount);
+      Step step = new Step(new ArrayList<>(unsentIntervals.values()), rangeByteCount.getAsInt());
       link.continueWith(
           isBehind ? log.readBacklog(step::readRanges) : log.read(step::readRanges),
           this::sendStep);
@@ -93,7 +93,7 @@ public final class RangeSender {
       link.send(
           Message.newBuilder().setUnavailable(VectorCodec.encodeOffsets(step.unavailableFloors)));
     }
-    isBehind = !isDrained() && step.byteCount >= stepByteCount / 2;
+    isBehind = !isDrained() && step.isFull();
     listener.onStep(step.unavailableFloors.keySet());
     resumeSending();
   }
@@ -131,10 +131,14 @@ public final class RangeSender {
       return this;
     }
 
+    boolean isFull() {
+      return byteCount >= maxRangeByteCount / 2;
+    }
+
     private void readInterval(StreamLog streamLog, Interval interval) {
       long streamId = interval.streamId();
       long offset = interval.startOffset();
-      while (offset < interval.endOffset() && byteCount < stepByteCount / 2) {
+      while (offset < interval.endOffset() && !isFull()) {
         Optional<Range> range =
             streamLog.getReader().readRange(interval.skipTo(offset), maxRangeByteCount);
         if (range.isEmpty()) {
