@@ -2,6 +2,7 @@ package io.syncline.sync.site;
 
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.protocol.ClockProbe;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 final class SnapshotFetcher {
   private static final int MAX_REPORTED_FAILURE_COUNT = 5;
 
+  private final Environment environment;
   private final ControlService service;
   private final ControlStore store;
   private final Path target;
@@ -32,6 +34,7 @@ final class SnapshotFetcher {
 
   SnapshotFetcher(
       Environment environment, ControlStore store, Path target, TransferProgress progress) {
+    this.environment = environment;
     this.service = new ControlService(environment, store);
     this.store = store;
     this.target = target;
@@ -50,8 +53,8 @@ final class SnapshotFetcher {
     }
     Address address = addresses.get(0);
     long initialByteCount = mostDoneByteCount;
-    return service
-        .openSession(address)
+    return ClockProbe.sendProbe(environment, service, address)
+        .thenCompose(unused -> service.openSession(address))
         .thenCompose(
             connection ->
                 service

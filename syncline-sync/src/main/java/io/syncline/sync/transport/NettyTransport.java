@@ -31,7 +31,7 @@ final class NettyTransport implements Transport {
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final WriteBufferWaterMark SEND_QUEUE_BYTES =
-      new WriteBufferWaterMark(128 << 10, 256 << 10);
+      new WriteBufferWaterMark(32 << 10, 64 << 10);
 
   private final io.netty.channel.EventLoop nettyLoop;
   private final EventLoop eventLoop;

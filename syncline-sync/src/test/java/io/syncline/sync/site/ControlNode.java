@@ -149,9 +149,17 @@ public final class ControlNode {
   }
 
   private ConnectionHandler acceptConnection() {
-    RecordingHandler handler = new RecordingHandler();
-    acceptedHandlers.add(handler);
-    return handler;
+    return new RecordingHandler() {
+      @Override
+      public void onFrame(byte[] frame) {
+        if (frame.length > 1) { // The clock probe of a join, which no protocol answers here.
+          awaitOpen().close();
+        } else {
+          super.onFrame(frame);
+          acceptedHandlers.add(this);
+        }
+      }
+    };
   }
 
   private boolean isPortFree() {
