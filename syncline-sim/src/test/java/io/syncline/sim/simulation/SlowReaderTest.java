@@ -1,7 +1,5 @@
 package io.syncline.sim.simulation;
 
-import java.util.concurrent.TimeUnit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Clock;
@@ -10,6 +8,7 @@ import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
@@ -59,15 +58,18 @@ class SlowReaderTest extends SimulatedFleetTestBase {
         .isEqualTo(queryStrings(author, "SELECT hex(image) FROM scan WHERE id = 1"));
   }
 
-  /** A truncating checkpoint succeeds only if no connection holds a read snapshot. The nodes stand still meanwhile, so retrying outlasts only the depot's background checkpoint. */
+  /**
+   * A truncating checkpoint succeeds only if no connection holds a read snapshot. The nodes stand
+   * still meanwhile, so retrying outlasts only the depot's background checkpoint.
+   */
   private static void assertWalsCanBeTruncated(SimulatedSite depot) throws IOException {
     for (String name : List.of("data.db", "log.db")) {
       try (Database database = Database.open(depot.getDirectory().resolve(name), Clock.SYSTEM)) {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(50);
-while (database.queryLong("PRAGMA wal_checkpoint(TRUNCATE)") != 0) {
- assertThat(System.nanoTime() - deadlineNanos).as(name + " stays busy").isNegative();
- LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
-}
+        while (database.queryLong("PRAGMA wal_checkpoint(TRUNCATE)") != 0) {
+          assertThat(System.nanoTime() - deadlineNanos).as(name + " stays busy").isNegative();
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
       }
     }
     assertThat(measureWalBytes(depot)).isZero();
