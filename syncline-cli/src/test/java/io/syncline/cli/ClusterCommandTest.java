@@ -1,5 +1,8 @@
 package io.syncline.cli;
 
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,7 +14,11 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterCommandTest {
   @Test
   void startsRestartsAndStopsOneProcessPerNode(@TempDir Path root) {
-    String[] up = {"cluster", "up", root.toString(), "--depots", "1", "--devices", "1", "--json"};
+    Path adoptedFile = root.resolve("app.db");
+    try (Database database = Database.create(adoptedFile, Clock.SYSTEM)) {
+      database.executeScript("CREATE TABLE job(id INTEGER PRIMARY KEY, title TEXT)");
+    }
+    String[] up = {"cluster", "up", root.toString(), "--depots", "1", "--devices", "1", "--json", "--from=" + adoptedFile};
     try {
       JsonNode report = InProcessCommand.runCommand(up).checkExitCode(0).parseJson();
       assertThat(report.findValuesAsText("name"))
@@ -24,10 +31,18 @@ class ClusterCommandTest {
       assertThat(restarted.at("/nodes/1/address")).isEqualTo(report.at("/nodes/1/address"));
       assertThat(new LocalCluster(root).listNodes())
           .allMatch(node -> node.process().findHandle().isPresent());
+      executeSql(root.resolve("device-1"), "INSERT INTO job(title) VALUES ('live edit')");
+      TestFleet.waitUntil(
+          "the watching device pushes its edit",
+          () -> executeSql(root.resolve("headquarters"), "SELECT title FROM job").contains("live edit"));
     } finally {
       InProcessCommand.runCommand("cluster", "down", root.toString());
     }
     assertThat(new LocalCluster(root).listNodes())
         .allMatch(node -> node.process().findHandle().isEmpty());
+  }
+
+  private static String executeSql(Path directory, String sql) {
+    return InProcessCommand.runCommand("sql", directory.toString(), sql).checkExitCode(0).standardOutput();
   }
 }

@@ -149,7 +149,7 @@ class InspectionTest {
   }
 
   private void settleFleet() {
-    fleet.syncDevices("ana", "ben", "ana");
+    fleet.syncDevices("ana", "ben", "ana", HEADQUARTERS);
     String digest = fleet.readDigest("ana");
     TestFleet.waitUntil("the depot converges", () -> fleet.readDigest(HEADQUARTERS).equals(digest));
   }

@@ -1,5 +1,7 @@
 package io.syncline.cli.command;
 
+import java.util.stream.Stream;
+
 import static io.syncline.cli.output.TextFormat.formatBytes;
 import static io.syncline.cli.output.TextFormat.formatCount;
 import static io.syncline.cli.output.TextFormat.formatDuration;
@@ -44,6 +46,10 @@ final class SyncCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) throws InterruptedException {
+    if (depots.isEmpty() && site.getDepotAddresses().isEmpty()) {
+      // The only depot of a fleet syncs with its own server.
+      site.getControlStore().getView().getDepots().stream().flatMap(depot -> Stream.ofNullable(depot.address())).forEach(depots::add);
+    }
     return isWatching ? watchUntilStopped(site) : syncOnce(site);
   }
 

@@ -1,5 +1,7 @@
 package io.syncline.cli.report;
 
+import io.syncline.storage.capture.ClockRefusal;
+
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.sync.control.EnrolledSite;

@@ -1,0 +1,46 @@
+package io.syncline.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import io.syncline.cli.process.SynclineLauncher;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.URI;
+
+class ServeCommandTest {
+  @Test
+  void servesAdminEndpointsUntilTerminated(@TempDir Path directory) throws Exception {
+    InProcessCommand.runCommand("init", directory.toString()).checkExitCode(0);
+    List<String> arguments = List.of("serve", directory.toString(), "--listen=127.0.0.1:0", "--admin=127.0.0.1:0");
+    Process server =
+        SynclineLauncher.createProcessBuilder(SynclineLauncher.SHORT_RUN_OPTIONS, arguments).start();
+    try {
+      String firstLine = server.inputReader(StandardCharsets.UTF_8).readLine();
+      URI page = URI.create(firstLine.substring(firstLine.indexOf("http://")));
+
+      assertThat(readText(page.resolve("healthz"))).isEqualTo("ok\n");
+      assertThat(readText(page.resolve("metrics"))).contains("syncline_schema_version 0.0");
+      JsonNode fleet = new ObjectMapper().readTree(readText(page.resolve("fleet.json")));
+      assertThat(fleet.findValuesAsText("name")).containsExactly("headquarters");
+      assertThat(directory.resolve("logs/serve.0.log")).exists();
+      server.destroy();
+      assertThat(server.waitFor(1, TimeUnit.MINUTES)).isTrue();
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private static String readText(URI uri) throws IOException {
+    try (InputStream input = uri.toURL().openStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
