@@ -1,12 +1,11 @@
 package io.syncline.cli;
 
-import io.syncline.core.Clock;
-import io.syncline.storage.sqlite.Database;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.cluster.LocalCluster;
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +17,17 @@ class ClusterCommandTest {
     try (Database database = Database.create(adoptedFile, Clock.SYSTEM)) {
       database.executeScript("CREATE TABLE job(id INTEGER PRIMARY KEY, title TEXT)");
     }
-    String[] up = {"cluster", "up", root.toString(), "--depots", "1", "--devices", "1", "--json", "--from=" + adoptedFile};
+    String[] up = {
+      "cluster",
+      "up",
+      root.toString(),
+      "--depots",
+      "1",
+      "--devices",
+      "1",
+      "--json",
+      "--from=" + adoptedFile
+    };
     try {
       JsonNode report = InProcessCommand.runCommand(up).checkExitCode(0).parseJson();
       assertThat(report.findValuesAsText("name"))
@@ -34,7 +43,9 @@ class ClusterCommandTest {
       executeSql(root.resolve("device-1"), "INSERT INTO job(title) VALUES ('live edit')");
       TestFleet.waitUntil(
           "the watching device pushes its edit",
-          () -> executeSql(root.resolve("headquarters"), "SELECT title FROM job").contains("live edit"));
+          () ->
+              executeSql(root.resolve("headquarters"), "SELECT title FROM job")
+                  .contains("live edit"));
     } finally {
       InProcessCommand.runCommand("cluster", "down", root.toString());
     }
@@ -43,6 +54,8 @@ class ClusterCommandTest {
   }
 
   private static String executeSql(Path directory, String sql) {
-    return InProcessCommand.runCommand("sql", directory.toString(), sql).checkExitCode(0).standardOutput();
+    return InProcessCommand.runCommand("sql", directory.toString(), sql)
+        .checkExitCode(0)
+        .standardOutput();
   }
 }

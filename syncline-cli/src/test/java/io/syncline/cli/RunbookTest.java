@@ -130,7 +130,9 @@ class RunbookTest {
 
   @Test
   void laptopsAreEnrolledInBulkAndImagedWithoutNetwork() throws IOException {
-    insertJob(HEADQUARTERS, "imaged");
+    insertJob("ana", "imaged");
+    fleet.syncDevices("ana");
+    TestFleet.waitUntil("headquarters applies the job", () -> countJobs(HEADQUARTERS) == 1);
     Path csvFile = Files.writeString(root.resolve("sites.csv"), "name\ncho\ndev\n");
     Path outputDirectory = root.resolve("credentials");
     String depot = "--depot=" + fleet.getCluster().getAddress(HEADQUARTERS);

@@ -1,27 +1,29 @@
 package io.syncline.cli;
 
-import java.io.IOException;
-import java.io.InputStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import io.syncline.cli.process.SynclineLauncher;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.syncline.cli.process.SynclineLauncher;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ServeCommandTest {
   @Test
   void servesAdminEndpointsUntilTerminated(@TempDir Path directory) throws Exception {
     InProcessCommand.runCommand("init", directory.toString()).checkExitCode(0);
-    List<String> arguments = List.of("serve", directory.toString(), "--listen=127.0.0.1:0", "--admin=127.0.0.1:0");
+    List<String> arguments =
+        List.of("serve", directory.toString(), "--listen=127.0.0.1:0", "--admin=127.0.0.1:0");
     Process server =
-        SynclineLauncher.createProcessBuilder(SynclineLauncher.SHORT_RUN_OPTIONS, arguments).start();
+        SynclineLauncher.createProcessBuilder(SynclineLauncher.SHORT_RUN_OPTIONS, arguments)
+            .start();
     try {
       String firstLine = server.inputReader(StandardCharsets.UTF_8).readLine();
       URI page = URI.create(firstLine.substring(firstLine.indexOf("http://")));

@@ -1,7 +1,5 @@
 package io.syncline.cli.command;
 
-import java.util.stream.Stream;
-
 import static io.syncline.cli.output.TextFormat.formatBytes;
 import static io.syncline.cli.output.TextFormat.formatCount;
 import static io.syncline.cli.output.TextFormat.formatDuration;
@@ -18,6 +16,7 @@ import io.syncline.sync.site.Site;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -48,7 +47,9 @@ final class SyncCommand extends SiteCommand {
   int runOnSite(Site site) throws InterruptedException {
     if (depots.isEmpty() && site.getDepotAddresses().isEmpty()) {
       // The only depot of a fleet syncs with its own server.
-      site.getControlStore().getView().getDepots().stream().flatMap(depot -> Stream.ofNullable(depot.address())).forEach(depots::add);
+      site.getControlStore().getView().getDepots().stream()
+          .flatMap(depot -> Stream.ofNullable(depot.address()))
+          .forEach(depots::add);
     }
     return isWatching ? watchUntilStopped(site) : syncOnce(site);
   }

@@ -1,7 +1,5 @@
 package io.syncline.cli.report;
 
-import io.syncline.storage.capture.ClockRefusal;
-
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.sync.control.EnrolledSite;
