@@ -63,7 +63,7 @@ final class MigrateCommand extends SiteCommand {
           for (int index = 0; index < plans.size(); index++) {
             bar.updateProgress("migrate", ProgressBar.Unit.STEPS, index, plans.size());
             MigrationPlan plan = plans.get(index);
-            workflow.prepareToPublish(plan, directory.resolve("archive")).ifPresent(archives::add);
+            workflow.prepareToPublish(plan).ifPresent(archives::add);
             Futures.awaitResult(headquarters.publishMigration(plan.migration()));
             applyPublishedMigrations(site, replica);
           }

@@ -2,15 +2,11 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,19 +39,6 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
     return drops;
   }
 
-  /** Writes {@code drops} to a new SQLite file, which is durable when this method returns. */
-  static void writeArchive(Database source, List<DroppedData> drops, Path file) {
-    try {
-      Files.createDirectories(file.toAbsolutePath().getParent());
-      Files.deleteIfExists(file);
-    } catch (IOException e) {
-      throw new SynclineException("cannot create the archive %s: %s".formatted(file, e), e);
-    }
-    try (Database archive = DatabaseFiles.createWithRollbackJournal(file)) {
-      archive.runInTransaction(() -> drops.forEach(drop -> drop.copyRows(source, archive)));
-    }
-  }
-
   /** Counts the rows or values, which scans the table. */
   List<String> describeAmount(Database database) {
     String tableName = quoteIdentifier(table.getName());
@@ -76,8 +59,8 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
     return lines;
   }
 
-  /** The archive's columns are untyped, so every value keeps its storage class. */
-  private void copyRows(Database source, Database archive) {
+  /** Replaces the archive's table. Its columns are untyped, so values keep their storage class. */
+  void copyRows(Database source, Database archive) {
     List<String> names =
         Stream.concat(table.getKeyColumns().stream(), columns.stream())
             .distinct()
@@ -85,7 +68,8 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
             .toList();
     String tableName = quoteIdentifier(table.getName());
     String columnList = names.stream().collect(Collectors.joining(", "));
-    archive.executeScript("CREATE TABLE %s(%s)".formatted(tableName, columnList));
+    archive.executeScript(
+        "DROP TABLE IF EXISTS %1$s; CREATE TABLE %1$s(%2$s)".formatted(tableName, columnList));
     String parameters = String.join(", ", Collections.nCopies(names.size(), "?"));
     try (Statement insert =
         archive.prepare("INSERT INTO %s VALUES (%s)".formatted(tableName, parameters))) {

@@ -53,20 +53,19 @@ public final class MigrationWorkflow {
     }
   }
 
-  /** Returns the plan as text, with the amount of this site's data that it drops. */
+  /**
+   * Returns the plan as text, with the amount of this site's data that it drops. Scans the affected
+   * tables.
+   */
   public List<String> describePlan(MigrationPlan plan) {
     List<String> lines = new ArrayList<>(List.of(plan.migration().toString()));
     plan.changes().forEach(change -> lines.add("  " + change));
-    describeDroppedData(plan).forEach(amount -> lines.add("  removes " + amount));
+    for (DroppedData drop :
+        DroppedData.findAll(schema.getCatalog(), plan.migration().getCatalog())) {
+      drop.describeAmount(database).forEach(amount -> lines.add("  removes " + amount));
+    }
     plan.notes().forEach(note -> lines.add("  note: " + note));
     return lines;
-  }
-
-  /** Returns one line per dropped table or column. Scans the affected tables. */
-  public List<String> describeDroppedData(MigrationPlan plan) {
-    return findDroppedData(plan).stream()
-        .flatMap(drop -> drop.describeAmount(database).stream())
-        .toList();
   }
 
   /**
@@ -95,13 +94,13 @@ public final class MigrationWorkflow {
    *
    * @return the archive, if the migration drops any table or column
    */
-  public Optional<Path> prepareToPublish(MigrationPlan plan, Path archiveDirectory) {
+  public Optional<Path> prepareToPublish(MigrationPlan plan) {
     Migration migration = plan.migration();
     checkReadyFor(migration);
     if (!plan.dataStatements().isEmpty()) {
       rehearsePlan(plan);
     }
-    Optional<Path> archive = writeArchive(plan, archiveDirectory);
+    Optional<Path> archive = new DropArchive(schema).stageArchive(migration);
     database.runInTransaction(
         () -> schema.getStore().stageStatements(migration, plan.dataStatements()));
     return archive;
@@ -140,6 +139,7 @@ public final class MigrationWorkflow {
 
   private static void applyPlans(ReplicaSchema copy, List<MigrationPlan> plans) {
     copy.clearPin();
+    new DropArchive(copy).cancelArchive();
     for (MigrationPlan plan : plans) {
       copy.getStore().stageStatements(plan.migration(), plan.dataStatements());
       copy.addMigration(plan.migration());
@@ -200,26 +200,5 @@ public final class MigrationWorkflow {
                   String.valueOf(e.getMessage()),
                   "correct the statement or the rows")));
     }
-  }
-
-  private Optional<Path> writeArchive(MigrationPlan plan, Path directory) {
-    List<DroppedData> drops = findDroppedData(plan);
-    if (drops.isEmpty()) {
-      return Optional.empty();
-    }
-    // The hash keeps a restored headquarters from replacing the archive of the published attempt.
-    Path file =
-        directory.resolve(
-            "V%d-%.8s.db".formatted(plan.migration().getVersion(), plan.migration().getHash()));
-    database.callInSnapshot(
-        () -> {
-          DroppedData.writeArchive(database, drops, file);
-          return true;
-        });
-    return Optional.of(file);
-  }
-
-  private List<DroppedData> findDroppedData(MigrationPlan plan) {
-    return DroppedData.findAll(schema.getCatalog(), plan.migration().getCatalog());
   }
 }

@@ -109,6 +109,8 @@ final class PendingMigrations {
     int firstVersion = group.get(0).getVersion();
     if (firstVersion == schema.getVersion() + 1
         && firstVersion + group.size() - 1 <= getTargetVersion()) {
+      // An archive is staged only for the version after the applied one.
+      new DropArchive(schema).completeArchive(group.get(0));
       runMigrations(group, dataStatements);
     }
   }

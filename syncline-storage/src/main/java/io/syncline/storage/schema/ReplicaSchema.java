@@ -149,10 +149,11 @@ public final class ReplicaSchema {
     database.runInTransaction(() -> runner.reinstallCapture(getCatalog()));
   }
 
-  /** Removes what must not pass to another site: pin, failure and staged data statements. */
+  /** Removes what must not pass to another site: pin, failure and what publishing has staged. */
   public void clearSiteState() {
     database.execute("UPDATE _syncline_schema_state SET pin = NULL, migration_failure = NULL");
     store.clearStagedStatements();
+    new DropArchive(this).cancelArchive();
   }
 
   Database getDatabase() {

@@ -7,10 +7,11 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Sql;
+import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class CapturedSite implements AutoCloseable {
     database = Database.create(directory.resolve("data.db"), clock);
     database.executeScript("PRAGMA synchronous = OFF");
     Outbox.createTables(database);
+    Metadata.createTables(database);
     ReplicaSchema.createTables(database);
     outbox = new Outbox(database, SITE_ID, clock);
     schema = new ReplicaSchema(database, SITE_ID, clock);
@@ -94,7 +96,9 @@ final class CapturedSite implements AutoCloseable {
           .forEach(edit -> rows.add(edit.change()));
       RowState.sortAndFold(rows);
       rows.removeIf(row -> !row.isVisible());
-      assertThat(database.queryLong("SELECT count(*) FROM " + Sql.quoteIdentifier(table.getName())))
+      assertThat(
+              database.queryLong(
+                  "SELECT count(*) FROM " + SqlText.quoteIdentifier(table.getName())))
           .isEqualTo(rows.size());
       for (RowState row : rows) {
         List<Value> stored =

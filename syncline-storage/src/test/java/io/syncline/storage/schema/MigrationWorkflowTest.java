@@ -91,6 +91,39 @@ class MigrationWorkflowTest extends TwoSiteTest {
   }
 
   @Test
+  void archivesValuesThatArriveBetweenPreparingAndApplying() {
+    headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");
+    MigrationPlan plan = headquarters.workflow.planSql("drop", "ALTER TABLE job DROP fax");
+    Path file = headquarters.workflow.prepareToPublish(plan).orElseThrow();
+    headquarters.executeSql("UPDATE job SET fax = 'new'; INSERT INTO job VALUES ('j2', 'late')");
+
+    try (TestSite otherProcess = new TestSite(headquarters.database.getFile(), 1)) {
+      otherProcess.applyMigrations(List.of(plan.migration()));
+    }
+
+    try (Database archive = Database.openReadOnly(file)) {
+      assertThat(TestSite.queryRows(archive, "SELECT id, fax FROM job"))
+          .containsExactly("'j1','new'", "'j2','late'");
+    }
+  }
+
+  @Test
+  void postponesDropWhileArchiveCannotBeWritten() throws IOException {
+    headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");
+    MigrationPlan plan = headquarters.workflow.planSql("drop", "ALTER TABLE job DROP fax");
+    Path file = headquarters.workflow.prepareToPublish(plan).orElseThrow();
+    Files.delete(file);
+    Files.createDirectory(file);
+
+    headquarters.schema.addMigration(plan.migration());
+    headquarters.schema.applyPendingMigrations();
+
+    assertThat(headquarters.schema.getMigrationFailure().orElseThrow())
+        .contains(file.getFileName().toString());
+    assertThat(headquarters.queryRows("SELECT fax FROM job")).containsExactly("'old'");
+  }
+
+  @Test
   void runsOnCopyWithoutChangingTheSite() throws IOException {
     writeFile("V1__initial.sql", JOB);
     writeFile("V2__seed.sql", "INSERT INTO job(id) VALUES ('j1')");

@@ -7,6 +7,7 @@ import io.syncline.core.schema.Migration;
 import io.syncline.storage.capture.EditCursor;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,6 @@ final class TestSite implements AutoCloseable {
   final ReplicaSchema schema;
   final MigrationWorkflow workflow;
   private final Outbox outbox;
-  private final Path archiveDirectory;
 
   TestSite(Path file, int siteId) {
     database = Database.create(file, Clock.SYSTEM);
@@ -28,6 +28,7 @@ final class TestSite implements AutoCloseable {
     if (SchemaObject.find(database, "table", "_syncline_migration").isEmpty()) {
       database.runInTransaction(
           () -> {
+            Metadata.createTables(database);
             ReplicaSchema.createTables(database);
             Outbox.createTables(database);
           });
@@ -35,7 +36,6 @@ final class TestSite implements AutoCloseable {
     schema = new ReplicaSchema(database, siteId, Clock.SYSTEM);
     workflow = new MigrationWorkflow(schema);
     outbox = new Outbox(database, siteId, Clock.SYSTEM);
-    archiveDirectory = file.resolveSibling("archive");
   }
 
   /** Plans, publishes and applies {@code sql} as headquarters does. */
@@ -46,7 +46,7 @@ final class TestSite implements AutoCloseable {
   }
 
   Optional<Path> publishPlan(MigrationPlan plan) {
-    Optional<Path> archive = workflow.prepareToPublish(plan, archiveDirectory);
+    Optional<Path> archive = workflow.prepareToPublish(plan);
     applyMigrations(List.of(plan.migration()));
     return archive;
   }
