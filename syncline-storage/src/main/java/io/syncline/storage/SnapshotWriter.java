@@ -2,12 +2,12 @@ package io.syncline.storage;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.schema.DatabaseFiles;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ final class SnapshotWriter {
       throw new SynclineException("cannot replace %s: %s".formatted(target, e), e);
     }
     if (hasSiteTables) {
-      source.executeScript("VACUUM INTO " + Sql.quoteText(Database.toUri(target)));
+      source.executeScript("VACUUM INTO " + SqlText.quoteString(Database.toUri(target)));
     } else {
       DatabaseFiles.copyPages(source, target);
     }
@@ -73,10 +73,10 @@ final class SnapshotWriter {
                 "SELECT type, name FROM sqlite_schema WHERE name LIKE 'local!_%' ESCAPE '!' ORDER BY type = 'table', sql NOT LIKE 'CREATE VIRTUAL%'",
                 row ->
                     "DROP %s IF EXISTS %s"
-                        .formatted(row.getString(0), Sql.quoteIdentifier(row.getString(1)))));
+                        .formatted(row.getString(0), SqlText.quoteIdentifier(row.getString(1)))));
     schema
         .findUnreplicatedTables()
-        .forEach(name -> statements.add("DROP TABLE IF EXISTS " + Sql.quoteIdentifier(name)));
+        .forEach(name -> statements.add("DROP TABLE IF EXISTS " + SqlText.quoteIdentifier(name)));
     statements.forEach(copy::executeScript);
     new SealedBatches(copy).clear();
     outbox.clear();

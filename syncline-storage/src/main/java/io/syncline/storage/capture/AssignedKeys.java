@@ -1,7 +1,7 @@
 package io.syncline.storage.capture;
 
-import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
-import static io.syncline.storage.sqlite.Sql.quoteText;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+import static io.syncline.core.sql.SqlText.quoteString;
 
 import java.util.List;
 
@@ -142,11 +142,12 @@ final class AssignedKeys {
 
   private String getStoredCounter() {
     return "coalesce((SELECT seq FROM sqlite_sequence WHERE name = %s), 0)"
-        .formatted(quoteText(table.table().getName()));
+        .formatted(quoteString(table.table().getName()));
   }
 
   private String raiseError(String reason) {
     return "SELECT RAISE(ABORT, %s)"
-        .formatted(quoteText("cannot assign a key in " + table.table().getName() + ": " + reason));
+        .formatted(
+            quoteString("cannot assign a key in " + table.table().getName() + ": " + reason));
   }
 }

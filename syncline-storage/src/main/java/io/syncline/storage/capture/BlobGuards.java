@@ -1,8 +1,8 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Sql;
 import java.util.List;
 
 /**
@@ -50,6 +50,6 @@ final class BlobGuards {
 
   private static String createIndex(Table table, String tableName) {
     return "CREATE INDEX %s ON %s(0 + 0) WHERE 0"
-        .formatted(getIndexName(table), Sql.quoteIdentifier(tableName));
+        .formatted(getIndexName(table), SqlText.quoteIdentifier(tableName));
   }
 }

@@ -3,9 +3,9 @@ package io.syncline.storage.capture;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Sql;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -58,7 +58,7 @@ public final class Capture {
         .queryList(
             "SELECT type, name FROM sqlite_schema WHERE name GLOB ? AND type <> 'index'"
                 + " ORDER BY type <> 'trigger'",
-            row -> "DROP " + row.getString(0) + " " + Sql.quoteIdentifier(row.getString(1)),
+            row -> "DROP " + row.getString(0) + " " + SqlText.quoteIdentifier(row.getString(1)),
             NAME_PREFIX + "*")
         .forEach(database::executeScript);
   }

@@ -1,8 +1,8 @@
 package io.syncline.storage.capture;
 
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.storage.capture.CapturedTable.joinTerms;
 import static io.syncline.storage.capture.CapturedTable.qualifyColumn;
-import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
 
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;

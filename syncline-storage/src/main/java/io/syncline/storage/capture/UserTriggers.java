@@ -1,6 +1,6 @@
 package io.syncline.storage.capture;
 
-import static io.syncline.storage.sqlite.Sql.quoteIdentifier;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.Token;

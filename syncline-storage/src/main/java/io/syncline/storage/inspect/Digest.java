@@ -5,10 +5,10 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Sql;
 import io.syncline.storage.sqlite.Statement;
 import java.security.MessageDigest;
 import java.util.List;
@@ -98,7 +98,7 @@ public record Digest(
     List<String> names =
         table.getColumns().stream()
             .filter(column -> !column.isDropped())
-            .map(column -> "t." + Sql.quoteIdentifier(column.name()))
+            .map(column -> "t." + SqlText.quoteIdentifier(column.name()))
             .toList();
     MessageDigest digest = Hash.createDigest();
     ByteWriter writer = new ByteWriter();
@@ -108,7 +108,7 @@ public record Digest(
     try (Statement rows =
         database.prepare(
             "SELECT %s FROM %s AS t"
-                .formatted(String.join(", ", names), Sql.quoteIdentifier(table.getName())))) {
+                .formatted(String.join(", ", names), SqlText.quoteIdentifier(table.getName())))) {
       for (; rows.step(); rowCount++) {
         writer.clear();
         for (int index = 0; index < names.size(); index++) {

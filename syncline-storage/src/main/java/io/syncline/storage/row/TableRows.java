@@ -7,8 +7,8 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Sql;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,7 +40,7 @@ public final class TableRows implements AutoCloseable {
   public TableRows(Database database, Table table) {
     this.database = database;
     this.table = table;
-    tableName = "main." + Sql.quoteIdentifier(table.getName());
+    tableName = "main." + SqlText.quoteIdentifier(table.getName());
     keyCondition =
         " WHERE "
             + joinColumns(
@@ -193,7 +193,7 @@ public final class TableRows implements AutoCloseable {
   }
 
   private static String quoteName(Column column) {
-    return Sql.quoteIdentifier(column.name());
+    return SqlText.quoteIdentifier(column.name());
   }
 
   private static String joinColumns(
