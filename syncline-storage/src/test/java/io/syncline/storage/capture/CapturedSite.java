@@ -30,7 +30,7 @@ final class CapturedSite implements AutoCloseable {
 
   CapturedSite(Path directory, String ddl) {
     database = Database.create(directory.resolve("data.db"), clock);
-    database.executeScript("PRAGMA synchronous = OFF");
+
     Outbox.createTables(database);
     Metadata.createTables(database);
     ReplicaSchema.createTables(database);
@@ -43,6 +43,7 @@ final class CapturedSite implements AutoCloseable {
     schema.addMigration(MigrationPlanner.planNext(schema.getMigrations(), ddl, clock).migration());
     schema.applyPendingMigrations();
     assertThat(schema.getMigrationFailure()).isEmpty();
+    database.executeScript("PRAGMA synchronous = OFF"); // A migration restores the default.
   }
 
   Catalog getCatalog() {
@@ -66,7 +67,7 @@ final class CapturedSite implements AutoCloseable {
   }
 
   List<UnsealedEdit> readEdits() {
-    outbox.reconcile(getCatalog());
+    database.runInTransaction(() -> outbox.reconcile(getCatalog()));
     List<UnsealedEdit> edits = new ArrayList<>();
     try (EditCursor cursor = outbox.readEdits(0, getCatalog())) {
       cursor.forEachRemaining(edits::add);
