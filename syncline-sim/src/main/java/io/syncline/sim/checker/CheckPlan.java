@@ -20,6 +20,10 @@ record CheckPlan(
     int faultIntervalSeconds,
     int drainTimeoutSeconds) {
   static final int REVOKED_DEVICE = 5;
+
+  /** The revocation follows this version's migration and precedes the next one. */
+  static final int REVOCATION_VERSION = 3;
+
   private static final int MIN_DEVICE_COUNT = REVOKED_DEVICE + 1;
   private static final String FILE_NAME = "plan.json";
 

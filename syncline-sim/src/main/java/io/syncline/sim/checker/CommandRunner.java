@@ -66,11 +66,14 @@ final class CommandRunner implements AutoCloseable {
   private ProcessBuilder createBuilder(Duration clockOffset, Object... arguments)
       throws IOException {
     List<String> words = Stream.of(arguments).map(Object::toString).toList();
-    List<String> options =
-        clockOffset.isZero() ? List.of() : List.of("-Dsyncline.clock.offset=" + clockOffset);
+    // Most of these processes end within seconds, before the optimizing compiler would pay off.
+    List<String> options = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
+    if (!clockOffset.isZero()) {
+      options.add("-Dsyncline.clock.offset=" + clockOffset);
+    }
     Files.writeString(
         logFile,
-        "%s %s %s%n".formatted(Instant.now(), options, words),
+        "%s %s %s%n".formatted(Instant.now(), clockOffset, words),
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
     ProcessBuilder.Redirect log = ProcessBuilder.Redirect.appendTo(logFile.toFile());

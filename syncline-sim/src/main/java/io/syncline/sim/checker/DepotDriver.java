@@ -15,7 +15,6 @@ import java.util.Optional;
  */
 final class DepotDriver implements SiteDriver {
   private static final int READ_INTERVAL_MILLIS = 500;
-  private static final int REVOCATION_VERSION = 3;
 
   private final RecordedSite site;
   private final boolean isHeadquarters;
@@ -55,6 +54,7 @@ final class DepotDriver implements SiteDriver {
       restoreSite(site.planDirectory().resolve(PlanCommand.HEADQUARTERS_BACKUP));
     }
     server.ensureRunning();
+    createBackup();
   }
 
   @Override
@@ -69,7 +69,6 @@ final class DepotDriver implements SiteDriver {
 
   private void runDepot() throws IOException, InterruptedException, SQLException {
     site.timeline().waitUntil(0);
-    createBackup();
     while (!site.checkConvergence()) {
       Optional<FaultKind> fault = faults.pollFault();
       if (fault.isPresent()) {
@@ -121,7 +120,7 @@ final class DepotDriver implements SiteDriver {
           Workload.formatMigration(version));
       runOperatorCommand(
           FaultKind.MIGRATION, "migrate", site.directory(), migrationDirectory, "--yes");
-      if (version == REVOCATION_VERSION) {
+      if (version == CheckPlan.REVOCATION_VERSION) {
         runOperatorCommand(
             FaultKind.REVOCATION,
             "revoke",

@@ -30,6 +30,7 @@ final class DeviceDriver implements SiteDriver {
   private final CountDownLatch joinLatch = new CountDownLatch(1);
   private final CountDownLatch lastCommitLatch = new CountDownLatch(1);
   private long roundDurationMillis = 1000;
+  private volatile boolean isRefusedByAllDepots;
 
   DeviceDriver(RecordedSite site, int deviceIndex) {
     this.site = site;
@@ -75,7 +76,7 @@ final class DeviceDriver implements SiteDriver {
     Random intervals = site.createRandom("intervals");
     joinLatch.await();
     try {
-      while (!site.timeline().hasReached(1)) {
+      while (!isLoadComplete()) {
         writer.commitTransaction(false);
         Thread.sleep(intervals.nextInt(MAX_TRANSACTION_INTERVAL_MILLIS));
       }
@@ -86,6 +87,16 @@ final class DeviceDriver implements SiteDriver {
       lastCommitLatch.countDown();
       writer.closeClient();
     }
+  }
+
+  /** On a slow machine the migrations and the revocation can outlast the planned load phase. */
+  private boolean isLoadComplete() {
+    if (isRevoked()) {
+      return isRefusedByAllDepots;
+    }
+    return site.timeline().hasReached(1)
+        && (CheckPlan.findPinnedVersion(deviceIndex).isPresent()
+            || writer.getSchemaVersion() == Workload.LAST_VERSION);
   }
 
   private void runSync() throws IOException, InterruptedException, SQLException {
@@ -102,24 +113,43 @@ final class DeviceDriver implements SiteDriver {
       }
       continueSync();
     }
-    lastCommitLatch.await();
     drainSite();
   }
 
   private void drainSite() throws IOException, InterruptedException, SQLException {
     if (isRevoked()) {
-      runRound(Duration.ZERO);
-      site.recordAudit(AuditStage.REVOKED);
+      auditRevokedSite();
       return;
     }
     if (CheckPlan.findPinnedVersion(deviceIndex).isPresent()) {
       releasePin();
     } else {
-      while (!site.checkConvergence()) {
+      while (!checkConvergence()) {
         continueSync();
       }
     }
     site.recordAudit(AuditStage.FINAL);
+  }
+
+  /** Excludes the writer, so that the record has this site's reads and commits in their order. */
+  private boolean checkConvergence() throws IOException, SQLException {
+    synchronized (writer) {
+      return site.checkConvergence();
+    }
+  }
+
+  /** Once every depot has refused the device, it commits its last transaction and syncs again. */
+  private void auditRevokedSite() throws IOException, InterruptedException, SQLException {
+    for (String address : site.plan().depotAddresses()) {
+      while (site.runner().runCommand("sync", site.directory(), "--depot", address)
+          != HistoryVerifier.EXIT_FAILED) {
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    }
+    isRefusedByAllDepots = true;
+    lastCommitLatch.await();
+    runRound(Duration.ZERO);
+    site.recordAudit(AuditStage.REVOKED);
   }
 
   /** Audits the site once everything is applied or held, then allows it one round after unpin. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the records of a run against the promises. It holds one site's reads at a time. */
 final class HistoryVerifier {
+  static final int EXIT_FAILED = 1;
   static final int EXIT_CLOCK_SKEW = 3;
   static final int EXIT_UNREACHABLE = 4;
   private static final int EXIT_ISOLATED = 5;
@@ -140,16 +141,14 @@ final class HistoryVerifier {
       model
           .findMismatches(read)
           .forEach(mismatch -> addViolation(Rule.MERGE_RESULT, read.timeMillis(), mismatch));
-      if (read.finishedAuthors().stream()
-          .anyMatch(
-              author ->
-                  author != deviceIndex
-                      && (author == CheckPlan.REVOKED_DEVICE
-                          || deviceIndex == CheckPlan.REVOKED_DEVICE))) {
+      if (deviceIndex == CheckPlan.REVOKED_DEVICE
+          ? read.schemaVersion() > CheckPlan.REVOCATION_VERSION
+          : read.finishedAuthors().contains(CheckPlan.REVOKED_DEVICE)) {
         addViolation(
             Rule.REVOCATION,
             read.timeMillis(),
-            "a last transaction was exchanged with the revoked device");
+            "a change made after the revocation was exchanged with the revoked device; schemaVersion="
+                + read.schemaVersion());
       }
       if (deviceIndex != NO_DEVICE) {
         checkDeviceRead(read);

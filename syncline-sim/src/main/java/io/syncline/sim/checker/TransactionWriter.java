@@ -15,6 +15,7 @@ final class TransactionWriter {
   private final int author;
   private final Random random;
   private @Nullable SiteClient client;
+  private volatile int schemaVersion;
 
   TransactionWriter(RecordedSite site, int author) {
     this.site = site;
@@ -73,6 +74,11 @@ final class TransactionWriter {
     }
   }
 
+  /** Returns the version that the latest transaction was written under. */
+  int getSchemaVersion() {
+    return schemaVersion;
+  }
+
   synchronized void closeClient() throws SQLException {
     if (client != null) {
       client.close();
@@ -82,12 +88,13 @@ final class TransactionWriter {
 
   private Prepared prepareTransaction(Read read, boolean isLast, Duration clockOffset)
       throws IOException {
+    schemaVersion = read.schemaVersion();
     int sequence = read.sequences().get(author) + 1;
     Prepared transaction =
         new Prepared(
             sequence,
             read,
-            Workload.generateEdits(random, author, sequence, read),
+            Workload.generateEdits(random, author, sequence, read, isLast || random.nextBoolean()),
             isLast,
             clockOffset.toMillis() + site.timeline().measureClockOffsetMillis());
     site.log().appendEvent(transaction);

@@ -106,7 +106,8 @@ final class Workload {
   }
 
   /** Returns edits of distinct rows, each of which changes the state that {@code read} saw. */
-  static List<Edit> generateEdits(Random random, int author, int sequence, Read read) {
+  static List<Edit> generateEdits(
+      Random random, int author, int sequence, Read read, boolean insertsPrivateRow) {
     List<Integer> columnIds = List.copyOf(getColumnNames(read.schemaVersion()).keySet());
     Map<String, Edit> edits = new LinkedHashMap<>();
     for (int remainingCount = 1 + random.nextInt(3); remainingCount > 0; remainingCount--) {
@@ -121,7 +122,7 @@ final class Workload {
         edits.put(key, new Edit(Operation.UPDATE, key, List.of(columnId)));
       }
     }
-    if (random.nextBoolean()) {
+    if (insertsPrivateRow) {
       String key = author + ":" + sequence;
       edits.put(key, new Edit(Operation.INSERT, key, columnIds));
     }
