@@ -15,6 +15,8 @@ import io.syncline.sim.storm.StormRecords.CheckRecord;
 import io.syncline.sim.storm.StormRecords.ConvergenceRecord;
 import io.syncline.sim.storm.StormRecords.SyncRecord;
 import io.syncline.storage.Replica;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncProgress;
@@ -27,7 +29,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.LoggerFactory;
 
@@ -99,6 +103,7 @@ final class StormLaptop {
                   connectMillis,
                   session.pushedMillis,
                   seconds,
+                  session.listBacklogMerges(),
                   session.failureCount.get()));
       if (kind == LaptopKind.CONNECTED) {
         try (Visibility visibility = openVisibility(plan.createAllAuthors())) {
@@ -183,6 +188,7 @@ final class StormLaptop {
     final DeviceNode device =
         new DeviceNode(
             context.runtime().createEnvironment(Clock.SYSTEM), site, StormPlan.SETTINGS, this);
+    final Queue<Long> mergedEditCounts = new ConcurrentLinkedQueue<>();
     volatile long pushedMillis;
 
     /** Connects, and returns the seconds until its edits are on a depot and the backlog shows. */
@@ -199,6 +205,12 @@ final class StormLaptop {
       }
     }
 
+    /** Call it after {@link #pullBacklog}. The last event can follow its commit by a moment. */
+    List<Long> listBacklogMerges() {
+      Timer.sleepMillis(SLOW_POLL_INTERVAL.toMillis());
+      return List.copyOf(mergedEditCounts);
+    }
+
     long countHeldEdits() {
       return replica.getStatus().quarantinedEditCount();
     }
@@ -213,6 +225,11 @@ final class StormLaptop {
       if (progress.phase() == SyncProgress.Phase.PUSH) {
         pushedMillis = System.currentTimeMillis();
       }
+    }
+
+    @Override
+    public void onMerge(MergeResult result, VersionVector appliedVector) {
+      mergedEditCounts.add(result.getAppliedEditCount());
     }
 
     @Override

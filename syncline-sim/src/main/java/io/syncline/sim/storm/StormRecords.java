@@ -29,6 +29,7 @@ final class StormRecords {
    *
    * @param pushedMillis when its push last made progress; 0 if it had nothing to push
    * @param backlogSeconds until its edits were acknowledged and a query returned the backlog
+   * @param mergedEditCounts the size of each merge transaction up to the one that ended the backlog
    * @param failureCount the connections and rounds that failed
    */
   record SyncRecord(
@@ -38,6 +39,7 @@ final class StormRecords {
       long connectMillis,
       long pushedMillis,
       double backlogSeconds,
+      List<Long> mergedEditCounts,
       int failureCount) {}
 
   /**

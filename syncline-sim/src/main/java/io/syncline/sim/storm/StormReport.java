@@ -89,6 +89,11 @@ final class StormReport {
     printRange(output, "lone_sync_s", machines, MachineRecord::loneSeconds);
     syncsByGroup.forEach(
         (group, members) -> summarizeSyncs("backlog_" + group, members).print(output));
+    printRange(
+        output,
+        "edits_merged_with_backlog",
+        syncsByGroup.getOrDefault("no_fault", List.of()),
+        sync -> sync.mergedEditCounts().stream().mapToDouble(Long::doubleValue).sum());
     printConvergence(output);
     printDepotResources(output);
     printRange(output, "checked_row_interval", checks, CheckRecord::samplingInterval);
