@@ -34,12 +34,14 @@ class LargeMergeTest {
       CREATE TABLE call(id TEXT PRIMARY KEY NOT NULL, minutes INTEGER);
       CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL)""";
   private static final int TRANSACTION_COUNT = 100;
+  private static final long MAX_WAL_BYTES = 1L << 30;
 
   @TempDir Path directory;
   private ThreadedFleet fleet;
   private Site author;
   private Site laptop;
   private long maxCommitNanos;
+  private long maxWalBytes;
   private int jobCount;
 
   @BeforeEach
@@ -65,7 +67,8 @@ class LargeMergeTest {
 
     CompletableFuture<SyncResult> authorRound = fleet.startRound(author);
     CompletableFuture<SyncResult> laptopRound = fleet.startRound(laptop);
-    Set<Long> visibleCounts = useUntilComplete(depotApplication, "sample", rowCount).keySet();
+    Set<Long> visibleCounts =
+        useUntilComplete(fleet.getDepotSite(), depotApplication, "sample", rowCount);
 
     assertThat(visibleCounts).isSubsetOf(0L, (long) rowCount);
     assertThat(Futures.awaitResult(authorRound).pushedEditCount()).isEqualTo(rowCount);
@@ -100,15 +103,15 @@ class LargeMergeTest {
     Connection application = fleet.openApplication(laptop);
 
     CompletableFuture<SyncResult> round = fleet.startRound(laptop);
-    Set<Long> visibleCounts = useUntilComplete(application, "call", rowCount).keySet();
+    Set<Long> visibleCounts = useUntilComplete(laptop, application, "call", rowCount);
 
     assertThat(visibleCounts).allMatch(count -> count % rowsPerTransaction == 0);
     assertThat(Futures.awaitResult(round).quarantinedEditCount()).isZero();
     assertThat(countRows(application, "job")).isEqualTo(jobCount);
   }
 
-  /** Commits and reads until {@code table} is complete. Returns when each count was first seen. */
-  private Map<Long, Long> useUntilComplete(Connection application, String table, long rowCount)
+  /** Commits and reads until {@code table} is complete. Returns the row counts that it read. */
+  private Set<Long> useUntilComplete(Site site, Connection application, String table, long rowCount)
       throws SQLException {
     Map<Long, Long> millisByCount = new TreeMap<>();
     long startNanos = System.nanoTime();
@@ -119,12 +122,15 @@ class LargeMergeTest {
       millisByCount.putIfAbsent(
           countRows(application, table),
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      maxWalBytes =
+          Math.max(maxWalBytes, Path.of(site.getDatabaseFile() + "-wal").toFile().length());
+      assertThat(maxWalBytes).as("WAL bytes").isLessThan(MAX_WAL_BYTES);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
     }
     System.out.printf(
-        "%s: %d commits, the slowest in %d ms; milliseconds by visible rows: %s%n",
-        table, jobCount, TimeUnit.NANOSECONDS.toMillis(maxCommitNanos), millisByCount);
-    return millisByCount;
+        "%s: %d commits, the slowest in %d ms; %d WAL bytes; milliseconds by visible rows: %s%n",
+        table, jobCount, TimeUnit.NANOSECONDS.toMillis(maxCommitNanos), maxWalBytes, millisByCount);
+    return millisByCount.keySet();
   }
 
   private static void executeSql(Connection connection, String sql) throws SQLException {

@@ -8,7 +8,8 @@ package io.syncline.sim.simulation.scale;
  * @param idleBytesPerSecond what one depot receives while nothing is written
  * @param streamCount the entries of the largest version vector
  * @param helloBytes the largest Hello of a device, which holds its vector
- * @param convergenceMillis virtual time from the last push until every depot has applied everything
+ * @param convergenceMillis virtual time from the end of the last round until every depot has
+ *     applied everything
  */
 public record ScaleResult(
     int depotCount,

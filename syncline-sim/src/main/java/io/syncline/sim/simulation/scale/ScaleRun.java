@@ -76,8 +76,8 @@ final class ScaleRun {
           (double) meter.countDepotBytes(BodyCase.values()) / IDLE_SECONDS / depotCount;
       meter.resetCounts();
 
-      long lastPushMillis = syncDevices(fleet, provisioner, devices);
-      long convergenceMillis = awaitConvergence(fleet) - lastPushMillis;
+      long lastRoundEndMillis = syncDevices(fleet, provisioner, devices);
+      long convergenceMillis = awaitConvergence(fleet) - lastRoundEndMillis;
       return createResult(depots, meter, idleBytesPerSecond, convergenceMillis);
     }
   }
