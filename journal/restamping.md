@@ -31,12 +31,13 @@ Each sealed an edit later than its true time, and each now has a test in `Restam
 | Fast and corrected between two samples, then two more steps | A step erased the previous wall time, and with it the regression | A step shifts the previous time; each sample is also compared with new edits |
 | Three steps between two samples | Their sum was taken as one step, and the remainder as a routine adjustment | The step goes to the first regression, and any remainder is an unknown error |
 | Fast, corrected, reset to 1970, refused | The refusal's negative offset was applied to the earlier fast edits | A check bounds all earlier edits from above, and an implausible reading corrects none |
-| Corrected during a sleep | The step was measured too small by the sleep | After any forward step, a backward step is exact only if a refusal or a forward step has its size |
+| Corrected during a sleep | The step was measured too small by the sleep | A backward step is exact only if a refusal or a forward step has its size |
 | A regression that left the clock two hours fast | It was under five minutes, so it was taken as routine | The error before it is unknown |
 
 One bug went the other way: a sleep of about the gap between two right edits was placed in that gap, and the rounding
 moved the first edit by half a second.
 
-Treating every unconfirmed backward step as an unknown error would also cover a correction during the first sleep after
-an unobserved start. It was not chosen: an application that sees its clock corrected would then lose every conflict of
-its unsealed edits, although it measured the error. That case is a documented limit.
+At first an unconfirmed backward step counted as unknown only after a forward step had shown that the machine sleeps. That
+left a correction during the first sleep under-corrected, so an edit could win by the error. Now every unconfirmed step
+counts. The price: an application that starts under a fast clock and sees it corrected, without any refusal, has its
+unsealed edits moved to the last verified time.

@@ -34,6 +34,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void keepsSyncPackagesFreeOfCycles() {
+    slices().matching("io.syncline.sync.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
   void coreDoesNoIo() {
     noClasses()
         .that()

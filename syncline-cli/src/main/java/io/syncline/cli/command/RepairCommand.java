@@ -5,9 +5,9 @@ import io.syncline.cli.output.Report;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.SchemaRepair;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.join.SnapshotFetcher;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
-import io.syncline.sync.site.SnapshotFile;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ final class RepairCommand extends ReplicaCommand {
     try (NodeRuntime runtime = new NodeRuntime(getContext());
         ProgressBar bar = new ProgressBar(getContext())) {
       return Futures.awaitResult(
-          SnapshotFile.downloadSnapshot(
+          SnapshotFetcher.downloadSnapshot(
               runtime.getEnvironment(), site, bar::updateSnapshotProgress));
     }
   }

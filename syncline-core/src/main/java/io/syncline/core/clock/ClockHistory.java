@@ -29,13 +29,15 @@ public final class ClockHistory {
    * An event that ends a range, and the forward pass's state within that range.
    *
    * @param ceilingMillis a verified time that no earlier edit can truly be later than
+   * @param canIncludeSleep whether the event is a backward step that may understate the error
    */
   private record Boundary(
       ClockEvent event,
       long carriedErrorMillis,
       long floorMillis,
       long maxEditMillis,
-      long ceilingMillis) {}
+      long ceilingMillis,
+      boolean canIncludeSleep) {}
 
   private final List<Boundary> boundaries = new ArrayList<>();
   private final List<Long> forwardStepMillis = new ArrayList<>();
@@ -114,11 +116,7 @@ public final class ClockHistory {
     if (isClockSlow(step.wallMillis() - Math.max(0, amountMillis))) {
       return; // The step starts or ends a slow period, whose readings are ignored too.
     }
-    addBoundary(
-        canIncludeSleep(-amountMillis)
-            ? new ClockEvent(step.sequence(), Kind.STEP, step.wallMillis(), -UNKNOWN_ERROR)
-            : step,
-        Long.MAX_VALUE);
+    addBoundary(step, Long.MAX_VALUE);
     if (amountMillis > 0) {
       forwardStepMillis.add(amountMillis);
     } else {
@@ -133,12 +131,13 @@ public final class ClockHistory {
   }
 
   /**
-   * A correction during sleep is measured too small by the sleep's length. That is assumed once
-   * forward steps show that the monotonic clock may stop, unless other evidence confirms the size.
+   * A correction during sleep is measured too small by the sleep's length. Such a sleep leaves no
+   * trace, so it is assumed unless a refusal or a forward step confirms the size.
    */
-  private boolean canIncludeSleep(long backwardStepMillis) {
-    return backwardStepMillis > MAX_SKEW_MILLIS
-        && !forwardStepMillis.isEmpty()
+  private boolean canIncludeSleep(ClockEvent event) {
+    long backwardStepMillis = -event.amountMillis();
+    return event.kind() == Kind.STEP
+        && backwardStepMillis > MAX_SKEW_MILLIS
         && !isMatch(carriedErrorMillis, backwardStepMillis)
         && forwardStepMillis.stream().noneMatch(step -> isMatch(step, backwardStepMillis));
   }
@@ -181,7 +180,13 @@ public final class ClockHistory {
 
   private void addBoundary(ClockEvent event, long ceilingMillis) {
     boundaries.add(
-        new Boundary(event, carriedErrorMillis, floorMillis, maxEditMillis, ceilingMillis));
+        new Boundary(
+            event,
+            carriedErrorMillis,
+            floorMillis,
+            maxEditMillis,
+            ceilingMillis,
+            canIncludeSleep(event)));
     maxEditMillis = 0;
   }
 
@@ -215,7 +220,11 @@ public final class ClockHistory {
         return errorMillis;
       }
     }
-    return Math.min(UNKNOWN_ERROR, errorMillis - amountMillis);
+    long earlierErrorMillis = Math.min(UNKNOWN_ERROR, errorMillis - amountMillis);
+    // A later refusal that measured the clock as slow by the step's size confirms that size.
+    return boundary.canIncludeSleep && earlierErrorMillis > MATCH_TOLERANCE_MILLIS
+        ? UNKNOWN_ERROR
+        : earlierErrorMillis;
   }
 
   private static boolean isMatch(long firstMillis, long secondMillis) {

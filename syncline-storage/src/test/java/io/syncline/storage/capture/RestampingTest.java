@@ -156,7 +156,7 @@ class RestampingTest {
   void recordsStepOnceWhenTwoProcessesSample() {
     Outbox otherProcess = new Outbox(site.database, CapturedSite.SITE_ID, clock);
     clock.setError(2 * HOUR);
-    outbox.recordClockSample();
+    outbox.recordClockRefusal(2 * HOUR, true);
     otherProcess.recordClockSample();
     commitEdit();
     clock.setError(0);
@@ -200,6 +200,39 @@ class RestampingTest {
     clock.setError(0);
 
     assertNoEditIsLate(sealEdits(), "corrected during sleep");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, MINUTE, HOUR, 2 * HOUR - 6 * MINUTE})
+  void movesEditWhoseErrorBeganUnobservedAndIsCorrectedDuringFirstSleep(long sleepMillis) {
+    clock.setError(2 * HOUR);
+    outbox.recordClockSample();
+    commitEdit();
+    outbox.recordClockSample();
+    clock.suspendMachine(sleepMillis);
+    clock.setError(0);
+    outbox.recordClockSample();
+    clock.advanceTime(DAY);
+    commitEdit();
+
+    assertThat(sealEdits()).containsExactly(SteppableClock.START_MILLIS, trueMillis.get(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsEditBeforeBackwardStepThatStartsSlowPeriod(boolean isRefused) {
+    outbox.recordClockSample();
+    commitEdit();
+    clock.suspendMachine(8 * HOUR);
+    outbox.recordClockSample();
+    clock.setError(-HOUR);
+    outbox.recordClockSample();
+    if (isRefused) {
+      outbox.recordClockRefusal(-HOUR, true);
+    }
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
   }
 
   @Test

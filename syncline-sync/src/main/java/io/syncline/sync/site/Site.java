@@ -132,7 +132,9 @@ public final class Site implements AutoCloseable {
     return layout;
   }
 
-  static void installSnapshot(SiteLayout layout, Path snapshotFile, int siteId, Clock clock) {
+  /** Consumes a snapshot file to create {@code data.db} in a directory that is not open. */
+  public static void installSnapshot(
+      SiteLayout layout, Path snapshotFile, int siteId, Clock clock) {
     Path databaseFile = layout.getDatabaseFile();
     if (Files.exists(databaseFile)) {
       throw new IllegalStateException(databaseFile + " exists; merge the snapshot instead");

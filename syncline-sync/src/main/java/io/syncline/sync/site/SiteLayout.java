@@ -4,13 +4,13 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The files of a site's directory. */
-record SiteLayout(Path directory) {
+public record SiteLayout(Path directory) {
   /** Written last: a directory is a site exactly if it has this file. */
   Path getIdentityFile() {
     return directory.resolve("identity");
   }
 
-  Path getDatabaseFile() {
+  public Path getDatabaseFile() {
     return directory.resolve("data.db");
   }
 
@@ -18,7 +18,7 @@ record SiteLayout(Path directory) {
     return directory.resolve("log.db");
   }
 
-  Path getControlFile() {
+  public Path getControlFile() {
     return directory.resolve("control.db");
   }
 
@@ -27,7 +27,7 @@ record SiteLayout(Path directory) {
     return directory.resolve("snapshots");
   }
 
-  Path getDownloadFile() {
+  public Path getDownloadFile() {
     return getSnapshotDirectory().resolve("download.db");
   }
 

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * a failure or a crash never leaves half a site, and the next attempt starts over. Only a partial
  * download is kept between attempts.
  */
-final class SiteSetup implements AutoCloseable {
+public final class SiteSetup implements AutoCloseable {
   /** Entries that may share the directory: a mount point's and a file manager's. */
   private static final Pattern FOREIGN_ENTRY =
       Pattern.compile("lost\\+found|\\.DS_Store|desktop\\.ini");
@@ -36,7 +36,7 @@ final class SiteSetup implements AutoCloseable {
   }
 
   /** Claims a directory that is missing, empty or left by an unfinished setup. */
-  static SiteSetup beginSetup(Path directory) {
+  public static SiteSetup beginSetup(Path directory) {
     SiteLayout layout = new SiteLayout(directory);
     try {
       boolean isDirectoryNew = !Files.exists(directory);
@@ -54,12 +54,12 @@ final class SiteSetup implements AutoCloseable {
     return FOREIGN_ENTRY.matcher(entry.getFileName().toString()).matches();
   }
 
-  SiteLayout getLayout() {
+  public SiteLayout getLayout() {
     return layout;
   }
 
   /** Makes the directory a site. Every other file must be durable and closed. */
-  Site commitSite(CredentialsFile identity, Clock clock) {
+  public Site commitSite(CredentialsFile identity, Clock clock) {
     identity.write(layout.getIdentityFile());
     close();
     return Site.open(layout.directory(), clock);

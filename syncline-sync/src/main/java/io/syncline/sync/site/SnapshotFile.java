@@ -4,11 +4,9 @@ import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 
 /** A snapshot with the fleet's control records and no private key, for joining without a depot. */
 public final class SnapshotFile {
@@ -34,17 +32,8 @@ public final class SnapshotFile {
     }
   }
 
-  /** Downloads a snapshot from the first depot that serves one. Callable from any thread. */
-  public static CompletableFuture<Path> downloadSnapshot(
-      Environment environment, Site site, TransferProgress progress) {
-    SnapshotFetcher fetcher =
-        new SnapshotFetcher(
-            environment, site.getControlStore(), site.getSnapshotDownloadFile(), progress);
-    return environment.getEventLoop().startOperation(fetcher::fetchSnapshot);
-  }
-
   /** Stores the file's records in {@code store} and writes its database to {@code target}. */
-  static void extractSnapshot(
+  public static void extractSnapshot(
       Path file, ControlStore store, Path target, TransferProgress progress) {
     try {
       store.importRecords(

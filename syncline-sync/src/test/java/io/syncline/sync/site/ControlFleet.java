@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Clock;
 import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.join.JoinOptions;
+import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;

@@ -7,6 +7,8 @@ import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.join.JoinOptions;
+import io.syncline.sync.join.SnapshotFetcher;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.security.CredentialsFile;
@@ -164,7 +166,8 @@ class JoinTest extends ControlFleetFixture {
     assertThatThrownBy(depot.site::openReplica).hasMessageContaining("is missing");
     depot.site.installSnapshot(
         ControlFleet.awaitResult(
-            SnapshotFile.downloadSnapshot(depot.environment, depot.site, TransferProgress.NONE)));
+            SnapshotFetcher.downloadSnapshot(
+                depot.environment, depot.site, TransferProgress.NONE)));
     assertThat(depot.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
   }
 

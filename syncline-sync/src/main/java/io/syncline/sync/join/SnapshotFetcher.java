@@ -1,4 +1,4 @@
-package io.syncline.sync.site;
+package io.syncline.sync.join;
 
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
@@ -8,6 +8,7 @@ import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
+import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
  * Downloads the control records and a snapshot from the first depot that serves them. A depot whose
  * transfer broke after making progress is tried again. Confined to the event loop.
  */
-final class SnapshotFetcher {
+public final class SnapshotFetcher {
   private static final int MAX_REPORTED_FAILURE_COUNT = 5;
 
   private final Environment environment;
@@ -39,6 +40,15 @@ final class SnapshotFetcher {
     this.store = store;
     this.target = target;
     this.progress = progress;
+  }
+
+  /** Downloads a snapshot from the first depot that serves one. Callable from any thread. */
+  public static CompletableFuture<Path> downloadSnapshot(
+      Environment environment, Site site, TransferProgress progress) {
+    SnapshotFetcher fetcher =
+        new SnapshotFetcher(
+            environment, site.getControlStore(), site.getSnapshotDownloadFile(), progress);
+    return environment.getEventLoop().startOperation(fetcher::fetchSnapshot);
   }
 
   CompletableFuture<Path> fetchSnapshot() {

@@ -1,5 +1,6 @@
-package io.syncline.sync.site;
+package io.syncline.sync.join;
 
+import io.syncline.sync.site.SnapshotFile;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

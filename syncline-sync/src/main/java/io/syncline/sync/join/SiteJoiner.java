@@ -1,4 +1,4 @@
-package io.syncline.sync.site;
+package io.syncline.sync.join;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
@@ -11,6 +11,10 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Worker;
 import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteLayout;
+import io.syncline.sync.site.SiteSetup;
+import io.syncline.sync.site.SnapshotFile;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
