@@ -1,9 +1,7 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
-import io.syncline.sync.protocol.ClockComparison;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
@@ -21,7 +19,6 @@ import io.syncline.sync.runtime.ConnectionHandler;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
-import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotServer;
 import java.util.ArrayList;
@@ -36,17 +33,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The state of a running depot, and the heartbeat that drives its parts.
- *
- * <p>After a start, a step of its clock or a repair of its log, the depot is catching up: it
- * gossips but lets devices wait, until it has what its neighbours had or knows that it reaches
- * none.
- */
+/** The parts of a running depot, and the heartbeat that drives them. */
 final class Depot implements Gossip.Host, LogService.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Depot.class);
   private static final int MAX_SILENT_TICK_COUNT = 15;
-  private static final long AGREEMENT_RECORD_MILLIS = 60_000;
 
   private final NodeServices services;
   private final ClockMonitor clockMonitor;
@@ -54,6 +44,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final Intake intake;
   private final LocalWriter localWriter;
   private final GapFiller gapFiller;
+  private final Readiness readiness;
   private final Retention retention;
   private final DepotStatistics statistics;
   private final StatusSchedule statusSchedule;
@@ -64,17 +55,11 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   private final List<Link> links = new ArrayList<>();
   private final Set<DeviceSession> devices = new LinkedHashSet<>();
-  private final List<CompletableFuture<Boolean>> readyWaiters = new ArrayList<>();
-  private final List<CompletableFuture<Boolean>> verdictWaiters = new ArrayList<>();
   private final List<PeriodicTask> periodicTasks = new ArrayList<>();
   private final Throttle statsPublisher;
   private volatile DepotStats stats;
   private @Nullable CompactVector replicatedVector;
   private @Nullable CompletableFuture<DigestReply> digest;
-  private ClockMonitor.@Nullable Disagreement recordedMajority;
-  private long recordedAgreementMillis;
-  private boolean isCaughtUp;
-  private boolean isUpdating;
   private boolean isRunning;
 
   /** Takes when the depot's clock last agreed with its peers, or 0. */
@@ -86,6 +71,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     intake = new Intake(services);
     localWriter = new LocalWriter(services, intake);
     gapFiller = new GapFiller(services, gossip, this::handleRaisedFloor);
+    readiness = new Readiness(this, services, clockMonitor, gossip, gapFiller);
     retention = new Retention(services, gossip, this::handleRaisedFloor);
     statistics = new DepotStatistics(services);
     statusSchedule = new StatusSchedule(services);
@@ -95,11 +81,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
             services.getEnvironment(),
             site.getSnapshotDirectory(),
             new SnapshotBuilder(this, services, fullReader)::writeSnapshot);
-    statsPublisher =
-        new Throttle(
-            services.getEnvironment().getEventLoop(),
-            services.getSettings().heartbeatMillis() / 10,
-            this::publishStats);
+    statsPublisher = createThrottle(this::publishStats);
     stats = statistics.createStats(this);
   }
 
@@ -111,14 +93,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     services
         .getApplier()
         .setListener((result, byteCount, heldEditCount) -> statistics.invalidateLogSize());
-    services
-        .getControl()
-        .addListener(
-            new Throttle(
-                    eventLoop,
-                    services.getSettings().heartbeatMillis() / 10,
-                    this::applyControlRecords)
-                ::requestRun);
+    services.getControl().addListener(createThrottle(this::applyControlRecords)::requestRun);
     services.getControl().serveSnapshots(snapshotServer);
     periodicTasks.add(
         new PeriodicTask(eventLoop, services.getSettings().heartbeatMillis(), this::tick));
@@ -151,6 +126,15 @@ final class Depot implements Gossip.Host, LogService.Listener {
     return clockMonitor;
   }
 
+  Readiness getReadiness() {
+    return readiness;
+  }
+
+  /** Returns the live set, to which a session adds itself. */
+  Set<DeviceSession> getDevices() {
+    return devices;
+  }
+
   Gossip getGossip() {
     return gossip;
   }
@@ -167,16 +151,6 @@ final class Depot implements Gossip.Host, LogService.Listener {
     return statistics;
   }
 
-  /** Returns why the depot does not serve devices, or null if it does. */
-  @Nullable String getUnavailableReason() {
-    ClockMonitor.Disagreement majority = clockMonitor.getMajority();
-    if (majority != null) {
-      return "the depot's clock is %s most other depots; correct it"
-          .formatted(ClockComparison.describeOffset(majority.offsetMillis()));
-    }
-    return isServing() ? null : "the depot is catching up with its peers";
-  }
-
   /** Returns a failure that needs an operator, or null. */
   @Nullable String getProblem() {
     return Stream.of(
@@ -187,41 +161,6 @@ final class Depot implements Gossip.Host, LogService.Listener {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
-  }
-
-  /** Completes {@code waiter} with whether the depot serves, once that is decided. */
-  void notifyWhenReady(CompletableFuture<Boolean> waiter) {
-    readyWaiters.add(waiter);
-    updateState();
-  }
-
-  /**
-   * Completes once the depot has compared its clock with its peers, and fails if it is outvoted.
-   */
-  CompletableFuture<Void> awaitClockVerdict() {
-    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
-    verdictWaiters.add(verdict);
-    updateState();
-    return verdict.thenAccept(
-        unused -> {
-          if (clockMonitor.getMajority() != null) {
-            throw new SynclineException(Objects.requireNonNull(getUnavailableReason()));
-          }
-        });
-  }
-
-  /** Counts only rounds, so that watching devices cannot keep the others out. */
-  boolean isFull() {
-    return devices.stream().filter(DeviceSession::isInRound).count()
-        >= services.getSettings().maxDeviceCount();
-  }
-
-  int countDevices() {
-    return devices.size();
-  }
-
-  void addDevice(DeviceSession device) {
-    devices.add(device);
   }
 
   void removeDevice(DeviceSession device) {
@@ -245,20 +184,6 @@ final class Depot implements Gossip.Host, LogService.Listener {
     return digest;
   }
 
-  /** Takes the peer's time minus the depot's. Only a verified depot blames the peer. */
-  void recordClockRefusal(SiteIdentity peer, long offsetMillis) {
-    statistics.recordClockRefusal();
-    LOGGER.warn(
-        "refused {}: its clock is {} this depot's",
-        peer,
-        ClockComparison.describeOffset(offsetMillis));
-    if (clockMonitor.isVerified()) {
-      runInBackground(
-          gossip.publishSiteRecord(
-              peer.siteId(), SiteRecord.newBuilder().setClockOffsetMillis(offsetMillis)));
-    }
-  }
-
   void logSessionEnd(Link link, @Nullable RuntimeException failure) {
     if (failure instanceof TransportException) {
       LOGGER.debug("lost {}: {}", link.getPeer(), failure.getMessage());
@@ -274,25 +199,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   @Override
   public void updateState() {
-    if (!isRunning || isUpdating) {
-      return;
-    }
-    isUpdating = true; // Closing a link calls this method again.
-    try {
-      judgeClock();
-      gapFiller.fillGaps();
-      isCaughtUp |= gossip.isCaughtUp() || gapFiller.getProblem() != null;
-    } finally {
-      isUpdating = false;
-    }
-    if (isCaughtUp) {
-      services.getControl().enableVoting();
-    }
-    if (isCaughtUp && clockMonitor.isChecked()) {
-      localWriter.start(clockMonitor.getStepDetector());
-    }
-    releaseReadyWaiters();
-    statsPublisher.requestRun();
+    updateState(false);
   }
 
   @Override
@@ -301,18 +208,20 @@ final class Depot implements Gossip.Host, LogService.Listener {
     devices.forEach(device -> device.forwardAdvances(intervals));
     services.getApplier().requestStep();
     statistics.invalidateLogSize();
-    if (!isServing()) {
+    if (readiness.isCatchingUp()) {
       updateState();
     }
   }
 
   @Override
   public void onRewind() {
+    updateState(true);
+  }
+
+  private void updateState(boolean hasRewound) {
     if (isRunning) {
-      isUpdating = true;
-      restartCatchUp();
-      isUpdating = false;
-      updateState();
+      readiness.updateState(hasRewound);
+      statsPublisher.requestRun();
     }
   }
 
@@ -328,7 +237,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     localWriter.pushAllBatches();
     services.getApplier().requestStep();
     statistics.measureLog(statsPublisher::requestRun);
-    if (getUnavailableReason() == null && clockMonitor.isVerified()) {
+    if (readiness.getUnavailableReason() == null && clockMonitor.isVerified()) {
       retention.tick();
     }
     runInBackground(statusSchedule.pollStatus().thenCompose(this::publishOwnStatus));
@@ -344,66 +253,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
     }
   }
 
-  private boolean isServing() {
-    return isCaughtUp && (gossip.isIsolated() || !gapFiller.isLogBehindReplica());
-  }
-
-  private void judgeClock() {
-    if (clockMonitor.resetIfStepped()) {
-      LOGGER.warn("this depot's clock has stepped; it compares it with its peers again");
-      runInBackground(services.getLog().update(log -> intake.closeStream()));
-      restartCatchUp();
-    }
-    clockMonitor.updateVerdict(
-        gossip.isOnlyDepot(), gossip.countConnectedDepots(), !gossip.isConnecting());
-    ClockMonitor.Disagreement majority = clockMonitor.getMajority();
-    if (majority != null
-        && (recordedMajority == null
-            || (majority.isPeerVerified() && !recordedMajority.isPeerVerified()))) {
-      LOGGER.error("not serving: {}", getUnavailableReason());
-      localWriter.stop();
-      List.copyOf(devices).forEach(device -> device.getLink().close());
-      runInBackground(
-          services
-              .getClockRecorder()
-              .recordRefusal(majority.offsetMillis(), majority.isPeerVerified()));
-    }
-    recordedMajority = majority;
-    long agreementMillis = clockMonitor.getAgreementMillis();
-    if (Math.abs(agreementMillis - recordedAgreementMillis) >= AGREEMENT_RECORD_MILLIS) {
-      recordedAgreementMillis = agreementMillis;
-      runInBackground(services.getLog().update(log -> log.recordClockAgreement(agreementMillis)));
-    }
-  }
-
-  /** New handshakes replace everything that the peers believed about this depot. */
-  private void restartCatchUp() {
-    isCaughtUp = false;
-    gapFiller.expectGaps();
-    localWriter.stop();
-    closeLinks();
-    gossip.getDialer().resetBackoff();
-    gossip.getDialer().dialNeighbours();
-  }
-
-  private void closeLinks() {
+  void closeLinks() {
     List.copyOf(links).forEach(Link::close);
-  }
-
-  private void releaseReadyWaiters() {
-    readyWaiters.removeIf(CompletableFuture::isDone);
-    if (isServing() || clockMonitor.getMajority() != null) {
-      releaseWaiters(readyWaiters);
-    }
-    if (!gossip.isConnecting()) {
-      releaseWaiters(verdictWaiters);
-    }
-  }
-
-  private void releaseWaiters(List<CompletableFuture<Boolean>> waiters) {
-    List<CompletableFuture<Boolean>> released = List.copyOf(waiters);
-    waiters.clear();
-    released.forEach(waiter -> waiter.complete(getUnavailableReason() == null));
   }
 
   private void handleRaisedFloor() {
@@ -419,12 +270,19 @@ final class Depot implements Gossip.Host, LogService.Listener {
             services.getSiteId(), SiteRecord.newBuilder().setStatus(status.get()));
   }
 
+  private Throttle createThrottle(Runnable action) {
+    return new Throttle(
+        services.getEnvironment().getEventLoop(),
+        services.getSettings().heartbeatMillis() / 10,
+        action);
+  }
+
   private void publishStats() {
     stats = statistics.createStats(this);
   }
 
   /** A storage failure also shows in {@link #getProblem}, and the work is repeated. */
-  private static void runInBackground(CompletableFuture<?> work) {
+  static void runInBackground(CompletableFuture<?> work) {
     Futures.handleOutcome(
         work, unused -> {}, failure -> LOGGER.debug("background work failed", failure));
   }

@@ -82,10 +82,10 @@ final class DepotStatistics {
   DepotStats createStats(Depot depot) {
     Gossip gossip = depot.getGossip();
     return new DepotStats(
-        depot.getUnavailableReason(),
+        depot.getReadiness().getUnavailableReason(),
         gossip.isIsolated(),
         depot.getProblem(),
-        depot.countDevices(),
+        depot.getDevices().size(),
         gossip.countConnectedDepots(),
         logSize.retainedByteCount(),
         logSize.unappliedByteCount(),

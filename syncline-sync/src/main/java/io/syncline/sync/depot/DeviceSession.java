@@ -52,7 +52,7 @@ final class DeviceSession implements Link.Listener {
   /** Completes and sends {@code welcome}, which describes the present heads. */
   void start(Hello hello, Welcome.Builder welcome, VersionVector deviceVector) {
     link.setListener(this);
-    depot.addDevice(this);
+    depot.getDevices().add(this);
     if (hello.getMode() == Hello.Mode.DIGEST) {
       link.send(Message.newBuilder().setWelcome(welcome));
       link.continueWith(
@@ -122,7 +122,7 @@ final class DeviceSession implements Link.Listener {
         isInRound
             ? RangeCodec.choosePieceBytes(plan.backlogByteCount(), settings)
             : settings.maxRangeBytes();
-    return Math.min(byteCount, MAX_TOTAL_RANGE_BYTES / Math.max(1, depot.countDevices()));
+    return Math.min(byteCount, MAX_TOTAL_RANGE_BYTES / Math.max(1, depot.getDevices().size()));
   }
 
   /** A snapshot shortens the backlog only if {@code data.db} has most of it. */

@@ -11,17 +11,22 @@ import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
+import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Welcome;
 import io.syncline.sync.security.Role;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The depot's side of a handshake. It checks version, clock and capacity, waits for the peer's
  * control records, and hands the link to the session that the Hello asks for.
  */
 final class InboundHandshake implements Link.Listener {
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(InboundHandshake.class);
 
   /** A device waits this long for a depot that is catching up, and then tries another one. */
   private static final int MAX_READY_TICKS = 8;
@@ -117,7 +122,7 @@ final class InboundHandshake implements Link.Listener {
       refuseDevice();
       return false;
     }
-    depot.recordClockRefusal(link.getPeer(), offsetMillis);
+    recordClockRefusal(offsetMillis);
     link.refuse(
         Refusal.newBuilder()
             .setReason(Refusal.Reason.CLOCK_SKEW)
@@ -131,7 +136,7 @@ final class InboundHandshake implements Link.Listener {
 
   private CompletableFuture<Void> prepareForDevice() {
     depot.getClockMonitor().recordWitness(Role.DEVICE);
-    depot.notifyWhenReady(ready);
+    depot.getReadiness().notifyWhenReady(ready);
     return ready.thenCompose(
         isReady ->
             isReady
@@ -142,7 +147,7 @@ final class InboundHandshake implements Link.Listener {
   private void startSession(Hello hello) {
     isWaiting = false;
     tickCount = 0;
-    if (!isGossip(hello) && (depot.getUnavailableReason() != null || depot.isFull())) {
+    if (!isGossip(hello) && (depot.getReadiness().getUnavailableReason() != null || isFull())) {
       refuseDevice();
       return;
     }
@@ -168,9 +173,28 @@ final class InboundHandshake implements Link.Listener {
     }
   }
 
+  /** Counts only rounds, so that watching devices cannot keep the others out. */
+  private boolean isFull() {
+    return depot.getDevices().stream().filter(DeviceSession::isInRound).count()
+        >= services.getSettings().maxDeviceCount();
+  }
+
+  /** Takes the peer's time minus the depot's. Only a verified depot blames the peer. */
+  private void recordClockRefusal(long offsetMillis) {
+    depot.getStatistics().recordClockRefusal();
+    LOGGER.warn(
+        "refused {}: its clock is {} this depot's",
+        link.getPeer(),
+        ClockComparison.describeOffset(offsetMillis));
+    if (depot.getClockMonitor().isVerified()) {
+      SiteRecord.Builder refusal = SiteRecord.newBuilder().setClockOffsetMillis(offsetMillis);
+      Depot.runInBackground(depot.getGossip().publishSiteRecord(link.getPeer().siteId(), refusal));
+    }
+  }
+
   /** Waiting helps unless the depot's clock is wrong. */
   private void refuseDevice() {
-    String reason = depot.getUnavailableReason();
+    String reason = depot.getReadiness().getUnavailableReason();
     if (reason == null) {
       depot.getStatistics().recordOverload();
     }

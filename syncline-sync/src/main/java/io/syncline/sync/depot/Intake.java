@@ -44,8 +44,8 @@ final class Intake {
   }
 
   /** A clock step can mean a machine resumed from an image, whose stream has since continued. */
-  void closeStream() {
-    ownStream.closeStream();
+  CompletableFuture<Boolean> closeStream() {
+    return log.update(streamLog -> ownStream.closeStream());
   }
 
   long getAcceptedBatchCount() {

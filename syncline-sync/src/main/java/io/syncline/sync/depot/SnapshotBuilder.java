@@ -37,6 +37,7 @@ final class SnapshotBuilder {
 
   CompletableFuture<Void> writeSnapshot(Path file) {
     return depot
+        .getReadiness()
         .awaitClockVerdict()
         .thenCompose(unused -> runAttempt(file, 0))
         .thenCompose(unused -> depot.getLocalWriter().flush())

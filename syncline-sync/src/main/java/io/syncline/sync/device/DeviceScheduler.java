@@ -1,11 +1,11 @@
 package io.syncline.sync.device;
 
-import io.syncline.core.SynclineException;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.protocol.Backoff;
 import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.PeriodicTask;
+import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
@@ -98,9 +98,11 @@ final class DeviceScheduler {
     if (stopped == null) {
       stopped = services.close();
       watchedDepots = null;
-      requests.forEach(request -> request.result().completeExceptionally(createStoppedError()));
+      requests.forEach(
+          request -> request.result().completeExceptionally(StorageWorker.createStoppedError()));
       requests.clear();
-      List.copyOf(failovers).forEach(failover -> failover.cancel(createStoppedError()));
+      List.copyOf(failovers)
+          .forEach(failover -> failover.cancel(StorageWorker.createStoppedError()));
       stopTimers();
     }
     return stopped;
@@ -271,11 +273,7 @@ final class DeviceScheduler {
 
   private void checkRunning() {
     if (stopped != null) {
-      throw createStoppedError();
+      throw StorageWorker.createStoppedError();
     }
-  }
-
-  private static SynclineException createStoppedError() {
-    return new SynclineException("the sync was stopped");
   }
 }

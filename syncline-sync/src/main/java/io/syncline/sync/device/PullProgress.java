@@ -10,18 +10,21 @@ import java.util.concurrent.TimeUnit;
  */
 final class PullProgress {
   private static final long SECOND_MERGE_MILLIS = 500;
+
+  /** About what one merge transaction takes of large batches, and half of it of small ones. */
+  private static final long FULL_MERGE_BYTES = 16 << 20;
+
   private static final int MIN_PART_DIVISOR = 8;
-  private static final long MAX_MIN_PART_BYTES = 4 << 20;
 
   private final Clock clock;
-  private final long totalByteCount;
+  private final long targetByteCount;
   private final long startNanos;
   private long lastRangeNanos;
   private long receivedByteCount;
 
   PullProgress(Clock clock, long totalByteCount) {
     this.clock = clock;
-    this.totalByteCount = totalByteCount;
+    targetByteCount = totalByteCount <= 2 * FULL_MERGE_BYTES ? totalByteCount : FULL_MERGE_BYTES;
     startNanos = clock.getMonotonicNanos();
     lastRangeNanos = startNanos;
   }
@@ -36,15 +39,16 @@ final class PullProgress {
   /** Returns whether to merge what has arrived although more is to come. */
   boolean isPartWorthMerging() {
     long nowNanos = clock.getMonotonicNanos();
-    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > SECOND_MERGE_MILLIS) {
+    if (receivedByteCount >= targetByteCount
+        || TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > SECOND_MERGE_MILLIS) {
       return true;
     }
     double remainingMillis =
         (nowNanos - startNanos)
             / 1e6
-            * (totalByteCount - receivedByteCount)
+            * (targetByteCount - receivedByteCount)
             / Math.max(1, receivedByteCount);
     return remainingMillis > SECOND_MERGE_MILLIS
-        && receivedByteCount >= Math.min(totalByteCount / MIN_PART_DIVISOR, MAX_MIN_PART_BYTES);
+        && receivedByteCount >= targetByteCount / MIN_PART_DIVISOR;
   }
 }

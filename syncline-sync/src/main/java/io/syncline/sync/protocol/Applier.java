@@ -85,6 +85,9 @@ public final class Applier {
    * apply, or when {@link #getProblem} prevents that.
    */
   public CompletableFuture<Boolean> awaitApplied(VersionVector target) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(StorageWorker.createStoppedError());
+    }
     Waiter waiter = new Waiter(target, new CompletableFuture<>());
     waiters.add(waiter);
     requestStep();
@@ -124,6 +127,7 @@ public final class Applier {
 
   CompletableFuture<Void> close() {
     isClosed = true;
+    failWaiters(StorageWorker.createStoppedError());
     return CompletableFuture.allOf(replica.close(stepper::close));
   }
 
@@ -168,6 +172,10 @@ public final class Applier {
     isRunning = false;
     problem = String.valueOf(failure.getMessage());
     log.repairIfCorrupt(failure);
+    failWaiters(failure);
+  }
+
+  private void failWaiters(RuntimeException failure) {
     List<Waiter> failedWaiters = List.copyOf(waiters);
     waiters.clear();
     failedWaiters.forEach(waiter -> waiter.future().completeExceptionally(failure));

@@ -66,9 +66,14 @@ public final class StorageWorker<R> {
         });
   }
 
+  /** Returns the failure of work that a stop has cancelled. */
+  public static SynclineException createStoppedError() {
+    return new SynclineException("the sync was stopped");
+  }
+
   private R getResource() {
     if (isClosed) {
-      throw new SynclineException("the node has stopped");
+      throw createStoppedError();
     }
     if (resource == null) {
       resource = opener.get();

@@ -1,0 +1,177 @@
+package io.syncline.sync.depot;
+
+import io.syncline.core.SynclineException;
+import io.syncline.sync.protocol.ClockComparison;
+import io.syncline.sync.protocol.NodeServices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a depot serves.
+ *
+ * <p>After a start, a step of its clock or a repair of its log, the depot is catching up: it
+ * gossips but lets devices wait, until it has what its neighbours had or knows that it reaches
+ * none. It also does not serve while other depots outvote its clock.
+ */
+final class Readiness {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Readiness.class);
+  private static final long AGREEMENT_RECORD_MILLIS = 60_000;
+
+  private final Depot depot;
+  private final NodeServices services;
+  private final ClockMonitor clockMonitor;
+  private final Gossip gossip;
+  private final GapFiller gapFiller;
+  private final List<CompletableFuture<Boolean>> readyWaiters = new ArrayList<>();
+  private final List<CompletableFuture<Boolean>> verdictWaiters = new ArrayList<>();
+  private ClockMonitor.@Nullable Disagreement recordedMajority;
+  private long recordedAgreementMillis;
+  private boolean isCaughtUp;
+
+  /** Closing a link asks for an update, which must not run inside another one. */
+  private boolean isUpdating;
+
+  Readiness(
+      Depot depot,
+      NodeServices services,
+      ClockMonitor clockMonitor,
+      Gossip gossip,
+      GapFiller gapFiller) {
+    this.depot = depot;
+    this.services = services;
+    this.clockMonitor = clockMonitor;
+    this.gossip = gossip;
+    this.gapFiller = gapFiller;
+  }
+
+  /** Returns why the depot does not serve devices, or null if it does. */
+  @Nullable String getUnavailableReason() {
+    ClockMonitor.Disagreement majority = clockMonitor.getMajority();
+    if (majority != null) {
+      return "the depot's clock is %s most other depots; correct it"
+          .formatted(ClockComparison.describeOffset(majority.offsetMillis()));
+    }
+    return isCatchingUp() ? "the depot is catching up with its peers" : null;
+  }
+
+  boolean isCatchingUp() {
+    return !isCaughtUp || (!gossip.isIsolated() && gapFiller.isLogBehindReplica());
+  }
+
+  /** Completes {@code waiter} with whether the depot serves, once that is decided. */
+  void notifyWhenReady(CompletableFuture<Boolean> waiter) {
+    readyWaiters.add(waiter);
+    depot.updateState();
+  }
+
+  /** Completes once the clock has been compared with the peers, and fails if it is outvoted. */
+  CompletableFuture<Void> awaitClockVerdict() {
+    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+    verdictWaiters.add(verdict);
+    depot.updateState();
+    return verdict.thenAccept(
+        unused -> {
+          if (clockMonitor.getMajority() != null) {
+            throw new SynclineException(Objects.requireNonNull(getUnavailableReason()));
+          }
+        });
+  }
+
+  /**
+   * Judges the depot again, and acts on a change.
+   *
+   * @param hasRewound whether a head of the log has moved back
+   */
+  void updateState(boolean hasRewound) {
+    if (isUpdating) {
+      return;
+    }
+    isUpdating = true;
+    try {
+      if (resetClockIfStepped() || hasRewound) {
+        restartCatchUp();
+      }
+      judgeClock();
+      gapFiller.fillGaps();
+      // A depot that cannot load the snapshot that it needs serves as an isolated one.
+      isCaughtUp |= gossip.isCaughtUp() || gapFiller.getProblem() != null;
+    } finally {
+      isUpdating = false;
+    }
+    if (isCaughtUp) {
+      services.getControl().enableVoting();
+    }
+    if (isCaughtUp && clockMonitor.isChecked()) {
+      depot.getLocalWriter().start(clockMonitor.getStepDetector());
+    }
+    releaseDecidedWaiters();
+  }
+
+  private boolean resetClockIfStepped() {
+    boolean hasStepped = clockMonitor.resetIfStepped();
+    if (hasStepped) {
+      LOGGER.warn("this depot's clock has stepped; it compares it with its peers again");
+      Depot.runInBackground(depot.getIntake().closeStream());
+    }
+    return hasStepped;
+  }
+
+  /** New handshakes replace everything that the peers believed about this depot. */
+  private void restartCatchUp() {
+    isCaughtUp = false;
+    gapFiller.expectGaps();
+    depot.getLocalWriter().stop();
+    depot.closeLinks();
+    gossip.getDialer().resetBackoff();
+    gossip.getDialer().dialNeighbours();
+  }
+
+  private void judgeClock() {
+    clockMonitor.updateVerdict(
+        gossip.isOnlyDepot(), gossip.countConnectedDepots(), !gossip.isConnecting());
+    ClockMonitor.Disagreement majority = clockMonitor.getMajority();
+    if (majority != null
+        && (recordedMajority == null
+            || (majority.isPeerVerified() && !recordedMajority.isPeerVerified()))) {
+      stopServing(majority);
+    }
+    recordedMajority = majority;
+    long agreementMillis = clockMonitor.getAgreementMillis();
+    if (Math.abs(agreementMillis - recordedAgreementMillis) >= AGREEMENT_RECORD_MILLIS) {
+      recordedAgreementMillis = agreementMillis;
+      Depot.runInBackground(
+          services.getLog().update(log -> log.recordClockAgreement(agreementMillis)));
+    }
+  }
+
+  private void stopServing(ClockMonitor.Disagreement majority) {
+    LOGGER.error("not serving: {}", getUnavailableReason());
+    depot.getLocalWriter().stop();
+    List.copyOf(depot.getDevices()).forEach(device -> device.getLink().close());
+    Depot.runInBackground(
+        services
+            .getClockRecorder()
+            .recordRefusal(majority.offsetMillis(), majority.isPeerVerified()));
+  }
+
+  private void releaseDecidedWaiters() {
+    readyWaiters.removeIf(CompletableFuture::isDone);
+    if (!isCatchingUp() || clockMonitor.getMajority() != null) {
+      releaseWaiters(readyWaiters);
+    }
+    if (!gossip.isConnecting()) {
+      releaseWaiters(verdictWaiters);
+    }
+  }
+
+  private void releaseWaiters(List<CompletableFuture<Boolean>> waiters) {
+    List<CompletableFuture<Boolean>> released = List.copyOf(waiters);
+    waiters.clear();
+    released.forEach(waiter -> waiter.complete(getUnavailableReason() == null));
+  }
+}
