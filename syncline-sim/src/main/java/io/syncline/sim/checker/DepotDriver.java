@@ -49,8 +49,7 @@ final class DepotDriver implements SiteDriver {
   public void setUpSite() throws IOException, InterruptedException {
     if (!isHeadquarters) {
       site.joinFleet();
-    } else if (!Files.exists(site.directory())
-        || site.runner().runCommand("status", site.directory()) != 0) {
+    } else if (!Files.exists(site.directory())) {
       restoreSite(site.planDirectory().resolve(PlanCommand.HEADQUARTERS_BACKUP));
     }
     server.ensureRunning();
@@ -90,7 +89,7 @@ final class DepotDriver implements SiteDriver {
     site.recordFault(kind);
     faults.waitForOutage();
     if (kind == FaultKind.EMPTY) {
-      DurableFiles.deleteRecursively(site.directory());
+      deleteSite();
       site.joinFleet();
     } else if (kind == FaultKind.RESTORE) {
       restoreSite(backupFile);
@@ -104,15 +103,23 @@ final class DepotDriver implements SiteDriver {
 
   private void restoreSite(Path sourceFile) throws IOException, InterruptedException {
     synchronized (directoryLock) {
-      DurableFiles.deleteRecursively(site.directory());
+      deleteSite();
       site.runner().requireSuccess("restore", site.directory(), sourceFile);
     }
   }
 
-  /** Publishes the migrations at even intervals. A restarted recorder repeats the commands. */
+  /** Renames first, so that a power loss cannot leave part of the site behind. */
+ private void deleteSite() throws IOException {
+ if (Files.exists(site.directory())) {
+ Path deletedDirectory = site.directory().resolveSibling(site.name() + ".deleted");
+ DurableFiles.deleteRecursively(deletedDirectory);
+ DurableFiles.deleteRecursively(Files.move(site.directory(), deletedDirectory));
+ }
+ }
+
+ /** Publishes the migrations at even intervals. A restarted recorder repeats the commands. */
   private void runOperator() throws IOException, InterruptedException {
-    Path migrationDirectory =
-        Files.createDirectories(site.directory().resolveSibling("migrations"));
+    Path migrationDirectory = site.directory().resolveSibling("migrations"); DurableFiles.deleteRecursively(migrationDirectory); Files.createDirectories(migrationDirectory);
     for (int version = 2; version <= Workload.LAST_VERSION; version++) {
       site.timeline().waitUntil((version - 1.0) / (Workload.LAST_VERSION + 1));
       Files.writeString(
