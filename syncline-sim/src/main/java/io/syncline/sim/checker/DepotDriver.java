@@ -109,17 +109,19 @@ final class DepotDriver implements SiteDriver {
   }
 
   /** Renames first, so that a power loss cannot leave part of the site behind. */
- private void deleteSite() throws IOException {
- if (Files.exists(site.directory())) {
- Path deletedDirectory = site.directory().resolveSibling(site.name() + ".deleted");
- DurableFiles.deleteRecursively(deletedDirectory);
- DurableFiles.deleteRecursively(Files.move(site.directory(), deletedDirectory));
- }
- }
+  private void deleteSite() throws IOException {
+    if (Files.exists(site.directory())) {
+      Path deletedDirectory = site.directory().resolveSibling(site.name() + ".deleted");
+      DurableFiles.deleteRecursively(deletedDirectory);
+      DurableFiles.deleteRecursively(Files.move(site.directory(), deletedDirectory));
+    }
+  }
 
- /** Publishes the migrations at even intervals. A restarted recorder repeats the commands. */
+  /** Publishes the migrations at even intervals. A restarted recorder repeats the commands. */
   private void runOperator() throws IOException, InterruptedException {
-    Path migrationDirectory = site.directory().resolveSibling("migrations"); DurableFiles.deleteRecursively(migrationDirectory); Files.createDirectories(migrationDirectory);
+    Path migrationDirectory = site.directory().resolveSibling("migrations");
+    DurableFiles.deleteRecursively(migrationDirectory);
+    Files.createDirectories(migrationDirectory);
     for (int version = 2; version <= Workload.LAST_VERSION; version++) {
       site.timeline().waitUntil((version - 1.0) / (Workload.LAST_VERSION + 1));
       Files.writeString(
