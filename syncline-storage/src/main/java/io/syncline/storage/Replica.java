@@ -201,8 +201,12 @@ public final class Replica implements AutoCloseable {
     return getMerger().mergeBatches(batches, streamOffsets);
   }
 
-  /** Applies a bounded part of the quarantine. Repeat it while the result has progress. */
+  /**
+   * Applies a bounded part of the quarantine. Repeat it while the result has progress, and now and
+   * then while idle: it also releases the space of an idle WAL.
+   */
   public MergeResult replay() {
+    checkpointer.trimWal();
     return heldBatches.isEmpty() ? new MergeResult() : getMerger().replayBatches();
   }
 

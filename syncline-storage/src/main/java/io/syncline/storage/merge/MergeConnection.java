@@ -31,6 +31,7 @@ final class MergeConnection implements AutoCloseable {
     database.executeScript(
         "PRAGMA ignore_check_constraints = ON; PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -%d; PRAGMA mmap_size = %d"
             .formatted(CACHE_KIBIBYTES, MMAP_BYTES));
+    database.executeScript("PRAGMA journal_size_limit = -1"); // See Checkpointer.trimWal.
     UnsealedRows.createTemporaryTable(database);
     this.checkpointer = checkpointer;
   }

@@ -30,7 +30,7 @@ final class MergePacer {
   private long lastEditMillis;
   private long lastLiveMergeMillis;
   private long lastLockMillis;
-  private double editsPerMillis = 250;
+  private double editsPerMillis = 210;
   private double contendedEditsPerMillis = 100;
 
   MergePacer(Path databaseFile, Clock clock, boolean isServer) {

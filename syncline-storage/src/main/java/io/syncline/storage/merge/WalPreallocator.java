@@ -33,7 +33,7 @@ final class WalPreallocator implements AutoCloseable {
   private volatile boolean isClosed;
 
   private WalPreallocator(Database database) {
-    walFile = database.getFile().resolveSibling(database.getFile().getFileName() + "-wal");
+    walFile = database.getWalFile();
     frameBytes = FRAME_HEADER_BYTES + database.queryLong("PRAGMA page_size");
   }
 

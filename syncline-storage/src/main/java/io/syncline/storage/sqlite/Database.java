@@ -25,7 +25,7 @@ import org.sqlite.SQLiteOpenMode;
 public final class Database implements AutoCloseable {
   public static final int BUSY_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_CACHED_STATEMENT_COUNT = 512;
-  private static final long MAX_IDLE_WAL_BYTES = 64 << 20;
+  public static final long MAX_IDLE_WAL_BYTES = 64 << 20;
 
   private final Path file;
   private final SQLiteConnection connection;
@@ -96,6 +96,10 @@ public final class Database implements AutoCloseable {
 
   public Path getFile() {
     return file;
+  }
+
+  public Path getWalFile() {
+    return file.resolveSibling(file.getFileName() + "-wal");
   }
 
   /** Returns the underlying connection, in auto-commit mode. */
@@ -195,12 +199,21 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** Fsyncs the WAL and copies into the database what no reader still needs. Does not block. */
-  public void checkpointWal() {
-    executeScript("PRAGMA wal_checkpoint(PASSIVE)");
-    if (observer != null) {
+  /**
+   * Copies into the database what no reader still needs, without blocking. Returns false if another
+   * checkpoint is running.
+   */
+  public boolean checkpointWal() {
+    long[] result =
+        queryFirst(
+                "PRAGMA wal_checkpoint(PASSIVE)",
+                row -> new long[] {row.getLong(0), row.getLong(1) - row.getLong(2)})
+            .orElseThrow();
+    boolean hasRun = result[0] == 0;
+    if (observer != null && hasRun && result[1] == 0) {
       observer.onCommit(file, true);
     }
+    return hasRun;
   }
 
   public boolean isInTransaction() {
