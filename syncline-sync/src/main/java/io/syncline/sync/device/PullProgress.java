@@ -5,26 +5,33 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Follows the download of a round's backlog, and decides when merging starts. One large merge
- * writes each page once, so it beats overlapping unless the rest of the download takes longer than
- * a second merge would cost.
+ * writes each page once, so it beats overlapping unless the wait is longer than a second merge
+ * would cost.
  */
 final class PullProgress {
-  private static final long SECOND_MERGE_MILLIS = 500;
+  private static final long MAX_WAIT_MILLIS = 500;
 
-  /** About what one merge transaction takes of large batches, and half of it of small ones. */
+  /** With more than one merge to come, a small first merge delays a whole further one. */
+  private static final long MAX_LONG_BACKLOG_WAIT_MILLIS = 2_000;
+
+  /** About what one merge transaction takes of large batches; of small ones, twice as much. */
   private static final long FULL_MERGE_BYTES = 16 << 20;
 
+  private static final long MAX_SHORT_BACKLOG_BYTES = 2 * FULL_MERGE_BYTES;
   private static final int MIN_PART_DIVISOR = 8;
 
   private final Clock clock;
   private final long targetByteCount;
+  private final long maxWaitMillis;
   private final long startNanos;
   private long lastRangeNanos;
   private long receivedByteCount;
 
   PullProgress(Clock clock, long totalByteCount) {
     this.clock = clock;
-    targetByteCount = totalByteCount <= 2 * FULL_MERGE_BYTES ? totalByteCount : FULL_MERGE_BYTES;
+    targetByteCount = totalByteCount <= MAX_SHORT_BACKLOG_BYTES ? totalByteCount : FULL_MERGE_BYTES;
+    maxWaitMillis =
+        totalByteCount <= FULL_MERGE_BYTES ? MAX_WAIT_MILLIS : MAX_LONG_BACKLOG_WAIT_MILLIS;
     startNanos = clock.getMonotonicNanos();
     lastRangeNanos = startNanos;
   }
@@ -39,16 +46,12 @@ final class PullProgress {
   /** Returns whether to merge what has arrived although more is to come. */
   boolean isPartWorthMerging() {
     long nowNanos = clock.getMonotonicNanos();
-    if (receivedByteCount >= targetByteCount
-        || TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > SECOND_MERGE_MILLIS) {
+    boolean hasStalled = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > maxWaitMillis;
+    if (hasStalled || receivedByteCount >= targetByteCount) {
       return true;
     }
-    double remainingMillis =
-        (nowNanos - startNanos)
-            / 1e6
-            * (targetByteCount - receivedByteCount)
-            / Math.max(1, receivedByteCount);
-    return remainingMillis > SECOND_MERGE_MILLIS
+    double millisPerByte = (nowNanos - startNanos) / 1e6 / Math.max(1, receivedByteCount);
+    return millisPerByte * (targetByteCount - receivedByteCount) > maxWaitMillis
         && receivedByteCount >= targetByteCount / MIN_PART_DIVISOR;
   }
 }
