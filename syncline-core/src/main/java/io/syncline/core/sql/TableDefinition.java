@@ -41,14 +41,6 @@ public record TableDefinition(
         .toList();
   }
 
-  /** Returns the SQL of every CHECK expression. */
-  public List<String> getCheckExpressions() {
-    return getConstraints(Constraint.Kind.CHECK).stream()
-        .filter(check -> !check.operand().isEmpty())
-        .map(check -> SqlText.getSource(sql, check.operand()))
-        .toList();
-  }
-
   /** Returns the column with the given name in any letter case. */
   public Optional<ColumnDefinition> findColumn(String name) {
     return columns.stream().filter(column -> SqlText.isSameName(column.name(), name)).findFirst();

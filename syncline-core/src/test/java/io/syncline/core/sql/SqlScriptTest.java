@@ -83,7 +83,9 @@ class SqlScriptTest {
         .extracting(Constraint::kind)
         .containsExactly(
             Constraint.Kind.DEFAULT, Constraint.Kind.FOREIGN_KEY, Constraint.Kind.CHECK);
-    assertThat(table.getCheckExpressions()).containsExactly("a > 0", "a IN (1, 2)");
+    assertThat(table.getConstraints(Constraint.Kind.CHECK))
+        .extracting(check -> SqlText.getSource(table.sql(), check.operand()))
+        .containsExactly("a > 0", "a IN (1, 2)");
   }
 
   @Test

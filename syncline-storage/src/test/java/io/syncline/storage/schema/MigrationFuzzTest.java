@@ -79,7 +79,7 @@ class MigrationFuzzTest {
         statement.changesReplicatedSchema();
         statement.findWrittenTables();
         if (statement.getKind() == StatementKind.CREATE_TABLE) {
-          TableDefinition.parse(statement.getSql()).getCheckExpressions();
+          TableDefinition.parse(statement.getSql());
         } else if (statement.getKind() == StatementKind.CREATE_INDEX) {
           IndexDefinition.parse(statement);
         }
