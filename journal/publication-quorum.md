@@ -4,7 +4,7 @@
 
 Headquarters signs migrations and hands out site ids. After a restore it has forgotten what it signed last,
 and a clone never knew. Two migrations with one version number, or two sites with one id, cannot be merged.
-The starting design reserved each migration on a majority of headquarters and up to four depots.
+The obvious remedy reserves each migration on a majority of headquarters and up to four depots.
 
 ## Why a plain majority is not enough
 

@@ -33,8 +33,8 @@ Going from four compression workers to eight did not show a gain: the transfer t
 6.1 to 8.8 s with eight, against 4.7 s for an fsynced `cp`. The noise of the shared disk was larger than the effect.
 
 The first join also waits for the build. `VACUUM INTO` took 7.7 s, or 6.0 s without its fsync, and a page copy
-3.0 s (one run each). The slower one stays, because free pages can hold deleted rows of `local_*` tables, and the
-result is reused for the joins that follow.
+3.0 s (one run each). A depot copies pages, unless it has `local_*` or unreplicated tables, whose deleted rows
+could remain in a page. The result is reused for the joins that follow.
 
 ## Bugs found
 
