@@ -26,6 +26,7 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -111,6 +112,9 @@ final class StormLaptop {
         }
         convergedMillis = System.currentTimeMillis();
       }
+    }
+    try (Site site = Site.open(directory, Clock.SYSTEM)) {
+      Files.delete(site.getLogFile()); // The unmerged ranges would fill the shared disk.
     }
   }
 
