@@ -23,8 +23,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    Preloading.startPreloading(getCommandName(arguments));
     Logging.configureConsole();
+    Preloading.startPreloading(getCommandName(arguments));
     System.exit(runCommand(ProcessContext.createForSystem(), arguments));
   }
 

@@ -144,7 +144,7 @@ class InspectionTest {
         () -> {
           List<String> names =
               fleet.readReport("fleet", HEADQUARTERS, cutoff).findValuesAsText("name");
-          return names.contains("ben") && !names.contains("ana");
+          return names.equals(List.of("ben"));
         });
   }
 

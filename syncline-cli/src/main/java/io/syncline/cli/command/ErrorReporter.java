@@ -73,7 +73,8 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
     boolean isWrapper =
         failure instanceof UncheckedIOException
             || failure instanceof CompletionException
-            || failure instanceof ExecutionException;
+            || failure instanceof ExecutionException
+            || failure.getCause() instanceof OutOfMemoryError;
     Throwable cause = failure.getCause();
     return isWrapper && cause != null ? unwrapFailure(cause) : failure;
   }

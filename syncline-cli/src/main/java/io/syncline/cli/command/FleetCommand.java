@@ -49,7 +49,7 @@ final class FleetCommand extends SiteCommand {
     checkDepot(site);
     List<Report> sites =
         FleetMember.readMembers(site).stream()
-            .filter(member -> cutoff == null || member.isUnsyncedSince(cutoff))
+            .filter(member -> isListed(member, site))
             .map(member -> reportOption.isJson ? member.createReport() : member.createSummary())
             .toList();
     reportOption.printReport(
@@ -59,5 +59,11 @@ final class FleetCommand extends SiteCommand {
             .addField("site_count", sites.size())
             .addField("sites", sites));
     return ExitCode.DONE;
+  }
+
+  /** The depot that answers has its own work, however old its last report is. */
+  private boolean isListed(FleetMember member, Site site) {
+    return cutoff == null
+        || (member.isUnsyncedSince(cutoff) && !member.identity().equals(site.getIdentity()));
   }
 }

@@ -24,6 +24,10 @@ public final class Logging {
   /** The strong reference keeps the level: the log manager holds loggers weakly. */
   private static final Logger SYNCLINE_LOGGER = Logger.getLogger("io.syncline");
 
+  /** Logs an error when two processes delete the same stale library file, which is harmless. */
+  private static final Logger SQLITE_LOADER_LOGGER =
+      Logger.getLogger("org.sqlite.SQLiteJDBCLoader");
+
   private Logging() {}
 
   /** Returns whether the environment asks for debug messages and stack traces. */
@@ -36,6 +40,7 @@ public final class Logging {
     LogManager.getLogManager().reset();
     Logger.getLogger("").setLevel(Level.WARNING);
     SYNCLINE_LOGGER.setLevel(isDebugEnabled() ? Level.FINE : Level.WARNING);
+    SQLITE_LOADER_LOGGER.setLevel(isDebugEnabled() ? Level.WARNING : Level.OFF);
     addHandler(new ConsoleHandler());
   }
 

@@ -30,13 +30,15 @@ public final class ProgressBar implements AutoCloseable {
 
   public ProgressBar(ProcessContext context) {
     this.context = context;
-    this.lastOutputNanos = context.clock().getMonotonicNanos();
   }
 
   /** Records that {@code doneAmount} of {@code totalAmount} is complete in {@code phase}. */
   public synchronized void updateProgress(
       String phase, Unit unit, long doneAmount, long totalAmount) {
     long nowNanos = context.clock().getMonotonicNanos();
+    if (this.phase.isEmpty()) {
+      lastOutputNanos = nowNanos;
+    }
     if (!phase.equals(this.phase)) {
       this.phase = phase;
       phaseStartNanos = nowNanos;

@@ -48,6 +48,7 @@ class ProgressBarTest {
     ProcessContext context =
         new ProcessContext(clock, InputStream.nullInputStream(), writer, writer, isTerminal);
     try (ProgressBar bar = new ProgressBar(context)) {
+      monotonicNanos.addAndGet(Duration.ofSeconds(5).toNanos());
       bar.updateProgress("download", ProgressBar.Unit.BYTES, 0, 10_000_000);
       monotonicNanos.addAndGet(Duration.ofSeconds(2).toNanos());
       bar.updateProgress("download", ProgressBar.Unit.BYTES, 4_000_000, 10_000_000);
