@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /** Folds, sorts and encodes the edits of one batch in bounded memory. Not thread-safe. */
 public final class BatchBuilder {
-  private static final int TARGET_CHUNK_BYTES = 4 << 20;
+  static final int TARGET_CHUNK_BYTES = 4 << 20;
   private static final int TARGET_CHUNK_CELLS = Chunk.MAX_CELL_COUNT / 2;
 
   private final Catalog catalog;

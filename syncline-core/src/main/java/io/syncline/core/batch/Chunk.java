@@ -55,11 +55,18 @@ public final class Chunk {
     sectionCount = reader.readBoundedInt("sectionCount", rowCount);
   }
 
-  /** Returns an estimate of the heap that the chunk takes until its sections are decoded. */
+  /**
+   * Returns an estimate of the heap that a merge needs for this chunk: the encoded and decompressed
+   * bytes, one decoded row per section, and the copies of a row that is larger than a whole
+   * ordinary chunk.
+   */
   public long estimateSectionBytes() {
-    return decodedByteCount
+    long averageRowBytes = decodedByteCount / Math.max(1, rowCount);
+    return (long) reader.getRemaining()
+        + decodedByteCount
         + HEAP_BYTES_PER_TIMESTAMP * rowCount
-        + HEAP_BYTES_PER_SECTION * sectionCount;
+        + (HEAP_BYTES_PER_SECTION + averageRowBytes) * sectionCount
+        + 2L * Math.max(0, decodedByteCount - BatchBuilder.TARGET_CHUNK_BYTES);
   }
 
   int getCellCount() {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record RowState(
     RowKey key, @Nullable Timestamp insertTime, @Nullable Timestamp deleteTime, List<Cell> cells) {
+  private static final int HEAP_BYTES_PER_ROW = 150;
+  private static final int HEAP_BYTES_PER_CELL = 50;
+
   /** Creates an INSERT. {@code cells} are in ascending column id order. */
   public static RowState ofInsert(RowKey key, Timestamp timestamp, List<Cell> cells) {
     return new RowState(key, timestamp, null, cells);
@@ -64,6 +67,15 @@ public record RowState(
       }
     }
     return low < cells.size() && cells.get(low).columnId() == columnId ? cells.get(low) : null;
+  }
+
+  /** Returns an estimate of the heap that this row and its values take. */
+  public long estimateHeapBytes() {
+    long byteCount = (long) HEAP_BYTES_PER_ROW + key.getBytes().length;
+    for (Cell cell : cells) {
+      byteCount += HEAP_BYTES_PER_CELL + (cell.value() == null ? 0 : cell.value().getByteCount());
+    }
+    return byteCount;
   }
 
   /** Returns the greatest clock in this row, or 0. */

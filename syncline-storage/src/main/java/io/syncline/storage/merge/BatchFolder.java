@@ -90,6 +90,7 @@ final class BatchFolder {
     while (tableFolder == null || !tableFolder.hasRows()) {
       Map.Entry<Integer, List<Section>> entry = sectionsByTable.pollFirstEntry();
       if (entry == null) {
+        tableFolder = null;
         return Optional.empty();
       }
       tableFolder = new TableFolder(catalog.getTable(entry.getKey()), entry.getValue());

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes folded changes to the application's tables within one merge transaction. */
 final class ChangeWriter implements AutoCloseable {
   private static final long MAX_PENDING_DROPPED_BYTES = 8 << 20;
-  private static final int HEAP_BYTES_PER_CELL = 200;
 
   private final MergeStores stores;
   private final Catalog catalog;
@@ -105,11 +104,7 @@ final class ChangeWriter implements AutoCloseable {
   private void addDroppedValues(Table table, List<RowState> rows) {
     droppedValueWrites.add(
         () -> stores.dropped.storeValues(table, rows, stores.clock.getEpochMillis()));
-    pendingDroppedBytes +=
-        rows.stream()
-            .flatMap(row -> row.cells().stream())
-            .mapToLong(cell -> HEAP_BYTES_PER_CELL + cell.requireValue().getByteCount())
-            .sum();
+    pendingDroppedBytes += rows.stream().mapToLong(RowState::estimateHeapBytes).sum();
     if (pendingDroppedBytes > MAX_PENDING_DROPPED_BYTES) {
       flushDroppedValues();
     }

@@ -1,7 +1,6 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Section;
-import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
@@ -15,10 +14,7 @@ import java.util.PriorityQueue;
  */
 final class TableFolder {
   /** Small blocks die young, so the collector has little to copy. */
-  private static final int MAX_BLOCK_ROW_COUNT = 2_048;
-
-  private static final long MAX_BLOCK_BYTES = 4 << 20;
-  private static final int HEAP_BYTES_PER_CELL = 64;
+  private static final long MAX_BLOCK_BYTES = 1 << 20;
 
   private final Table table;
   private final PriorityQueue<Head> heads;
@@ -60,17 +56,14 @@ final class TableFolder {
     TableChanges changes = new TableChanges(table);
     RowKey previousKey = RowKey.MINIMUM;
     long byteCount = 0;
-    for (int rowCount = 0; hasRows(); ) {
-      if (!heads.element().key.equals(previousKey)
-          && (rowCount++ >= MAX_BLOCK_ROW_COUNT || byteCount >= MAX_BLOCK_BYTES)) {
+    while (hasRows()) {
+      if (byteCount >= MAX_BLOCK_BYTES && !heads.element().key.equals(previousKey)) {
         break;
       }
       Head head = heads.remove();
       previousKey = head.key;
       changes.addChange(head.row);
-      for (Cell cell : head.row.cells()) {
-        byteCount += HEAP_BYTES_PER_CELL + cell.requireValue().getByteCount();
-      }
+      byteCount += head.row.estimateHeapBytes();
       if (head.remainingRows.hasNext()) {
         head.row = head.remainingRows.next();
         head.key = head.row.key();

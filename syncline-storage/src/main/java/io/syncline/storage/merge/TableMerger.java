@@ -113,15 +113,19 @@ final class TableMerger implements AutoCloseable {
       }
       return merged;
     }
-    boolean hasLaterDelete =
-        change.deleteTime() != null && change.deleteTime().isAfter(clock.deleteTime());
-    if (hasLaterDelete || hasEqualTimestamp(clock, change)) {
-      RowState merged = rows.loadValues(change.key(), clock).join(change);
-      showRow(merged);
-      return merged;
+    if (!hasEqualTimestamp(clock, change)) {
+      RowState merged = clock.join(change);
+      if (Objects.equals(merged.deleteTime(), clock.deleteTime())) {
+        updateExistingRow(change.key(), merged.cells());
+        return merged;
+      } else if (!merged.isVisible() && merged.cells().isEmpty()) {
+        deleteRow(change.key());
+        return merged;
+      }
     }
-    RowState merged = clock.join(change);
-    updateExistingRow(change.key(), merged.cells());
+    // A tie is decided by value, and a write that outlives a DELETE needs its value kept.
+    RowState merged = rows.loadValues(change.key(), clock).join(change);
+    showRow(merged);
     return merged;
   }
 

@@ -26,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  * time.
  */
 public final class RowClocks {
-  private static final int MIN_PARALLEL_ROW_COUNT = 1_000;
-  private static final int MAX_TASK_ROW_COUNT = 2_048;
+
+  /** A replacement keeps its row, values included, on the heap until it is encoded. */
+  private static final long MAX_TASK_BYTES = 1 << 20;
+
   private static final long MAX_PENDING_BYTES = 24 << 20;
   private static final int ESTIMATED_RECORD_BYTES = 32;
 
@@ -113,7 +115,7 @@ public final class RowClocks {
     private ClockBlock.@Nullable Reader reader;
     private @Nullable RowKey nextBlockKey;
     private RowKey lastKey = RowKey.MINIMUM;
-    private int rowCount;
+    private long taskBytes;
 
     private Cursor(Table table) {
       this.table = table;
@@ -124,9 +126,9 @@ public final class RowClocks {
       lastKey = key;
       boolean isInBlock =
           reader != null && (nextBlockKey == null || key.compareTo(nextBlockKey) < 0);
-      if (reader == null || !isInBlock || rowCount >= MAX_TASK_ROW_COUNT) {
+      if (reader == null || !isInBlock || taskBytes >= MAX_TASK_BYTES) {
         ClockBlock block = isInBlock ? splitLastBlock(key) : loadBlock(key);
-        if (rowCount >= MAX_TASK_ROW_COUNT) {
+        if (taskBytes >= MAX_TASK_BYTES) {
           finish();
         }
         reader = new ClockBlock.Reader(block);
@@ -144,25 +146,23 @@ public final class RowClocks {
     /** Replaces the clock last looked up. Every lookup of a cursor that is finished needs one. */
     public void putClock(RowState row, boolean hasValues) {
       replacements.add(new Replacement(row, hasValues));
-      rowCount++;
-      pendingBytes += ESTIMATED_RECORD_BYTES;
-      if (hasValues) {
-        pendingBytes +=
-            row.cells().stream().mapToLong(cell -> cell.requireValue().getByteCount()).sum();
-      }
+      long rowBytes = row.estimateHeapBytes();
+      taskBytes += rowBytes;
+      pendingBytes += hasValues ? rowBytes : ESTIMATED_RECORD_BYTES;
     }
 
     /** Hands the replaced clocks over for {@link #flush}. */
     public void finish() {
       List<BlockChange> finished = changes;
-      Executor executor =
-          rowCount >= MIN_PARALLEL_ROW_COUNT ? ForkJoinPool.commonPool() : Runnable::run;
+      // A task with one huge row is not worth keeping that row queued.
+      boolean isParallel = taskBytes >= MAX_TASK_BYTES / 2 && taskBytes <= MAX_TASK_BYTES * 2;
+      Executor executor = isParallel ? ForkJoinPool.commonPool() : Runnable::run;
       pendingBlocks.add(
           new PendingBlocks(
               table.getId(),
               CompletableFuture.supplyAsync(() -> encodeBlocks(finished), executor)));
       changes = new ArrayList<>();
-      rowCount = 0;
+      taskBytes = 0;
       if (pendingBytes > MAX_PENDING_BYTES) {
         flush();
       } else {
