@@ -174,12 +174,18 @@ final class Failover<T> {
         return failure;
       } else if (!isTransient(failure)) {
         return new SynclineException(
-            "cannot sync with %s: %s".formatted(entry.getKey(), failure.getMessage()), failure);
+            "cannot sync: " + describeFailure(entry.getKey(), failure), failure);
       } else if (causes.length() < 300) {
-        causes.add(entry.getKey() + ": " + failure.getMessage());
+        causes.add(describeFailure(entry.getKey(), failure));
       }
     }
     return new DepotUnreachableException(causes.toString());
+  }
+
+  /** Names the address, unless the failure does. */
+  private static String describeFailure(Address address, RuntimeException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.contains(address.toString()) ? message : address + ": " + message;
   }
 
   private boolean isSpecificToDepot(RuntimeException failure) {
