@@ -10,6 +10,7 @@ import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -13,6 +13,7 @@ import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlSyntaxException;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TableDefinition;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;

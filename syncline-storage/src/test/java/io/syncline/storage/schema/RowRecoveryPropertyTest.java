@@ -6,6 +6,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,9 +3,9 @@ package io.syncline.sync.site;
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStream;
 import io.syncline.core.SynclineException;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
-import io.syncline.sync.files.SqliteFiles;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -71,7 +71,7 @@ final class ArchiveReader {
   /** Writes an entry to {@code target}, durably. */
   void extractFile(String name, Path target, TransferProgress progress) throws IOException {
     long byteCount = startEntry(name, Long.MAX_VALUE);
-    SqliteFiles.deleteJournals(target);
+    DatabaseFiles.deleteJournals(target);
     Files.createDirectories(DurableFiles.getParentDirectory(target));
     byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, byteCount)];
     try (FileOutputStream output = new FileOutputStream(target.toFile())) {

@@ -3,9 +3,10 @@ package io.syncline.sync.site;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
-import io.syncline.sync.files.SqliteFiles;
 import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.SiteCertificate;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -36,8 +37,9 @@ public final class Backup {
           writer -> {
             List<Path> sources = layout.getSqliteFiles().stream().filter(Files::exists).toList();
             for (Path source : sources) {
-              SqliteFiles.copyDatabase(
-                  source, scratch.path().resolve(source.getFileName()), site.getClock());
+              try (Database database = Database.open(source, site.getClock())) {
+                DatabaseFiles.copyPages(database, scratch.path().resolve(source.getFileName()));
+              }
             }
             writer.addFile(IDENTITY_ENTRY, layout.getIdentityFile());
             for (Path source : sources) {
@@ -94,7 +96,7 @@ public final class Backup {
 
   private static void checkStopped(SiteLayout layout) {
     for (Path database : layout.getSqliteFiles()) {
-      if (Files.exists(database) && SqliteFiles.isInUse(database)) {
+      if (Files.exists(database) && DatabaseFiles.isInUse(database)) {
         throw new SynclineException(
             database + " is in use; stop Syncline and the application, then restore again");
       }
@@ -121,7 +123,7 @@ public final class Backup {
     checkStopped(layout);
     Path replacedDirectory = createReplacedDirectory(layout.directory());
     for (Path database : layout.getSqliteFiles()) {
-      SqliteFiles.moveDatabase(database, replacedDirectory);
+      DatabaseFiles.moveDatabase(database, replacedDirectory);
     }
     List<Path> restoredFiles = new ArrayList<>(staged.getSqliteFiles());
     Collections.reverse(restoredFiles);

@@ -1,8 +1,8 @@
 package io.syncline.sync.site;
 
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.files.FileLocks;
-import io.syncline.sync.files.SqliteFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ record DownloadSlot(Path file, Path lockFile, FileChannel lockChannel, boolean i
   void releaseSlot() {
     try (lockChannel) {
       if (!isFirst) {
-        SqliteFiles.deleteDatabase(file);
+        DatabaseFiles.deleteDatabase(file);
       }
     } catch (IOException e) {
       throw FileFailures.describeFailure("close", lockFile, e);

@@ -5,10 +5,10 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
-import io.syncline.sync.files.SqliteFiles;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Credentials;
 import io.syncline.sync.security.CredentialsFile;
@@ -140,7 +140,8 @@ public final class Site implements AutoCloseable {
       throw new IllegalStateException(databaseFile + " exists; merge the snapshot instead");
     }
     Replica.createFromSnapshot(snapshotFile, siteId, clock).close();
-    SqliteFiles.deleteDatabase(databaseFile); // A leftover WAL would be replayed onto the new file.
+    DatabaseFiles.deleteDatabase(
+        databaseFile); // A leftover WAL would be replayed onto the new file.
     try {
       DurableFiles.publishFile(snapshotFile, databaseFile);
     } catch (IOException e) {

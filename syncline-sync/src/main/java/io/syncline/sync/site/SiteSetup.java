@@ -2,11 +2,11 @@ package io.syncline.sync.site;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.files.FileLocks;
-import io.syncline.sync.files.SqliteFiles;
 import io.syncline.sync.security.CredentialsFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -122,7 +122,7 @@ public final class SiteSetup implements AutoCloseable {
 
   /** Deletes by name, so a file that a user has put here since survives. */
   private void deleteSiteFiles() {
-    layout.getSqliteFiles().forEach(SqliteFiles::deleteDatabase);
+    layout.getSqliteFiles().forEach(DatabaseFiles::deleteDatabase);
     DurableFiles.deleteRecursively(layout.directory().resolve(ControlStore.MARKER_FILE_NAME));
   }
 }

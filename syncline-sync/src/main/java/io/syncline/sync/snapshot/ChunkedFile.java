@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
-import io.syncline.sync.files.SqliteFiles;
 import io.syncline.sync.snapshot.SnapshotProto.Chunk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -44,7 +44,7 @@ final class ChunkedFile {
   /** Opens or creates a file that is to have {@code byteCount} bytes, keeping those that it has. */
   static ChunkedFile openForWriting(Path file, long byteCount) {
     try {
-      SqliteFiles.deleteJournals(file);
+      DatabaseFiles.deleteJournals(file);
       Files.createDirectories(DurableFiles.getParentDirectory(file));
       FileChannel channel =
           FileChannel.open(

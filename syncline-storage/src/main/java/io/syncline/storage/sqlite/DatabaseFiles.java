@@ -1,23 +1,24 @@
-package io.syncline.storage.schema;
+package io.syncline.storage.sqlite;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
+import org.sqlite.SQLiteConfig;
 
-/** Copies, creates and deletes SQLite files. */
+/** Creates, copies, moves and deletes SQLite files. */
 public final class DatabaseFiles {
   private DatabaseFiles() {}
 
   /** Creates a database that is complete in its one file after each commit. */
-  static Database createWithRollbackJournal(Path file) {
+  public static Database createWithRollbackJournal(Path file) {
     Database database = Database.create(file, Clock.SYSTEM);
     database.executeScript("PRAGMA journal_mode = DELETE");
     return database;
@@ -48,7 +49,7 @@ public final class DatabaseFiles {
    * <p>Closing the copied file releases this process's POSIX locks on it, so no other connection of
    * this process may have {@code source} open.
    */
-  static void copyFile(Database source, Path target) {
+  public static void copyFile(Database source, Path target) {
     source.callInSnapshot(
         () -> {
           source.queryLong("SELECT count(*) FROM sqlite_schema");
@@ -67,13 +68,51 @@ public final class DatabaseFiles {
         });
   }
 
-  static void deleteDatabase(Path file) {
-    for (String suffix : List.of("", "-wal", "-shm", "-journal")) {
-      try {
-        Files.deleteIfExists(Path.of(file + suffix));
-      } catch (IOException e) {
-        throw new SynclineException("cannot delete %s%s: %s".formatted(file, suffix, e), e);
-      }
+  /** Returns whether another connection, in any process, has the WAL database open. */
+  public static boolean isInUse(Path file) {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setBusyTimeout(0);
+    try (Connection connection = config.createConnection("jdbc:sqlite:" + Database.toUri(file));
+        java.sql.Statement statement = connection.createStatement()) {
+      statement.executeUpdate("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; ROLLBACK");
+      return false;
+    } catch (SQLException e) {
+      return new StorageException(file, e).isBusy(); // A corrupt file is what restore is for.
+    }
+  }
+
+  public static void deleteDatabase(Path file) {
+    listDatabaseFiles(file).forEach(DatabaseFiles::deleteFile);
+  }
+
+  /**
+   * Deletes the WAL and journal of a file that is about to be rewritten from outside SQLite, which
+   * would otherwise replay them onto the new content.
+   */
+  public static void deleteJournals(Path file) {
+    listDatabaseFiles(file).stream()
+        .filter(path -> !path.equals(file))
+        .forEach(DatabaseFiles::deleteFile);
+  }
+
+  public static void moveDatabase(Path file, Path targetDirectory) throws IOException {
+    for (Path source : listDatabaseFiles(file)) {
+      Files.move(source, targetDirectory.resolve(source.getFileName()));
+    }
+  }
+
+  private static List<Path> listDatabaseFiles(Path file) {
+    return Stream.of("", "-wal", "-shm", "-journal")
+        .map(suffix -> file.resolveSibling(file.getFileName() + suffix))
+        .filter(Files::exists)
+        .toList();
+  }
+
+  private static void deleteFile(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      throw new SynclineException("cannot delete %s: %s".formatted(file, e), e);
     }
   }
 
