@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits that satisfy a constraint at their authors and violate it once they are merged. */
-class ConstraintScenarioTest extends ScenarioFixture {
+class ConstraintScenarioTest extends ScenarioTestBase {
   private static final String GAUGES =
       "CREATE TABLE gauge(code TEXT PRIMARY KEY NOT NULL, barcode TEXT";
 
@@ -17,12 +17,12 @@ class ConstraintScenarioTest extends ScenarioFixture {
   @ValueSource(booleans = {false, true})
   void convergesWhenUniqueViolationIsTransient(boolean deliversLaterEditsFirst) {
     startFleet(GAUGES + " UNIQUE); INSERT INTO gauge VALUES ('g1', 'a')");
-    execute(first, "INSERT INTO gauge VALUES ('g2', 'z')");
-    execute(
+    executeSql(first, "INSERT INTO gauge VALUES ('g2', 'z')");
+    executeSql(
         third, "UPDATE gauge SET barcode = 'z'; INSERT INTO gauge VALUES ('g2', 'y'), ('g3', 'c')");
 
-    sync(deliversLaterEditsFirst ? third : first, second);
-    sync(deliversLaterEditsFirst ? first : third, second);
+    syncSites(deliversLaterEditsFirst ? third : first, second);
+    syncSites(deliversLaterEditsFirst ? first : third, second);
 
     assertConvergedRows("SELECT * FROM gauge", "'g1', 'z'", "'g2', 'y'", "'g3', 'c'");
     assertThat(listViolatedTables(second)).isEmpty();
@@ -37,16 +37,16 @@ class ConstraintScenarioTest extends ScenarioFixture {
       })
   void keepsAndListsBothRowsOfUniqueViolationUntilAnEditResolvesIt(String constraint) {
     startFleet(GAUGES + constraint + "; INSERT INTO gauge VALUES ('g1', 'a')");
-    execute(first, "INSERT INTO gauge VALUES ('g2', 'z')");
-    execute(third, "UPDATE gauge SET barcode = 'z'; INSERT INTO gauge VALUES ('g3', 'c')");
+    executeSql(first, "INSERT INTO gauge VALUES ('g2', 'z')");
+    executeSql(third, "UPDATE gauge SET barcode = 'z'; INSERT INTO gauge VALUES ('g3', 'c')");
 
     assertConvergedRows("SELECT * FROM gauge", "'g1', 'z'", "'g2', 'z'", "'g3', 'c'");
     assertThat(listViolatedTables(second)).containsOnly("gauge");
-    assertThatThrownBy(() -> execute(second, "INSERT INTO gauge VALUES ('g4', 'c')"))
+    assertThatThrownBy(() -> executeSql(second, "INSERT INTO gauge VALUES ('g4', 'c')"))
         .isInstanceOf(SynclineException.class)
         .hasMessageContaining("UNIQUE");
 
-    execute(first, "UPDATE gauge SET barcode = 'b' WHERE code = 'g2'");
+    executeSql(first, "UPDATE gauge SET barcode = 'b' WHERE code = 'g2'");
     assertConvergedRows("SELECT barcode FROM gauge", "'b'", "'c'", "'z'");
     assertThat(listViolatedTables(second)).isEmpty();
   }
@@ -54,7 +54,7 @@ class ConstraintScenarioTest extends ScenarioFixture {
   @Test
   void mergesSwapOfUniqueValues() {
     startFleet(GAUGES + " UNIQUE); INSERT INTO gauge VALUES ('g1', 'a'), ('g2', 'b')");
-    execute(
+    executeSql(
         first,
         """
         UPDATE gauge SET barcode = NULL WHERE code = 'g1';
@@ -74,21 +74,22 @@ class ConstraintScenarioTest extends ScenarioFixture {
         CREATE TABLE ticket(id INTEGER PRIMARY KEY, status TEXT);
         """
             .formatted(deleteAction));
-    execute(first, "PRAGMA foreign_keys = ON");
-    execute(third, "PRAGMA foreign_keys = ON");
-    execute(first, formatSeries(50_000) + "INSERT INTO ticket SELECT value, 'queued' FROM series");
-    execute(first, "INSERT INTO item SELECT id, id FROM ticket");
-    execute(first, "UPDATE ticket SET status = 'active'");
+    executeSql(first, "PRAGMA foreign_keys = ON");
+    executeSql(third, "PRAGMA foreign_keys = ON");
+    executeSql(
+        first, formatSeries(50_000) + "INSERT INTO ticket SELECT value, 'queued' FROM series");
+    executeSql(first, "INSERT INTO item SELECT id, id FROM ticket");
+    executeSql(first, "UPDATE ticket SET status = 'active'");
     assertConvergedRows(
         "SELECT count(*) FROM item JOIN ticket ON ticket.id = ticket_id WHERE status = 'active'",
         "50000");
 
-    execute(first, "DELETE FROM ticket WHERE id = 7");
-    execute(third, "INSERT INTO item VALUES (60000, 7)");
+    executeSql(first, "DELETE FROM ticket WHERE id = 7");
+    executeSql(third, "INSERT INTO item VALUES (60000, 7)");
 
     assertConvergedRows("SELECT id FROM item WHERE ticket_id = 7", "60000");
     assertThat(listViolatedTables(second)).containsExactly("item");
-    assertThatThrownBy(() -> execute(third, "INSERT INTO item VALUES (60001, 7)"))
+    assertThatThrownBy(() -> executeSql(third, "INSERT INTO item VALUES (60001, 7)"))
         .hasMessageContaining("FOREIGN KEY");
   }
 
@@ -99,8 +100,8 @@ class ConstraintScenarioTest extends ScenarioFixture {
         CREATE TABLE shift(id INTEGER PRIMARY KEY, begins INT, ends INT, CHECK(begins < ends));
         INSERT INTO shift VALUES (1, 8, 16);
         """);
-    execute(first, "UPDATE shift SET begins = 14");
-    execute(third, "UPDATE shift SET ends = 10");
+    executeSql(first, "UPDATE shift SET begins = 14");
+    executeSql(third, "UPDATE shift SET ends = 10");
 
     assertConvergedRows("SELECT begins, ends FROM shift", "14, 10");
     assertThat(listViolatedTables(second)).containsExactly("shift");
@@ -116,7 +117,7 @@ class ConstraintScenarioTest extends ScenarioFixture {
             CREATE TRIGGER audit_gauge AFTER INSERT ON gauge
               BEGIN INSERT INTO audit(code) VALUES (NEW.code); END;
             """);
-    execute(
+    executeSql(
         second,
         """
         CREATE TABLE local_inbox(code TEXT);
@@ -124,9 +125,9 @@ class ConstraintScenarioTest extends ScenarioFixture {
           BEGIN INSERT INTO local_inbox VALUES (NEW.code); END;
         """);
 
-    execute(first, "INSERT INTO gauge VALUES ('g1', 'a')");
+    executeSql(first, "INSERT INTO gauge VALUES ('g1', 'a')");
 
     assertConvergedRows("SELECT code FROM audit", "'g1'");
-    assertThat(query(second, "SELECT code FROM local_inbox")).containsExactly("'g1'");
+    assertThat(queryRows(second, "SELECT code FROM local_inbox")).containsExactly("'g1'");
   }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.sqlite.ProgressHandler;
 
 /** A copy of the database and its WAL taken during a statement is what {@code kill -9} leaves. */
-class InterruptedMigrationScenarioTest extends ScenarioFixture {
+class InterruptedMigrationScenarioTest extends ScenarioTestBase {
   private static final int INSTRUCTIONS_PER_IMAGE = 200;
   private static final List<String> COLUMNS_BY_VERSION =
       List.of("'code,status,telex'", "'code,status,email'", "'code,phase,email'");
@@ -25,10 +25,10 @@ class InterruptedMigrationScenarioTest extends ScenarioFixture {
         "CREATE TABLE ticket(code TEXT PRIMARY KEY NOT NULL, status TEXT, telex TEXT);"
             + formatSeries(300)
             + "INSERT INTO ticket SELECT value, 'queued', zeroblob(50) FROM series");
-    execute(second, "INSERT INTO ticket(code, status) VALUES ('before', 'unsent')");
-    migrate(
+    executeSql(second, "INSERT INTO ticket(code, status) VALUES ('before', 'unsent')");
+    applyMigration(
         first, "ALTER TABLE ticket DROP COLUMN telex; ALTER TABLE ticket ADD COLUMN email TEXT");
-    migrate(first, "ALTER TABLE ticket RENAME status TO phase");
+    applyMigration(first, "ALTER TABLE ticket RENAME status TO phase");
 
     collectCrashImages();
 
@@ -37,9 +37,9 @@ class InterruptedMigrationScenarioTest extends ScenarioFixture {
       second = replaceSite(second, image);
       int version = second.getReplica().getSchema().getVersion();
       versions.add(version);
-      assertThat(query(second, "SELECT group_concat(name) FROM pragma_table_info('ticket')"))
+      assertThat(queryRows(second, "SELECT group_concat(name) FROM pragma_table_info('ticket')"))
           .containsExactly(COLUMNS_BY_VERSION.get(version - 1));
-      execute(second, "INSERT INTO ticket(code) VALUES ('after')");
+      executeSql(second, "INSERT INTO ticket(code) VALUES ('after')");
       second.getReplica().getSchema().applyPendingMigrations();
       assertThat(second.getReplica().getSchema().getVersion()).isEqualTo(3);
       assertThat(second.getReplica().getOutbox().getEditCount()).isEqualTo(2);

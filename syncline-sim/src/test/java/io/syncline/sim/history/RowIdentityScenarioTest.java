@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Primary keys: changes, unusual kinds, assignment, reuse and implicit deletes. */
-class RowIdentityScenarioTest extends ScenarioFixture {
+class RowIdentityScenarioTest extends ScenarioTestBase {
   @ParameterizedTest
   @CsvSource({
     "INT, '', serial",
@@ -27,11 +27,11 @@ class RowIdentityScenarioTest extends ScenarioFixture {
         INSERT INTO device VALUES (1, 'boiler', 'cellar');
         """
             .formatted(keyType, options));
-    execute(first, "UPDATE device SET " + keyName + " = 2");
-    sync(first, second);
-    assertThat(query(second, "SELECT * FROM device")).containsExactly("2, 'boiler', 'cellar'");
+    executeSql(first, "UPDATE device SET " + keyName + " = 2");
+    syncSites(first, second);
+    assertThat(queryRows(second, "SELECT * FROM device")).containsExactly("2, 'boiler', 'cellar'");
 
-    execute(third, "UPDATE device SET room = 'attic' WHERE serial = 1");
+    executeSql(third, "UPDATE device SET room = 'attic' WHERE serial = 1");
 
     assertConvergedRows("SELECT * FROM device", "2, 'boiler', 'cellar'");
     assertThat(listLostValues(second, third)).containsExactly("'attic'");
@@ -44,7 +44,7 @@ class RowIdentityScenarioTest extends ScenarioFixture {
         CREATE TABLE shelf(aisle TEXT NOT NULL, bin TEXT NOT NULL, n INT, PRIMARY KEY(bin, aisle));
         CREATE TABLE digest(id BLOB PRIMARY KEY NOT NULL) WITHOUT ROWID;
         """);
-    execute(
+    executeSql(
         first,
         """
         INSERT INTO shelf VALUES ('x,y', 'z', 1), ('x', 'y,z', 2), ('', 'x', 3), ('x', '', 4),
@@ -62,8 +62,8 @@ class RowIdentityScenarioTest extends ScenarioFixture {
       value = {"TEXT COLLATE NOCASE, 'ab', 'AB'", "TEXT COLLATE RTRIM, 'a ', 'a'", "BLOB, 1, 1.0"})
   void mergesKeysThatCompareEqualIntoOneRow(String keyType, String earlierKey, String laterKey) {
     startFleet("CREATE TABLE tag(name " + keyType + " PRIMARY KEY NOT NULL, author TEXT)");
-    execute(first, "INSERT INTO tag VALUES (" + earlierKey + ", 'earlier')");
-    execute(third, "INSERT INTO tag VALUES (" + laterKey + ", 'later')");
+    executeSql(first, "INSERT INTO tag VALUES (" + earlierKey + ", 'earlier')");
+    executeSql(third, "INSERT INTO tag VALUES (" + laterKey + ", 'later')");
 
     assertConvergedRows("SELECT * FROM tag", laterKey + ", 'later'");
   }
@@ -74,7 +74,7 @@ class RowIdentityScenarioTest extends ScenarioFixture {
   void refusesTableThatCannotReplicate(String migrationSql) {
     startFleet("CREATE TABLE tag(name TEXT PRIMARY KEY NOT NULL)");
 
-    assertThatThrownBy(() -> migrate(first, migrationSql))
+    assertThatThrownBy(() -> applyMigration(first, migrationSql))
         .isInstanceOf(SynclineException.class)
         .hasMessageContaining("note");
   }
@@ -83,14 +83,14 @@ class RowIdentityScenarioTest extends ScenarioFixture {
   @ValueSource(strings = {"", "AUTOINCREMENT"})
   void assignsDistinctKeysAfterSitesHaveSeenTheSameMaximum(String keyOption) {
     startFleet("CREATE TABLE receipt(id INTEGER PRIMARY KEY " + keyOption + ", total INTEGER)");
-    execute(first, "INSERT INTO receipt VALUES (100, 1)");
-    execute(third, "INSERT INTO receipt VALUES (800, 2)");
+    executeSql(first, "INSERT INTO receipt VALUES (100, 1)");
+    executeSql(third, "INSERT INTO receipt VALUES (800, 2)");
     assertConvergedRows("SELECT id FROM receipt", "100", "800");
 
-    execute(first, "INSERT INTO receipt(total) VALUES (3), (4)");
-    execute(third, "INSERT INTO receipt VALUES (NULL, 5), (NULL, 6)");
+    executeSql(first, "INSERT INTO receipt(total) VALUES (3), (4)");
+    executeSql(third, "INSERT INTO receipt VALUES (NULL, 5), (NULL, 6)");
 
-    assertThat(query(third, "SELECT total FROM receipt WHERE id = last_insert_rowid()"))
+    assertThat(queryRows(third, "SELECT total FROM receipt WHERE id = last_insert_rowid()"))
         .containsExactly("6");
     assertConvergedRows("SELECT total FROM receipt WHERE id > 800", "3", "4", "5", "6");
   }
@@ -103,10 +103,10 @@ class RowIdentityScenarioTest extends ScenarioFixture {
         CREATE TABLE ticket(code TEXT PRIMARY KEY NOT NULL, status TEXT, remark TEXT);
         INSERT INTO ticket VALUES ('t1', 'queued', 'obsolete');
         """);
-    execute(first, "DELETE FROM ticket");
-    sync(first, second);
-    execute(first, "INSERT INTO ticket(code, status) VALUES ('t1', 'reopened')");
-    sync(first, second);
+    executeSql(first, "DELETE FROM ticket");
+    syncSites(first, second);
+    executeSql(first, "INSERT INTO ticket(code, status) VALUES ('t1', 'reopened')");
+    syncSites(first, second);
 
     List<Batch> batches = getBatches(first);
     for (String index : batchIndexes.split(",", -1)) {
@@ -114,7 +114,7 @@ class RowIdentityScenarioTest extends ScenarioFixture {
       third.replayQuarantine();
     }
 
-    assertThat(query(third, "SELECT * FROM ticket")).containsExactly("'t1', 'reopened', NULL");
+    assertThat(queryRows(third, "SELECT * FROM ticket")).containsExactly("'t1', 'reopened', NULL");
     assertConvergedRows("SELECT * FROM ticket", "'t1', 'reopened', NULL");
   }
 
@@ -122,9 +122,9 @@ class RowIdentityScenarioTest extends ScenarioFixture {
   void resetsNewerColumnWhenOlderSchemaReinsertsRow() {
     startFleet(
         "CREATE TABLE ticket(code TEXT PRIMARY KEY NOT NULL); INSERT INTO ticket VALUES ('t1')");
-    migrate(first, "ALTER TABLE ticket ADD COLUMN priority INTEGER DEFAULT 5");
-    execute(first, "UPDATE ticket SET priority = 1");
-    execute(third, "DELETE FROM ticket; INSERT INTO ticket VALUES ('t1')");
+    applyMigration(first, "ALTER TABLE ticket ADD COLUMN priority INTEGER DEFAULT 5");
+    executeSql(first, "UPDATE ticket SET priority = 1");
+    executeSql(third, "DELETE FROM ticket; INSERT INTO ticket VALUES ('t1')");
 
     assertConvergedRows("SELECT * FROM ticket", "'t1', 5");
   }
@@ -149,10 +149,10 @@ class RowIdentityScenarioTest extends ScenarioFixture {
         INSERT INTO gauge VALUES ('g1', 'a', 'first'), ('g2', 'b', 'second');
         """
             .formatted(constraint));
-    execute(first, "PRAGMA recursive_triggers = " + recursiveTriggers);
+    executeSql(first, "PRAGMA recursive_triggers = " + recursiveTriggers);
 
-    execute(first, "INSERT OR REPLACE INTO gauge(code, barcode) VALUES ('g1', 'a')");
-    execute(first, edit);
+    executeSql(first, "INSERT OR REPLACE INTO gauge(code, barcode) VALUES ('g1', 'a')");
+    executeSql(first, edit);
 
     assertConvergedRows("SELECT * FROM gauge", "'g1', 'a', NULL", "'g3', 'b', 'third'");
   }

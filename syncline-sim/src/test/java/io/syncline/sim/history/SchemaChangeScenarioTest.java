@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits that cross a migration in either direction. */
-class SchemaChangeScenarioTest extends ScenarioFixture {
+class SchemaChangeScenarioTest extends ScenarioTestBase {
   private static final String TICKETS =
       """
       CREATE TABLE ticket(code TEXT PRIMARY KEY NOT NULL, status TEXT, telex TEXT);
@@ -28,17 +28,18 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
       })
   void holdsEditToUnknownColumnWholeWhileOtherSitesSync(String newerEdit) {
     startFleet(TICKETS);
-    migrate(first, "ALTER TABLE ticket ADD COLUMN priority INTEGER");
-    execute(first, newerEdit);
-    execute(second, "UPDATE ticket SET status = 'closed' WHERE code = 't2'");
+    applyMigration(first, "ALTER TABLE ticket ADD COLUMN priority INTEGER");
+    executeSql(first, newerEdit);
+    executeSql(second, "UPDATE ticket SET status = 'closed' WHERE code = 't2'");
 
     sendBatches(first, third);
-    sync(second, third);
+    syncSites(second, third);
 
-    assertThat(query(third, "SELECT status FROM ticket")).containsExactly("'closed'", "'queued'");
+    assertThat(queryRows(third, "SELECT status FROM ticket"))
+        .containsExactly("'closed'", "'queued'");
     assertThat(countHeldEdits(third)).isPositive();
-    sync(first, third);
-    assertThat(query(third, "SELECT status, priority FROM ticket WHERE code = 't1'"))
+    syncSites(first, third);
+    assertThat(queryRows(third, "SELECT status, priority FROM ticket WHERE code = 't1'"))
         .containsExactly("'active', 3");
     assertThat(countHeldEdits(third)).isZero();
     assertConvergedRows("SELECT status FROM ticket", "'active'", "'closed'");
@@ -47,13 +48,13 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
   @Test
   void holdsEditsThatFollowAHeldEditOfTheSameSite() {
     startFleet(TICKETS);
-    migrate(first, "CREATE TABLE remark(body TEXT PRIMARY KEY NOT NULL)");
-    execute(first, "INSERT INTO remark VALUES ('early')");
+    applyMigration(first, "CREATE TABLE remark(body TEXT PRIMARY KEY NOT NULL)");
+    executeSql(first, "INSERT INTO remark VALUES ('early')");
     sendBatches(first, third);
-    execute(first, "UPDATE ticket SET status = 'closed'");
+    executeSql(first, "UPDATE ticket SET status = 'closed'");
     sendBatches(first, third);
 
-    assertThat(query(third, "SELECT DISTINCT status FROM ticket")).containsExactly("'queued'");
+    assertThat(queryRows(third, "SELECT DISTINCT status FROM ticket")).containsExactly("'queued'");
     assertThat(countHeldEdits(third)).isEqualTo(3);
     assertConvergedRows("SELECT DISTINCT status, body FROM ticket, remark", "'closed', 'early'");
   }
@@ -62,13 +63,15 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
   void appliesNewerEditOnPinnedSiteAcrossRenames() {
     startFleet(TICKETS);
     third.getReplica().getSchema().setPin(1);
-    migrate(first, "ALTER TABLE ticket RENAME status TO phase; ALTER TABLE ticket RENAME TO task");
-    migrate(first, "ALTER TABLE task ADD COLUMN priority INTEGER");
-    execute(first, "UPDATE task SET phase = 'active' WHERE code = 't1'");
+    applyMigration(
+        first, "ALTER TABLE ticket RENAME status TO phase; ALTER TABLE ticket RENAME TO task");
+    applyMigration(first, "ALTER TABLE task ADD COLUMN priority INTEGER");
+    executeSql(first, "UPDATE task SET phase = 'active' WHERE code = 't1'");
 
-    sync(first, third);
+    syncSites(first, third);
 
-    assertThat(query(third, "SELECT status FROM ticket")).containsExactly("'active'", "'queued'");
+    assertThat(queryRows(third, "SELECT status FROM ticket"))
+        .containsExactly("'active'", "'queued'");
     third.getReplica().getSchema().clearPin();
     assertConvergedRows("SELECT phase FROM task", "'active'", "'queued'");
   }
@@ -81,14 +84,14 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
       })
   void listsValueOfDroppedColumnAndAppliesTheOtherColumns(String olderEdit) {
     startFleet(TICKETS);
-    execute(first, olderEdit);
-    migrate(second, "ALTER TABLE ticket DROP COLUMN telex");
+    executeSql(first, olderEdit);
+    applyMigration(second, "ALTER TABLE ticket DROP COLUMN telex");
 
     sendBatches(first, second);
     ReplicaDriver newSite = joinFromSnapshot(second);
 
     assertThat(listDroppedValues(second)).containsExactly("'tx-41'");
-    assertThat(query(newSite, "SELECT count(*) FROM ticket WHERE status = 'late'"))
+    assertThat(queryRows(newSite, "SELECT count(*) FROM ticket WHERE status = 'late'"))
         .containsExactly("1");
     assertConvergedRows("SELECT count(*) FROM ticket WHERE status = 'late'", "1");
   }
@@ -101,21 +104,21 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
         CREATE TABLE quote(code TEXT PRIMARY KEY NOT NULL, label TEXT, low INTEGER, high INTEGER);
         INSERT INTO quote VALUES ('q1', 'original', 10, 20);
         """);
-    migrate(first, "ALTER TABLE quote DROP COLUMN label");
-    migrate(
+    applyMigration(first, "ALTER TABLE quote DROP COLUMN label");
+    applyMigration(
         first,
         """
         ALTER TABLE quote RENAME low TO swap;
         ALTER TABLE quote RENAME high TO low;
         ALTER TABLE quote RENAME swap TO high;
         """);
-    migrate(first, "ALTER TABLE quote ADD COLUMN label TEXT");
-    execute(third, "UPDATE quote SET label = 'obsolete', low = 99");
+    applyMigration(first, "ALTER TABLE quote ADD COLUMN label TEXT");
+    executeSql(third, "UPDATE quote SET label = 'obsolete', low = 99");
     if (authorMigratesBeforeSealing) {
-      sync(first, third);
+      syncSites(first, third);
     }
 
-    sync(third, second);
+    syncSites(third, second);
 
     assertConvergedRows("SELECT low, high, label FROM quote", "20, 99, NULL");
   }
@@ -123,15 +126,15 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
   @Test
   void appliesEditsThatArriveTenVersionsLateAndEarly() {
     startFleet(TICKETS);
-    execute(third, "UPDATE ticket SET status = 'late' WHERE code = 't1'");
+    executeSql(third, "UPDATE ticket SET status = 'late' WHERE code = 't1'");
     for (int index = 0; index < 10; index++) {
       String oldName = index == 0 ? "status" : "status" + (index - 1);
-      migrate(
+      applyMigration(
           first,
           "ALTER TABLE ticket RENAME %s TO status%d; ALTER TABLE ticket ADD %s TEXT DEFAULT 'new'"
               .formatted(oldName, index, oldName));
     }
-    execute(first, "UPDATE ticket SET status8 = 'early' WHERE code = 't2'");
+    executeSql(first, "UPDATE ticket SET status8 = 'early' WHERE code = 't2'");
 
     sendBatches(first, third);
     sendBatches(third, first);
@@ -148,10 +151,10 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
   void keepsEditsToOldTableOutOfNewTableWithSameName(String removal) {
     String createTruck = "CREATE TABLE truck(code TEXT PRIMARY KEY NOT NULL, depot TEXT);";
     startFleet(TICKETS + createTruck + "INSERT INTO truck VALUES ('k1', 'east');");
-    migrate(first, removal);
-    migrate(first, createTruck);
-    execute(first, "INSERT INTO truck VALUES ('k1', 'current')");
-    execute(
+    applyMigration(first, removal);
+    applyMigration(first, createTruck);
+    executeSql(first, "INSERT INTO truck VALUES ('k1', 'current')");
+    executeSql(
         third,
         """
         DELETE FROM truck;
@@ -159,7 +162,7 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
         INSERT INTO ticket(code) VALUES ('t3');
         """);
 
-    sync(third, first);
+    syncSites(third, first);
 
     assertConvergedRows("SELECT * FROM truck", "'k1', 'current'");
     assertConvergedRows("SELECT code FROM ticket", "'t1'", "'t2'", "'t3'");
@@ -188,11 +191,12 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
       })
   void refusesMigrationThatDropsWhatItCopies(String migrationSql) {
     startFleet(TICKETS);
-    execute(third, "UPDATE ticket SET status = 'offline' WHERE code = 't1'");
+    executeSql(third, "UPDATE ticket SET status = 'offline' WHERE code = 't1'");
 
-    assertThatThrownBy(() -> migrate(first, migrationSql)).isInstanceOf(SynclineException.class);
+    assertThatThrownBy(() -> applyMigration(first, migrationSql))
+        .isInstanceOf(SynclineException.class);
 
-    execute(first, "INSERT INTO ticket(code, status) VALUES ('t3', 'after')");
+    executeSql(first, "INSERT INTO ticket(code, status) VALUES ('t3', 'after')");
     assertConvergedRows("SELECT status FROM ticket", "'after'", "'offline'", "'queued'");
   }
 
@@ -202,9 +206,9 @@ class SchemaChangeScenarioTest extends ScenarioFixture {
         "CREATE TABLE sample(id INTEGER PRIMARY KEY, level REAL);"
             + formatSeries(200_000)
             + "INSERT INTO sample SELECT value, 0.25 FROM series;");
-    execute(second, "PRAGMA wal_checkpoint(TRUNCATE)");
+    executeSql(second, "PRAGMA wal_checkpoint(TRUNCATE)");
 
-    migrate(second, "ALTER TABLE sample ADD COLUMN unit TEXT");
+    applyMigration(second, "ALTER TABLE sample ADD COLUMN unit TEXT");
 
     assertThat(Path.of(second.getFile() + "-wal").toFile().length())
         .as("the table has over 3 MB")

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Conflicts between equal timestamps, and with a timestamp that is corrected after a merge. */
-class TimestampScenarioTest extends ScenarioFixture {
+class TimestampScenarioTest extends ScenarioTestBase {
   private static final String TICKETS =
       "CREATE TABLE ticket(id INTEGER PRIMARY KEY, status); INSERT INTO ticket VALUES (1, 'queued')";
 
@@ -25,7 +25,7 @@ class TimestampScenarioTest extends ScenarioFixture {
     startFleet(TICKETS);
     ReplicaDriver clone = cloneSite(first);
 
-    execute(first, edit);
+    executeSql(first, edit);
     clone.getApplicationConnection().executeScript(cloneEdit);
 
     assertConvergedRows("SELECT max(status) FROM ticket", expectedStatus);
@@ -45,10 +45,10 @@ class TimestampScenarioTest extends ScenarioFixture {
     startFleet(TICKETS);
     long errorMillis = Duration.ofHours(2).toMillis();
     first.getClock().setErrorMillis(errorMillis);
-    execute(first, fastEdit);
-    execute(third, laterEdit);
+    executeSql(first, fastEdit);
+    executeSql(third, laterEdit);
     sendBatches(third, first);
-    assertThat(query(first, "SELECT max(status) FROM ticket")).doesNotContain(expectedStatus);
+    assertThat(queryRows(first, "SELECT max(status) FROM ticket")).doesNotContain(expectedStatus);
 
     first.getReplica().getOutbox().recordClockRefusal(errorMillis, true);
     first.getClock().setErrorMillis(0);

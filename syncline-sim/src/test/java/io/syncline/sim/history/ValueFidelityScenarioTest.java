@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every value arrives with the storage class and the bits that its author stored. */
-class ValueFidelityScenarioTest extends ScenarioFixture {
+class ValueFidelityScenarioTest extends ScenarioTestBase {
   private static final String CELLS = "CREATE TABLE cell(id INTEGER PRIMARY KEY, content)";
 
   /** Each literal is written as {@code SqlValue.toString()} formats its value. */
@@ -45,14 +45,15 @@ class ValueFidelityScenarioTest extends ScenarioFixture {
     IntStream.range(0, LITERALS.size())
         .forEach(
             id ->
-                execute(first, "INSERT INTO cell VALUES (%d, %s)".formatted(id, LITERALS.get(id))));
+                executeSql(
+                    first, "INSERT INTO cell VALUES (%d, %s)".formatted(id, LITERALS.get(id))));
     assertConvergedRows("SELECT content FROM cell", LITERALS.toArray(String[]::new));
 
     for (int id = 0; id < LITERALS.size(); id++) {
       String nextLiteral = LITERALS.get((id + 1) % LITERALS.size());
-      execute(third, "UPDATE cell SET content = " + nextLiteral + " WHERE id = " + id);
+      executeSql(third, "UPDATE cell SET content = " + nextLiteral + " WHERE id = " + id);
     }
-    sync(third, second);
+    syncSites(third, second);
     joinFromSnapshot(second);
 
     assertConvergedRows("SELECT content FROM cell", LITERALS.toArray(String[]::new));
@@ -75,10 +76,10 @@ class ValueFidelityScenarioTest extends ScenarioFixture {
       })
   void replicatesUpdateBetweenSimilarValues(String type, String oldLiteral, String newLiteral) {
     startFleet("CREATE TABLE cell(id INTEGER PRIMARY KEY, content " + type + ")");
-    execute(first, "INSERT INTO cell VALUES (1, " + oldLiteral + ")");
+    executeSql(first, "INSERT INTO cell VALUES (1, " + oldLiteral + ")");
     assertConvergedRows("SELECT content FROM cell", oldLiteral);
 
-    execute(first, "UPDATE cell SET content = " + newLiteral);
+    executeSql(first, "UPDATE cell SET content = " + newLiteral);
 
     assertConvergedRows("SELECT content FROM cell", newLiteral);
   }
@@ -87,7 +88,7 @@ class ValueFidelityScenarioTest extends ScenarioFixture {
   void replicatesValuesAsTheAuthorsAffinityConvertedThem() {
     startFleet("CREATE TABLE cell(id INTEGER PRIMARY KEY, amount NUMERIC, ratio REAL, label TEXT)");
 
-    execute(
+    executeSql(
         first,
         "INSERT INTO cell VALUES (1, '042', 3, 7), (2, 'none', '1e2', 2.5), (3, 6.0, 0, x'')");
 
@@ -100,7 +101,7 @@ class ValueFidelityScenarioTest extends ScenarioFixture {
     startFleet(
         "CREATE TABLE scan(id INTEGER PRIMARY KEY, image BLOB NOT NULL DEFAULT x'01', pages INT DEFAULT 5)");
 
-    execute(first, "INSERT INTO scan VALUES (1, x'', NULL); INSERT INTO scan(id) VALUES (2)");
+    executeSql(first, "INSERT INTO scan VALUES (1, x'', NULL); INSERT INTO scan(id) VALUES (2)");
 
     assertConvergedRows("SELECT * FROM scan", "1, x'', NULL", "2, x'01', 5");
   }
@@ -121,11 +122,11 @@ class ValueFidelityScenarioTest extends ScenarioFixture {
   void replicatesTableWithOneThousandColumns() {
     List<String> names = IntStream.range(1, 1000).mapToObj(index -> "c" + index).toList();
     startFleet("CREATE TABLE wide(id INTEGER PRIMARY KEY, " + String.join(", ", names) + ")");
-    execute(first, "INSERT INTO wide(id, c1, c999) VALUES (1, 'inserted', 'inserted')");
-    sync(first, third);
+    executeSql(first, "INSERT INTO wide(id, c1, c999) VALUES (1, 'inserted', 'inserted')");
+    syncSites(first, third);
 
-    execute(first, "UPDATE wide SET c500 = 1.5");
-    execute(third, "UPDATE wide SET c999 = x'ff'");
+    executeSql(first, "UPDATE wide SET c500 = 1.5");
+    executeSql(third, "UPDATE wide SET c999 = x'ff'");
 
     assertConvergedRows("SELECT c1, c2, c500, c999 FROM wide", "'inserted', NULL, 1.5, x'ff'");
   }

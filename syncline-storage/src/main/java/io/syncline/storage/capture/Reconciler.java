@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reconciler {
   /** Bounds memory: more rows are repaired in several passes. */
-  private static final int MAX_SUSPECT_COUNT = 50_000;
+  private static final int MAX_CANDIDATE_ROW_COUNT = 50_000;
 
   private static final int SCAN_ROW_COUNT = 1_000_000;
 
@@ -50,11 +50,11 @@ final class Reconciler {
     }
     int appendedCount = 0;
     for (long sequence = afterSequence; sequence != Long.MAX_VALUE; ) {
-      Map<RowId, ExpectedRow> suspects = new LinkedHashMap<>();
-      sequence = collectSuspects(sequence, suspects);
-      replayWrites(suspects);
-      for (Map.Entry<RowId, ExpectedRow> suspect : suspects.entrySet()) {
-        appendedCount += repairRow(suspect.getKey(), suspect.getValue()) ? 1 : 0;
+      Map<RowId, ExpectedRow> candidateRows = new LinkedHashMap<>();
+      sequence = collectCandidateRows(sequence, candidateRows);
+      replayWrites(candidateRows);
+      for (Map.Entry<RowId, ExpectedRow> candidate : candidateRows.entrySet()) {
+        appendedCount += repairRow(candidate.getKey(), candidate.getValue()) ? 1 : 0;
       }
     }
     return appendedCount;
@@ -91,15 +91,16 @@ final class Reconciler {
   }
 
   /** Returns the sequence to continue after, or {@code Long.MAX_VALUE} at the end. */
-  private long collectSuspects(long sequence, Map<RowId, ExpectedRow> suspects) {
+  private long collectCandidateRows(long sequence, Map<RowId, ExpectedRow> candidateRows) {
     try (WriteReader reader = new WriteReader(database, catalog, sequence)) {
       CapturedWrite previous = null;
       CapturedWrite write = reader.readWrite();
       while (write != null) {
         CapturedWrite next = reader.readWrite();
         if (write.kind().isStart() ? !isExactStart(write, next) : !isPair(previous, write)) {
-          suspects.putIfAbsent(new RowId(write.table().getId(), write.key()), new ExpectedRow());
-          if (suspects.size() == MAX_SUSPECT_COUNT) {
+          candidateRows.putIfAbsent(
+              new RowId(write.table().getId(), write.key()), new ExpectedRow());
+          if (candidateRows.size() == MAX_CANDIDATE_ROW_COUNT) {
             return write.sequence();
           }
         }
@@ -125,10 +126,10 @@ final class Reconciler {
         && end.hasSameRow(start);
   }
 
-  private void replayWrites(Map<RowId, ExpectedRow> suspects) {
+  private void replayWrites(Map<RowId, ExpectedRow> candidateRows) {
     try (WriteReader reader = new WriteReader(database, catalog, afterSequence)) {
       for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
-        ExpectedRow row = suspects.get(new RowId(write.table().getId(), write.key()));
+        ExpectedRow row = candidateRows.get(new RowId(write.table().getId(), write.key()));
         if (row != null) {
           row.applyWrite(write);
         }

@@ -57,13 +57,13 @@ final class MigrationRunner {
     outbox.reconcile(previous);
     Catalog catalog = migrations.get(migrations.size() - 1).getCatalog();
     outbox.recordSchemaVersion(catalog.getVersion());
-    boolean isAlreadyInPlace = isAlreadyInPlace(migrations.get(0));
-    if (isAlreadyInPlace) {
+    boolean isAlreadyInstalled = isAlreadyInstalled(migrations.get(0));
+    if (isAlreadyInstalled) {
       baseline.replaceEntries(SchemaObject.readAll(database));
     }
     List<String> statements =
         migrations.stream()
-            .skip(isAlreadyInPlace ? 1 : 0)
+            .skip(isAlreadyInstalled ? 1 : 0)
             .flatMap(migration -> migration.getStatements().stream())
             .toList();
     baseline.recordChange(() -> runStatements(previous, catalog, statements, dataStatements));
@@ -84,7 +84,7 @@ final class MigrationRunner {
   }
 
   /** An adopted file already has the objects of version 1. */
-  private boolean isAlreadyInPlace(Migration migration) {
+  private boolean isAlreadyInstalled(Migration migration) {
     return migration.getVersion() == 1
         && migration.getHeader().isAdopted()
         && SchemaObject.readApplicationObjects(database).stream()

@@ -9,9 +9,7 @@ import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Another replica of the fleet, or a snapshot, from which a repair learns the replicated values.
- */
+/** Another replica of the fleet, or a snapshot, from which a repair reads the replicated values. */
 final class ReferenceReplica implements AutoCloseable {
   private final Database database;
   private final Catalog catalog;

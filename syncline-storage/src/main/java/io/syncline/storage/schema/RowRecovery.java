@@ -61,7 +61,7 @@ final class RowRecovery {
     supersededRows = new SupersededRows(database, table);
   }
 
-  /** Visits every key that either side knows once, and returns the report. */
+  /** Visits every key that either side has once, and returns the report. */
   List<String> recoverRows() {
     try (rows;
         referenceRows) {
@@ -138,8 +138,8 @@ final class RowRecovery {
     RowState expected = clock.join(unsealedRows.getOrDefault(key, empty));
     List<Value> values = rows.findValues(key);
     if (expected.equals(empty) && reference.withCells(List.of()).getMaxClock() > 0) {
-      keepIfPresent(
-          key, values); // An INSERT or DELETE that has not arrived replaces the whole row.
+      // An INSERT or DELETE that has not arrived replaces the whole row.
+      saveSupersededRow(key, values);
       return;
     }
     if (expected.insertTime() == null && isAdopted(clock, reference)) {
@@ -197,7 +197,7 @@ final class RowRecovery {
     if (!restoredCells.isEmpty()) {
       rows.updateRow(expected.key(), restoredCells);
     }
-    keepIfPresent(expected.key(), isSuperseded ? values : null);
+    saveSupersededRow(expected.key(), isSuperseded ? values : null);
     // Only an INSERT writes the spelling of an ambiguous key.
     if (table.getKeyColumns().stream()
         .anyMatch(
@@ -250,7 +250,7 @@ final class RowRecovery {
         .toList();
   }
 
-  private void keepIfPresent(RowKey key, @Nullable List<Value> values) {
+  private void saveSupersededRow(RowKey key, @Nullable List<Value> values) {
     if (values != null) {
       supersededRows.keepRow(key);
     }

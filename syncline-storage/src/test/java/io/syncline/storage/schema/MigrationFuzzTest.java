@@ -31,7 +31,7 @@ class MigrationFuzzTest {
   @TempDir Path directory;
 
   @Test
-  void refusesScriptOrAppliesItToSiteWithAwkwardRows() {
+  void refusesScriptOrAppliesItToSiteWithInvalidRows() {
     long acceptedCount = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       String sql = new SqlMutator(seed).generateScript();

@@ -57,7 +57,7 @@ class ReplicaSchemaTest extends TwoSiteTest {
   }
 
   @Test
-  void staysWholeAfterFailureAndFinishesOnceTheCauseIsGone() {
+  void rollsBackFailedMigrationAndAppliesItOnceTheCauseIsRemoved() {
     device.executeSql("CREATE INDEX local_by_fax ON job(fax)");
     device.schema.addMigration(
         headquarters.publishSql("ALTER TABLE job ADD mail TEXT; ALTER TABLE job DROP fax"));

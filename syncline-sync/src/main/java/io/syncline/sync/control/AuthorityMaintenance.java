@@ -7,7 +7,7 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import java.util.concurrent.TimeUnit;
 
-/** What a serving headquarters does unasked: it renews certificates and appoints voters. */
+/** The background work of a serving headquarters: it renews certificates and adds voters. */
 final class AuthorityMaintenance {
   private static final long RENEWAL_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(6);
   private static final long ADVANCED_RENEWAL_DELAY_MILLIS = 10_000;
@@ -21,7 +21,7 @@ final class AuthorityMaintenance {
   private Timer retryTimer = () -> {};
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
   private boolean isRenewalAdvanced;
-  private boolean isAppointing;
+  private boolean isAddingVoters;
   private boolean isClosed;
 
   AuthorityMaintenance(ControlService service) {
@@ -35,8 +35,8 @@ final class AuthorityMaintenance {
   void start() {
     renewCertificates();
     service.addListener(this::advanceRenewal);
-    service.addListener(this::appointVoters);
-    appointVoters();
+    service.addListener(this::addVoters);
+    addVoters();
   }
 
   void close() {
@@ -63,12 +63,12 @@ final class AuthorityMaintenance {
         failure -> service.logFailure("renew certificates", failure));
   }
 
-  /** Voters are named as soon as depots serve, so that the next backup already knows them. */
-  private void appointVoters() {
-    if (isClosed || isAppointing || !hasVacancy()) {
+  /** Voters are added as soon as depots serve, so that the next backup already lists them. */
+  private void addVoters() {
+    if (isClosed || isAddingVoters || !needsMoreVoters()) {
       return;
     }
-    isAppointing = true;
+    isAddingVoters = true;
     retryTimer.cancel();
     Futures.handleOutcome(
         service
@@ -80,22 +80,22 @@ final class AuthorityMaintenance {
                             (entry, view) -> entry.getVoterIdsCount() > view.getVoterIds().size())),
         unused -> scheduleRetry(),
         failure -> {
-          service.logFailure("appoint voters", failure);
+          service.logFailure("add voters", failure);
           scheduleRetry();
         });
   }
 
   private void scheduleRetry() {
-    isAppointing = false;
-    if (isClosed || !hasVacancy()) {
+    isAddingVoters = false;
+    if (isClosed || !needsMoreVoters()) {
       retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
       return;
     }
-    retryTimer = eventLoop.schedule(retryDelayMillis, this::appointVoters);
+    retryTimer = eventLoop.schedule(retryDelayMillis, this::addVoters);
     retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
   }
 
-  private boolean hasVacancy() {
+  private boolean needsMoreVoters() {
     FleetView view = service.getView();
     long candidateCount =
         view.getDepots().stream()

@@ -47,7 +47,7 @@ final class RecordExchange {
   private Phase phase = Phase.AWAITING_SUMMARY;
   private int forwardedSequence;
   private int unsentAcknowledgementRequestCount;
-  private boolean isLastFrameOwed;
+  private boolean isLastFramePending;
   private boolean isReading;
 
   private enum Phase {
@@ -148,7 +148,7 @@ final class RecordExchange {
   /** Sends one frame at a time, so that a slow peer holds at most one in memory. */
   void sendPendingRecords() {
     boolean hasWork =
-        !pendingSequences.isEmpty() || isLastFrameOwed || unsentAcknowledgementRequestCount > 0;
+        !pendingSequences.isEmpty() || isLastFramePending || unsentAcknowledgementRequestCount > 0;
     if (phase != Phase.FORWARDING || isReading || !hasWork) {
       return;
     }
@@ -172,7 +172,7 @@ final class RecordExchange {
   /** Runs on the worker. */
   private Difference compareSummary(Summary peer) {
     if (channel.getPeer().role().isDepot()) {
-      new Voter(store).learnVote(peer.getVote());
+      new Voter(store).mergeVote(peer.getVote());
     }
     return store.callWithTable(
         table -> {
@@ -205,7 +205,7 @@ final class RecordExchange {
 
   private void startForwarding() {
     phase = Phase.FORWARDING;
-    isLastFrameOwed = true;
+    isLastFramePending = true;
     sendPendingRecords();
   }
 
@@ -243,7 +243,7 @@ final class RecordExchange {
     if (pendingSequences.isEmpty()) {
       records.setIsLast(true).setRequestsAcknowledgement(unsentAcknowledgementRequestCount > 0);
       unsentAcknowledgementRequestCount = Math.max(0, unsentAcknowledgementRequestCount - 1);
-      isLastFrameOwed = false;
+      isLastFramePending = false;
     }
     channel.sendControlFrame(ControlFrame.newBuilder().setRecords(records));
     sendPendingRecords();

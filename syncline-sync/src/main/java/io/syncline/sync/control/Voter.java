@@ -7,8 +7,8 @@ import io.syncline.sync.control.ControlProto.Vote;
  * A site's durable Paxos acceptor for the position that follows its chain.
  *
  * <p>The state is the highest ballot seen and the highest ballot with an entry. Both are signed, so
- * voters relay them and one that lost its disk learns them back. Recording an entry below the
- * promise is safe: the proposer counts a vote only if the promise equals its own ballot.
+ * voters relay them and one that lost its disk recovers them. Recording an entry below the promise
+ * is safe: the proposer counts a vote only if the promise equals its own ballot.
  */
 final class Voter {
   private static final String STATE_NAME = "vote";
@@ -39,7 +39,7 @@ final class Voter {
         });
   }
 
-  void learnVote(Vote peerVote) {
+  void mergeVote(Vote peerVote) {
     if (peerVote.hasAccepted()) {
       castVote(peerVote.getAccepted());
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The file is text: the line {@code syncline-credentials 1}, then the Base64 of a big-endian
  * CRC-32C followed by the {@link StoredCredentials} message that it covers.
  *
- * @param enrolmentRecord lets the site join at a depot that has not heard of it yet
+ * @param enrolmentRecord lets the site join at a depot that does not have this record yet
  * @param depotAddresses the depots to try first
  * @param authority the fleet's private key, at headquarters only
  */

@@ -35,6 +35,7 @@ public record SiteIdentity(int siteId, String name, Role role) {
 
   @Override
   public String toString() {
-    return role + " " + name + " (site " + siteId + ")";
+    String label = name.equals(role.toString()) ? name : role + " " + name;
+    return label + " (site " + siteId + ")";
   }
 }

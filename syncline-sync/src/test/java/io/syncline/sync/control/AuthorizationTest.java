@@ -18,7 +18,7 @@ import io.syncline.sync.security.SecurityProto.StoredCertificate;
 import io.syncline.sync.security.SiteCertificate;
 import io.syncline.sync.site.AdjustableClock;
 import io.syncline.sync.site.ControlFleet;
-import io.syncline.sync.site.ControlFleetFixture;
+import io.syncline.sync.site.ControlFleetTestBase;
 import io.syncline.sync.site.ControlNode;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.RecordingHandler;
@@ -28,7 +28,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class AuthorizationTest extends ControlFleetFixture {
+class AuthorizationTest extends ControlFleetTestBase {
   private ControlNode laptop;
 
   @BeforeEach

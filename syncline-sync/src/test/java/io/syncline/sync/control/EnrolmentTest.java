@@ -8,7 +8,7 @@ import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.ControlFleet;
-import io.syncline.sync.site.ControlFleetFixture;
+import io.syncline.sync.site.ControlFleetTestBase;
 import io.syncline.sync.site.ControlNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class EnrolmentTest extends ControlFleetFixture {
+class EnrolmentTest extends ControlFleetTestBase {
   @Test
   void enrollsAllOrNone() {
     fleet.enrollSite("laptop1", Role.DEVICE);

@@ -10,7 +10,7 @@ import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.ControlFleet;
-import io.syncline.sync.site.ControlFleetFixture;
+import io.syncline.sync.site.ControlFleetTestBase;
 import io.syncline.sync.site.ControlNode;
 import io.syncline.sync.site.Headquarters;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class PublicationTest extends ControlFleetFixture {
+class PublicationTest extends ControlFleetTestBase {
   private static final String CREATE_VAN = "CREATE TABLE van(id INTEGER PRIMARY KEY)";
 
   @Test

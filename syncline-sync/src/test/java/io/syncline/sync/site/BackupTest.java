@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class BackupTest extends ControlFleetFixture {
+class BackupTest extends ControlFleetTestBase {
   private Path backupFile;
 
   @BeforeEach

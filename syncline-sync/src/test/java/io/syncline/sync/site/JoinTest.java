@@ -21,7 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class JoinTest extends ControlFleetFixture {
+class JoinTest extends ControlFleetTestBase {
   @BeforeEach
   void createRows() {
     headquarters.publishMigration(ControlFleet.CREATE_JOB);
@@ -50,7 +50,7 @@ class JoinTest extends ControlFleetFixture {
   }
 
   @Test
-  void joinsAtDepotThatHasNotHeardOfEnrolment() {
+  void joinsAtDepotThatLacksEnrolmentRecord() {
     ControlNode depot = fleet.addVoter("depot");
     headquarters.stopServing();
     CredentialsFile credentials =

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-class SiteTest extends ControlFleetFixture {
+class SiteTest extends ControlFleetTestBase {
   @Test
   void refusesDirectoryThatIsNotSiteAndCreatesNothing() throws IOException {
     Path emptyDirectory = Files.createDirectory(root.resolve("empty"));

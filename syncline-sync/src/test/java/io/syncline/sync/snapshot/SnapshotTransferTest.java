@@ -11,7 +11,7 @@ import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.Worker;
 import io.syncline.sync.site.ControlFleet;
-import io.syncline.sync.site.ControlFleetFixture;
+import io.syncline.sync.site.ControlFleetTestBase;
 import io.syncline.sync.site.ControlNode;
 import io.syncline.sync.snapshot.SnapshotProto.Chunk;
 import java.io.IOException;
@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SnapshotTransferTest extends ControlFleetFixture {
+class SnapshotTransferTest extends ControlFleetTestBase {
   private static final int CONTENT_BYTES = 60 * ChunkedFile.CHUNK_BYTES + 123;
 
   private final byte[] content = new byte[CONTENT_BYTES];

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three replicas that exchange batches directly. Each SQL call has a later clock than the last. */
-abstract class ScenarioFixture {
+abstract class ScenarioTestBase {
   @TempDir Path directory;
   ReplicaDriver first;
   ReplicaDriver second;
@@ -66,13 +66,13 @@ abstract class ScenarioFixture {
     return replacement;
   }
 
-  void execute(ReplicaDriver site, String sql) {
+  void executeSql(ReplicaDriver site, String sql) {
     elapsedMillis.addAndGet(1_000);
     site.getApplicationConnection().executeScript(sql);
   }
 
   /** Publishes {@code sql} as the next version and applies it on {@code site} only. */
-  void migrate(ReplicaDriver site, String sql) {
+  void applyMigration(ReplicaDriver site, String sql) {
     migrations.add(MigrationPlanner.planNext(migrations, sql, FleetOrigin.CLOCK).migration());
     site.applyMigrations(migrations);
     assertThat(site.getReplica().getSchema().getMigrationFailure()).isEmpty();
@@ -92,7 +92,7 @@ abstract class ScenarioFixture {
   }
 
   /** Delivers the migrations that {@code author} has, then its batches. */
-  void sync(ReplicaDriver author, ReplicaDriver receiver) {
+  void syncSites(ReplicaDriver author, ReplicaDriver receiver) {
     receiver.applyMigrations(author.getReplica().getSchema().getMigrations());
     sendBatches(author, receiver);
   }
@@ -102,14 +102,14 @@ abstract class ScenarioFixture {
     sites.forEach(site -> site.applyMigrations(migrations));
     sites.forEach(author -> sites.forEach(receiver -> sendBatches(author, receiver)));
     for (ReplicaDriver site : sites) {
-      assertThat(query(site, sql)).containsExactlyInAnyOrder(expectedRows);
+      assertThat(queryRows(site, sql)).containsExactlyInAnyOrder(expectedRows);
       assertThat(countHeldEdits(site)).isZero();
     }
     assertThat(sites.stream().map(site -> site.getReplica().computeDigest()).distinct()).hasSize(1);
   }
 
   /** Returns each row as a list of SQL literals, in lexicographic order. */
-  static List<String> query(ReplicaDriver site, String sql) {
+  static List<String> queryRows(ReplicaDriver site, String sql) {
     List<String> rows =
         site.getApplicationConnection()
             .queryList(
@@ -117,7 +117,7 @@ abstract class ScenarioFixture {
                 row ->
                     SqlText.formatList(
                         IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toList(),
-                        ScenarioFixture::formatValue));
+                        ScenarioTestBase::formatValue));
     return rows.stream().sorted().toList();
   }
 
@@ -128,7 +128,7 @@ abstract class ScenarioFixture {
   static List<String> listDroppedValues(ReplicaDriver site) {
     return site.getReplica().getQuarantine().listDroppedValues(0, 100).stream()
         .flatMap(entry -> entry.edit().values().values().stream())
-        .map(ScenarioFixture::formatValue)
+        .map(ScenarioTestBase::formatValue)
         .toList();
   }
 

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test a fleet whose headquarters is not serving yet. */
-public abstract class ControlFleetFixture {
+public abstract class ControlFleetTestBase {
   @TempDir protected Path root;
   protected ControlFleet fleet;
   protected ControlNode headquarters;

@@ -1,0 +1,2 @@
+/** Parsers for command arguments and input files. */
+package io.syncline.cli.input;

@@ -1,0 +1,2 @@
+/** Tables, JSON, CSV, progress bars and logging. */
+package io.syncline.cli.output;

@@ -1,0 +1,2 @@
+/** The entry point of the {@code syncline} command. */
+package io.syncline.cli;

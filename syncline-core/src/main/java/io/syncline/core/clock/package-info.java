@@ -1,0 +1,2 @@
+/** Derives the timestamps of unsealed edits from their wall times and the recorded clock events. */
+package io.syncline.core.clock;

@@ -1,0 +1,2 @@
+/** The clock and the base exception. No package of this module does I/O. */
+package io.syncline.core;

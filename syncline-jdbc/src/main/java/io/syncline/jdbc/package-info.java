@@ -1,0 +1,2 @@
+/** The {@code jdbc:syncline:} driver and the embedding API, which starts at {@link Syncline}. */
+package io.syncline.jdbc;

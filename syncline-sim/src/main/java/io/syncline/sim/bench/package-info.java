@@ -1,0 +1,2 @@
+/** The benchmarks that run on one machine. */
+package io.syncline.sim.bench;

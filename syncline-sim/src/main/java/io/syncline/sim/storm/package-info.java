@@ -1,0 +1,2 @@
+/** The reconnect benchmark for a whole fleet on many machines. */
+package io.syncline.sim.storm;

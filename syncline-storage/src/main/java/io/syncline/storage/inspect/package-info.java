@@ -1,0 +1,2 @@
+/** Read-only views of a replica: its status, digest and write history. */
+package io.syncline.storage.inspect;

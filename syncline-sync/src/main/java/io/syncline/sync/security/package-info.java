@@ -1,0 +1,2 @@
+/** Site identities, keys, certificates and signatures. */
+package io.syncline.sync.security;
