@@ -39,3 +39,11 @@ Syncline code, so its range of 0.98 to 1.15 shows the noise.
 
 `last_insert_rowid()` is stale after an ignored row or an upsert's update, names one row of many, and is not the key of a
 table with a text key. When keys are requested, the driver appends `RETURNING` with the primary key's columns.
+
+## Writing with an open result set
+
+`while (rows.next()) update.executeUpdate()` failed at random in auto-commit mode, whenever a merge had committed since the
+query began. Running the write on a second connection would hide it from the first one's later queries. Copying the rows to
+a `TEMP` table does not help, because SQLite keeps every snapshot of a connection while any of its statements reads. So
+after `SQLITE_BUSY` the driver copies the remaining rows to a separate temporary database and runs the write again. Nothing
+is copied unless the write would have failed, or is an auto-commit batch, which cannot be repeated.

@@ -59,7 +59,7 @@ final class SharedSite {
         Executors.newSingleThreadScheduledExecutor(task -> createDaemon(task, "syncline-clock"));
     var unused =
         sampler.scheduleWithFixedDelay(
-            this::sampleClock,
+            this::maintainOutbox,
             SAMPLE_INTERVAL_MILLIS,
             SAMPLE_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
@@ -153,6 +153,17 @@ final class SharedSite {
   boolean claimCommitPoint() {
     return changesSinceCommitPoint.get() >= COMMIT_POINT_CHANGE_COUNT
         && changesSinceCommitPoint.getAndSet(0) >= COMMIT_POINT_CHANGE_COUNT;
+  }
+
+  private synchronized void maintainOutbox() {
+    sampleClock();
+    try {
+      if (!isClosed) {
+        replica.getOutbox().checkpointEditCount();
+      }
+    } catch (SynclineException e) {
+      LOGGER.warn("cannot store the outbox's edit count; the next interval retries", e);
+    }
   }
 
   private synchronized void sampleClock() {

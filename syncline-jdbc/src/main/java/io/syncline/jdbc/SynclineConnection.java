@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.core.CoreStatement;
 import org.sqlite.jdbc4.JDBC4Connection;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
 import org.sqlite.jdbc4.JDBC4Statement;
@@ -28,6 +29,7 @@ final class SynclineConnection extends JDBC4Connection {
   private final SharedSite site;
   private final TransactionControl transactions;
   private final StatementGuard guard;
+  private final OpenQueries openQueries = new OpenQueries();
 
   /** False while the superclass's constructor applies its pragmas. */
   private final boolean isInitialized;
@@ -40,7 +42,7 @@ final class SynclineConnection extends JDBC4Connection {
         Database.toUri(site.getDatabaseFile()),
         options.createSqliteProperties());
     this.site = site;
-    transactions = new TransactionControl(getDatabase(), site);
+    transactions = new TransactionControl(getDatabase(), site, openQueries);
     guard = new StatementGuard(this);
     isInitialized = true;
     SqlClock.installClock(this, site.getClock());
@@ -66,7 +68,29 @@ final class SynclineConnection extends JDBC4Connection {
     }
   }
 
-  <T> T runStatement(Access access, SqlCall<T> statement) throws SQLException {
+  /** Runs {@code call}, which executes {@code statement} and ends its previous result. */
+  <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
+      S statement, Access access, SqlCall<T> call) throws SQLException {
+    openQueries.removeQuery(statement);
+    T result = runStatement(access, call);
+    if (access != Access.WRITE) {
+      openQueries.addQuery(statement);
+    }
+    return result;
+  }
+
+  /** An auto-commit batch cannot be retried after a failure, so it must hold no snapshot. */
+  void prepareBatch() throws SQLException {
+    if (getAutoCommit()) {
+      openQueries.detachQueries();
+    }
+  }
+
+  OpenQueries getOpenQueries() {
+    return openQueries;
+  }
+
+  private <T> T runStatement(Access access, SqlCall<T> statement) throws SQLException {
     checkOpen();
     return transactions.runStatement(access, statement);
   }
@@ -199,6 +223,7 @@ final class SynclineConnection extends JDBC4Connection {
   public void close() throws SQLException {
     if (!isClosed()) {
       try {
+        openQueries.removeDetachedQueries();
         super.close();
       } finally {
         site.release();

@@ -6,10 +6,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.OptionalLong;
+import org.sqlite.core.CoreResultSet;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
 
 /** A prepared statement that runs under the connection's {@link TransactionControl}. */
-class SynclinePreparedStatement extends JDBC4PreparedStatement {
+class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQueries.Query {
   private final SynclineConnection connection;
   private final Access access;
   private final boolean canInsert;
@@ -41,21 +42,38 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement {
 
   @Override
   public boolean execute() throws SQLException {
-    return connection.runStatement(access, super::execute);
+    return connection.runStatement(this, access, super::execute);
   }
 
   @Override
   public ResultSet executeQuery() throws SQLException {
-    return connection.runStatement(access, super::executeQuery);
+    return connection.runStatement(this, access, super::executeQuery);
   }
 
   @Override
   public long executeLargeUpdate() throws SQLException {
-    return connection.runStatement(access, super::executeLargeUpdate);
+    return connection.runStatement(this, access, super::executeLargeUpdate);
   }
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
-    return connection.runStatement(access, super::executeLargeBatch);
+    connection.prepareBatch();
+    return connection.runStatement(this, access, super::executeLargeBatch);
+  }
+
+  @Override
+  public CoreResultSet getRows() {
+    return rs;
+  }
+
+  @Override
+  public boolean isResultWaiting() {
+    return resultsWaiting;
+  }
+
+  @Override
+  protected void internalClose() throws SQLException {
+    connection.getOpenQueries().removeQuery(this);
+    super.internalClose();
   }
 }

@@ -11,10 +11,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.core.CoreResultSet;
 import org.sqlite.jdbc4.JDBC4Statement;
 
 /** Runs SQL text. Update counts exclude the rows that triggers write, unlike sqlite-jdbc's. */
-final class SynclineStatement extends JDBC4Statement {
+final class SynclineStatement extends JDBC4Statement implements OpenQueries.Query {
   private final SynclineConnection connection;
   private final List<String> batchSql = new ArrayList<>();
 
@@ -40,7 +41,8 @@ final class SynclineStatement extends JDBC4Statement {
   public ResultSet executeQuery(String sql) throws SQLException {
     closeKeyedInsert();
     CheckedSql statement = connection.getGuard().checkSingleStatement(sql);
-    return connection.runStatement(statement.access(), () -> super.executeQuery(statement.text()));
+    return connection.runStatement(
+        this, statement.access(), () -> super.executeQuery(statement.text()));
   }
 
   @Override
@@ -165,11 +167,27 @@ final class SynclineStatement extends JDBC4Statement {
     super.close();
   }
 
+  @Override
+  public CoreResultSet getRows() {
+    return rs;
+  }
+
+  @Override
+  public boolean isResultWaiting() {
+    return resultsWaiting;
+  }
+
+  @Override
+  protected void internalClose() throws SQLException {
+    connection.getOpenQueries().removeQuery(this);
+    super.internalClose();
+  }
+
   private boolean executeStatement(CheckedSql statement) throws SQLException {
     closeKeyedInsert();
     long changeCount = getDatabase().total_changes();
     boolean hasRows =
-        connection.runStatement(statement.access(), () -> super.execute(statement.text()));
+        connection.runStatement(this, statement.access(), () -> super.execute(statement.text()));
     if (statement.access() != Access.WRITE || getDatabase().total_changes() == changeCount) {
       updateCount = 0; // SQLite keeps reporting the count of the previous write.
     }

@@ -23,15 +23,17 @@ final class TransactionControl {
 
   private final DB database;
   private final SharedSite site;
+  private final OpenQueries openQueries;
   private State state = State.IDLE;
   private boolean isAutoCommit = true;
   private boolean isReadOnly;
   private boolean isSerializable = true;
   private long reportedChangeCount;
 
-  TransactionControl(DB database, SharedSite site) {
+  TransactionControl(DB database, SharedSite site, OpenQueries openQueries) {
     this.database = database;
     this.site = site;
+    this.openQueries = openQueries;
   }
 
   boolean isAutoCommit() {
@@ -69,8 +71,7 @@ final class TransactionControl {
     }
     T result;
     try {
-      prepareTransaction(access);
-      result = statement.call();
+      result = callWithRetry(access, statement);
       if (access == Access.BEGIN) {
         startWriteTransaction();
       }
@@ -97,6 +98,24 @@ final class TransactionControl {
       database._exec("ROLLBACK");
     }
     state = State.IDLE;
+  }
+
+  /** Outside a transaction a busy statement has had no effect, so it can run again. */
+  private <T> T callWithRetry(Access access, SqlCall<T> statement) throws SQLException {
+    while (true) {
+      try {
+        prepareTransaction(access);
+        return statement.call();
+      } catch (SQLException e) {
+        if (!isBusy(e) || state != State.IDLE || !openQueries.detachQueries()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static boolean isBusy(SQLException failure) {
+    return failure.getErrorCode() == SQLiteErrorCode.SQLITE_BUSY.code;
   }
 
   private void prepareTransaction(Access access) throws SQLException {
@@ -143,12 +162,11 @@ final class TransactionControl {
     if (state == State.ACTIVE && !isInTransaction()) {
       state = isAutoCommit ? State.IDLE : State.ABORTED;
     }
-    if (failure instanceof SQLiteException sqliteFailure
-        && failure.getErrorCode() == SQLiteErrorCode.SQLITE_BUSY.code) {
+    if (failure instanceof SQLiteException sqliteFailure && isBusy(failure)) {
       return new SQLiteException(
           failure.getMessage()
               + "; either another connection held a write transaction beyond busyTimeout, or this"
-              + " one writes with an open ResultSet. Close it first, or turn auto-commit off",
+              + " one wrote in a deferred transaction after reading. Use BEGIN IMMEDIATE",
           sqliteFailure.getResultCode());
     }
     return failure;

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TransactionTest extends FleetTestBase {
   private Connection connection;
@@ -165,8 +166,9 @@ class TransactionTest extends FleetTestBase {
   }
 
   @Test
-  void recordsClockStepThatHappensWhileOpen() throws SQLException {
-    AtomicLong errorMillis = new AtomicLong(TimeUnit.HOURS.toMillis(2));
+  @Timeout(60)
+  void recordsClockStepThatHappensWhileOpen() throws SQLException, InterruptedException {
+    AtomicLong errorMillis = new AtomicLong();
     Clock clock =
         new Clock() {
           @Override
@@ -179,10 +181,15 @@ class TransactionTest extends FleetTestBase {
             return Clock.SYSTEM.getMonotonicNanos();
           }
         };
+    closeConnections(); // Their sampler reads the system clock.
     long startMillis = Clock.SYSTEM.getEpochMillis();
     try (Connection fastConnection =
         SynclineDriver.openConnection(fleet.getHeadquartersDirectory(), clock)) {
+      errorMillis.set(TimeUnit.HOURS.toMillis(2));
       executeSql(fastConnection, INSERT);
+      while (queryColumn(fastConnection, "SELECT 1 FROM _syncline_clock_event").isEmpty()) {
+        Thread.sleep(20); // The sampler records the forward step within a second.
+      }
       errorMillis.set(0);
     }
 

@@ -7,6 +7,8 @@ import io.syncline.core.clock.ClockEvent.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Infers the wall clock's error at each unsealed edit from the evidence around it.
@@ -116,7 +118,11 @@ public final class ClockHistory {
     if (isClockSlow(step.wallMillis() - Math.max(0, amountMillis))) {
       return; // The step starts or ends a slow period, whose readings are ignored too.
     }
-    addBoundary(step, Long.MAX_VALUE);
+    // A sleep within the tolerance shortens a step that still matches, so the larger size counts.
+    long confirmedMillis = findConfirmedSize(-amountMillis).orElse(-amountMillis);
+    addBoundary(
+        new ClockEvent(step.sequence(), Kind.STEP, step.wallMillis(), -confirmedMillis),
+        Long.MAX_VALUE);
     if (amountMillis > 0) {
       forwardStepMillis.add(amountMillis);
     } else {
@@ -138,8 +144,15 @@ public final class ClockHistory {
     long backwardStepMillis = -event.amountMillis();
     return event.kind() == Kind.STEP
         && backwardStepMillis > MAX_SKEW_MILLIS
-        && !isMatch(carriedErrorMillis, backwardStepMillis)
-        && forwardStepMillis.stream().noneMatch(step -> isMatch(step, backwardStepMillis));
+        && findConfirmedSize(backwardStepMillis).isEmpty();
+  }
+
+  /** Returns the largest measurement of a large backward step, if another one matches it. */
+  private Optional<Long> findConfirmedSize(long backwardStepMillis) {
+    return Stream.concat(Stream.of(carriedErrorMillis), forwardStepMillis.stream())
+        .filter(size -> backwardStepMillis > MAX_SKEW_MILLIS && isMatch(size, backwardStepMillis))
+        .map(size -> Math.max(size, backwardStepMillis))
+        .max(Long::compare);
   }
 
   /** A time that runs backward becomes a READING boundary whose amount is the estimated step. */

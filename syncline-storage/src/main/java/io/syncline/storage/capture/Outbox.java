@@ -69,6 +69,14 @@ public final class Outbox {
     return database.queryLong(OutboxSql.COUNT_EDITS);
   }
 
+  /**
+   * Stores the edit count if many records follow the previous checkpoint, so that later counts do
+   * not read them again. Never waits for the write lock. Call it outside a transaction.
+   */
+  public void checkpointEditCount() {
+    new EditCountCheckpoint(database).advanceCheckpoint();
+  }
+
   /** Returns the uncorrected wall time of the latest unsealed write, or 0. */
   public long getLastEditMillis() {
     return clockEvidence.getLastEditMillis();

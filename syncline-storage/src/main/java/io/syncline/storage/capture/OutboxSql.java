@@ -15,10 +15,20 @@ final class OutboxSql {
   /** An expression for the sequence of the newest record. */
   static final String LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM " + TABLE + ")";
 
-  /** An update that ends directly after its start changed no column, and is not an edit. */
+  /** An expression for the sequence of the oldest record, which every removal changes. */
+  static final String FIRST_SEQUENCE = "(SELECT min(sequence) FROM " + TABLE + ")";
+
+  /** An expression for the last sequence that the stored edit count covers, or 0. */
+  static final String COUNTED_SEQUENCE = selectCheckpointValue("outbox_counted_sequence");
+
+  /**
+   * Adds the records after the {@link EditCountCheckpoint} to its count. An update that ends
+   * directly after its start changed no column, and is not an edit.
+   */
   static final String COUNT_EDITS =
       """
-      SELECT count(*) FROM %1$s AS record WHERE %2$s >= %3$d AND (%2$s <> %4$d OR (
+      SELECT %6$s + count(*) FROM %1$s AS record
+      WHERE sequence > %7$s AND %2$s >= %3$d AND (%2$s <> %4$d OR (
         SELECT %2$s FROM %1$s WHERE sequence < record.sequence AND operation <> 0
         ORDER BY sequence DESC LIMIT 1) <> %5$d)"""
           .formatted(
@@ -26,12 +36,21 @@ final class OutboxSql {
               KIND_SQL,
               RecordKind.INSERT_END.code,
               RecordKind.UPDATE_END.code,
-              RecordKind.UPDATE_START.code);
+              RecordKind.UPDATE_START.code,
+              selectCheckpointValue("outbox_edit_count"),
+              COUNTED_SEQUENCE);
 
   /** The wall time of a start record. */
   static final String WALL_MILLIS = JulianDay.toEpochMillisSql("v0");
 
   private OutboxSql() {}
+
+  private static String selectCheckpointValue(String name) {
+    return """
+        coalesce((SELECT value FROM _syncline_meta WHERE name = '%s' AND %s =
+          (SELECT value FROM _syncline_meta WHERE name = 'outbox_first_sequence')), 0)"""
+        .formatted(name, FIRST_SEQUENCE);
+  }
 
   /** Returns the names of the first {@code count} value columns, which have no affinity. */
   static String listSlots(int count) {

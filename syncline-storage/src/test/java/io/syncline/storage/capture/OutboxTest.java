@@ -42,6 +42,25 @@ class OutboxTest extends CapturedSiteTestBase {
   }
 
   @Test
+  void countsOnlyRecordsAfterCheckpointUntilRemoval() {
+    site.execute(
+        "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 30000)"
+            + " INSERT INTO job(id) SELECT i FROM n");
+    site.outbox.recordCommitPoint();
+    long checkpointSequence = site.outbox.getLastSequence();
+    site.outbox.checkpointEditCount();
+    site.execute("UPDATE job SET a = a WHERE id = 1; DELETE FROM job WHERE id < 3");
+    site.outbox.checkpointEditCount();
+    String selectCountedSequence = "SELECT " + OutboxSql.COUNTED_SEQUENCE;
+    assertThat(site.database.queryLong(selectCountedSequence)).isEqualTo(checkpointSequence);
+    assertThat(site.outbox.getEditCount()).isEqualTo(30_002);
+
+    site.outbox.removeThrough(checkpointSequence, 0);
+    assertThat(site.database.queryLong(selectCountedSequence)).isZero();
+    assertThat(site.outbox.getEditCount()).isEqualTo(2);
+  }
+
+  @Test
   void neverReusesSequenceOrClock() {
     site.execute("INSERT INTO job(id) VALUES(1)");
     UnsealedEdit first = site.readEdits().get(0);

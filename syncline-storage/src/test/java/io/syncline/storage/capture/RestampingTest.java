@@ -190,13 +190,14 @@ class RestampingTest {
     assertThat(sealEdits()).isEqualTo(trueMillis);
   }
 
-  @Test
-  void movesEditWhoseErrorIsCorrectedDuringSleep() {
+  @ParameterizedTest
+  @ValueSource(longs = {9_700, HOUR})
+  void movesEditWhoseErrorIsCorrectedDuringSleep(long sleepMillis) {
     outbox.recordClockSample();
     clock.setError(2 * HOUR);
     commitEdit();
     outbox.recordClockSample();
-    clock.suspendMachine(HOUR);
+    clock.suspendMachine(sleepMillis);
     clock.setError(0);
 
     assertNoEditIsLate(sealEdits(), "corrected during sleep");

@@ -99,6 +99,7 @@ public final class SiteJoiner {
     try (Replica replica = Replica.open(layout.getDatabaseFile(), clock)) {
       ReplicaSchema schema = replica.getSchema();
       if (options.pin() != null) {
+        checkPin(options.pin(), schema.getVersion());
         schema.setPin(options.pin());
       }
       store.listMigrations(schema.getLatestVersion()).forEach(schema::addMigration);
@@ -106,5 +107,13 @@ public final class SiteJoiner {
     }
     store.close();
     return setup.commitSite(identity, clock);
+  }
+
+  private static void checkPin(int pin, int snapshotVersion) {
+    if (pin < snapshotVersion) {
+      throw new SynclineException(
+          "cannot pin to version %1$d: the snapshot is at version %2$d and migrations are not reversible; pin to that version, or join with --snapshot and a file written at version %1$d or earlier"
+              .formatted(pin, snapshotVersion));
+    }
   }
 }

@@ -15,6 +15,7 @@ import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.SiteIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +90,12 @@ public final class Site implements AutoCloseable {
     return downloadSlot.file();
   }
 
-  /** Returns false if {@code data.db} was lost; {@link #installSnapshot} then replaces it. */
+  /**
+   * Returns false if {@code data.db} was lost; {@link #installSnapshot} then replaces it. An empty
+   * file counts as lost, because any SQLite client that opens the missing file creates one.
+   */
   public boolean hasDatabase() {
-    return Files.exists(getDatabaseFile());
+    return hasContent(getDatabaseFile());
   }
 
   /** Opens a replica that the caller confines to one thread and closes. */
@@ -99,9 +103,16 @@ public final class Site implements AutoCloseable {
     if (!hasDatabase()) {
       throw new SynclineException(
           getDatabaseFile()
-              + " is missing; restore a backup, or let 'syncline sync' or 'syncline serve' load a depot's snapshot");
+              + " is missing or empty; restore a backup, or let 'syncline sync' or 'syncline serve' load the snapshot of another site that is a running depot");
     }
-    return Replica.open(getDatabaseFile(), clock).setServer(getIdentity().role().isDepot());
+    Replica replica = Replica.open(getDatabaseFile(), clock);
+    if (replica.getSiteId() != getIdentity().siteId()) {
+      replica.close();
+      throw new SynclineException(
+          "%s belongs to siteId=%d, and this directory to %s; move the file back to its site, and run 'syncline sync' to load a depot's snapshot"
+              .formatted(getDatabaseFile(), replica.getSiteId(), getIdentity()));
+    }
+    return replica.setServer(getIdentity().role().isDepot());
   }
 
   /** Hands the published migrations that {@code replica} lacks to it, without applying them. */
@@ -136,7 +147,7 @@ public final class Site implements AutoCloseable {
   public static void installSnapshot(
       SiteLayout layout, Path snapshotFile, int siteId, Clock clock) {
     Path databaseFile = layout.getDatabaseFile();
-    if (Files.exists(databaseFile)) {
+    if (hasContent(databaseFile)) {
       throw new IllegalStateException(databaseFile + " exists; merge the snapshot instead");
     }
     Replica.createFromSnapshot(snapshotFile, siteId, clock).close();
@@ -146,6 +157,16 @@ public final class Site implements AutoCloseable {
       DurableFiles.publishFile(snapshotFile, databaseFile);
     } catch (IOException e) {
       throw FileFailures.describeFailure("create", databaseFile, e);
+    }
+  }
+
+  private static boolean hasContent(Path file) {
+    try {
+      return Files.size(file) > 0;
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("read", file, e);
     }
   }
 

@@ -17,9 +17,12 @@ import io.syncline.sync.snapshot.TransferProgress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinTest extends ControlFleetTestBase {
   @BeforeEach
@@ -160,9 +163,23 @@ class JoinTest extends ControlFleetTestBase {
   }
 
   @Test
-  void replacesLostDatabaseOfDepotFromSnapshot() throws IOException {
+  void refusesDatabaseOfAnotherSite() throws IOException {
+    Site first = fleet.addDevice("first", headquarters).site;
+    Site second = fleet.addDevice("second", headquarters).site;
+    Files.copy(
+        first.getDatabaseFile(), second.getDatabaseFile(), StandardCopyOption.REPLACE_EXISTING);
+    assertThatThrownBy(second::openReplica)
+        .hasMessageContaining("belongs to siteId=" + first.getIdentity().siteId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesLostDatabaseOfDepotFromSnapshot(boolean isRecreatedEmpty) throws IOException {
     ControlNode depot = fleet.addVoter("depot");
     Files.delete(depot.site.getDatabaseFile());
+    if (isRecreatedEmpty) {
+      Files.createFile(depot.site.getDatabaseFile());
+    }
     assertThatThrownBy(depot.site::openReplica).hasMessageContaining("is missing");
     depot.site.installSnapshot(
         ControlFleet.awaitResult(
