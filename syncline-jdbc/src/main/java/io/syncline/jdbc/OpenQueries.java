@@ -3,7 +3,7 @@ package io.syncline.jdbc;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.sqlite.core.CoreResultSet;
@@ -22,8 +22,8 @@ final class OpenQueries {
     boolean isResultWaiting();
   }
 
-  private final Map<CoreStatement, Query> attachedQueries = new IdentityHashMap<>();
-  private final Map<CoreStatement, DetachedRows> detachedQueries = new IdentityHashMap<>();
+  private final Map<CoreStatement, Query> attachedQueries = new HashMap<>();
+  private final Map<CoreStatement, DetachedRows> detachedQueries = new HashMap<>();
 
   synchronized <T extends CoreStatement & Query> void addQuery(T query) {
     attachedQueries.put(query, query);
