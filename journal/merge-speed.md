@@ -28,8 +28,7 @@ corrupts the file. It would gain little on a two-core laptop.
 
 | Change | Effect | Kept |
 |---|---|---|
-| First version of the merge | 2.6 to 2.8 s quiet with the next two changes; 3.9 to 4.9 s in the run that switched preallocation off | |
-| Append zeros to the WAL from another core | Writer's kernel time 1.8 to 2.0 s down to 1.3 to 1.4 s | Yes |
+| Append zeros to the WAL from another core | Merge 3.9 to 4.9 s down to 2.9 to 3.4 s, in a noisy run; the writer's kernel time 1.8 to 2.0 s down to 1.3 to 1.4 s | Yes |
 | `mmap` | 2.9 to 3.0 s without, 2.6 to 2.8 s with | Yes |
 | 128 MB cache, row clocks and dropped values written last | Write calls 488,753 down to 325,637 | Yes |
 | Stream the fold in 1 MB blocks | Longest collector pause 375 ms down to 64 ms; whole sync 4.4 s down to 3.4 and 4.3 s | Yes |
@@ -45,8 +44,9 @@ appended, 0.9 s after `fallocate`, 1.3 s after `ftruncate` and a read, and 0.33 
 
 **The second checksum pass.** If a transaction spills a page and changes it again, SQLite rereads and
 rechecksums the WAL from that frame on at commit. One counter in `_syncline_meta`, updated early and
-late, was enough. A larger cache alone did nothing (470,084 calls at 200 MB); deferring alone did nothing
-either (483,384 at 16 MB). `/proc/thread-self/io` showed this exactly on a machine too busy to time.
+late, was enough. Until it was deferred too, a larger cache did nothing (470,084 calls at 200 MB).
+Deferring without the cache did nothing either (483,384 at 16 MB, 444,687 at 64 MB).
+`/proc/thread-self/io` showed this exactly on a machine too busy to time.
 
 **Wrong guesses.** We expected JNI and SQL execution to dominate; the first profile had 42% in the
 kernel. We expected separate virtual machines to be quieter than the shared one; first-touch page faults

@@ -38,7 +38,9 @@ public final class StorageException extends SynclineException {
       case SQLITE_FULL -> "; free disk space and retry";
       case SQLITE_BUSY -> "; another connection holds a write transaction, so end it and retry";
       case SQLITE_CORRUPT, SQLITE_NOTADB ->
-          "; restore the site from a backup, or enroll and join it again";
+          "; stop Syncline and move this file and its -wal file aside, keeping them: 'sync' or 'serve'"
+              + " rebuilds log.db and data.db from a depot (unsent edits are only in data.db);"
+              + " for any other file, restore a backup";
       default -> "";
     };
   }
