@@ -2,9 +2,12 @@ package io.syncline.sync.format;
 
 import static io.syncline.sync.device.LoopbackFleet.waitUntil;
 
+import io.syncline.core.Clock;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationWorkflow;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.EnrolmentRequest;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
@@ -23,8 +26,8 @@ import java.util.List;
 /** Writes a file of every stored format, and one recorded round, for a disposable fleet. */
 final class FixtureGenerator {
   private static final List<String> STORED_SITE_NAMES = List.of("hq", "depot", "laptop", "spare");
-  private static final List<String> SITE_FILE_NAMES =
-      List.of("identity", "data.db", "log.db", "control.db");
+  private static final List<String> DATABASE_FILE_NAMES =
+      List.of("data.db", "log.db", "control.db");
 
   private final FixtureFleet fleet;
   private final Path fleetDirectory;
@@ -138,15 +141,16 @@ final class FixtureGenerator {
     }
   }
 
-  /** Omits lock files and cached snapshots. Closing the last connection has emptied each WAL. */
+  /** Omits lock files and cached snapshots. */
   private static void copySite(Path source, Path target) throws IOException {
-    Files.createDirectory(target);
-    for (String fileName : SITE_FILE_NAMES) {
-      if (Files.exists(source.resolve(fileName + "-wal"))) {
-        throw new IllegalStateException(source.resolve(fileName) + " is still open");
-      }
-      if (Files.exists(source.resolve(fileName))) {
-        Files.copy(source.resolve(fileName), target.resolve(fileName));
+    Files.copy(source.resolve("identity"), Files.createDirectory(target).resolve("identity"));
+    for (String fileName : DATABASE_FILE_NAMES) {
+      Path file = source.resolve(fileName);
+      if (Files.exists(file)) {
+        // Connections that close concurrently can leave a WAL, which the main file alone lacks.
+        try (Database database = Database.open(file, Clock.SYSTEM)) {
+          DatabaseFiles.copyPages(database, target.resolve(fileName));
+        }
       }
     }
   }
