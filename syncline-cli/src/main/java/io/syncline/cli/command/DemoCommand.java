@@ -1,7 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.cluster.LocalCluster;
-import io.syncline.cli.demo.DemoStory;
+import io.syncline.cli.demo.DemoScenario;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.Clock;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
-    description = "Start a small real fleet, play offline edits through it, and verify the result.",
+    description = "Start a small real fleet, run offline edits through it, and verify the result.",
     footer = {"%nExamples:", "  syncline demo", "  syncline demo --keep"})
 final class DemoCommand extends BaseCommand {
   @Option(names = "--keep", description = "Keep the sites. They are always kept after a failure.")
@@ -29,7 +29,8 @@ final class DemoCommand extends BaseCommand {
     LocalCluster cluster = new LocalCluster(root, SynclineLauncher.SHORT_RUN_OPTIONS);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes));
     try {
-      new DemoStory(cluster, root.resolve("migrations"), getContext().standardOutput()).playStory();
+      new DemoScenario(cluster, root.resolve("migrations"), getContext().standardOutput())
+          .runScenario();
     } catch (SynclineException exception) {
       printWarning("the sites and their logs are in " + root);
       throw exception;

@@ -28,7 +28,7 @@ final class RevokeCommand extends SiteCommand {
     reportOption.printOutcome(
         getContext(),
         new Report().addField("revoked_site", name).addField("notified_depot_count", depotCount),
-        "Revoked %s. %s confirmed it; the others learn it by gossip."
+        "Revoked %s. %s confirmed it; the others receive it by gossip."
             .formatted(name, TextFormat.formatCount(depotCount, "depot")));
     if (depotCount == 0) {
       printWarning("no depot knows of the revocation yet; run 'serve' on headquarters");

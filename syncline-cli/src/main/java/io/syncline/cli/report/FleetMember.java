@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** An enrolled site, and what the depots last heard from it. */
+/** An enrolled site, and its last report to a depot. */
 public record FleetMember(
     SiteIdentity identity,
     boolean isRevoked,

@@ -46,14 +46,6 @@ public final class MigrationWorkflow {
     return plans;
   }
 
-  /** Plans {@code sql} as the version after the newest known one. */
-  public MigrationPlan planSql(String name, String sql) {
-    try (MigrationPlanner planner =
-        new MigrationPlanner(schema.getMigrations(), schema.getClock())) {
-      return planner.planMigration(name, sql);
-    }
-  }
-
   /**
    * Returns the plan as text, with the amount of this site's data that it drops. Scans the affected
    * tables.

@@ -57,10 +57,10 @@ class DataStatementTest extends TwoSiteTest {
 
   @Test
   void runsOnceAfterCrashBetweenReservationAndApplication() {
-    MigrationPlan reserved = headquarters.workflow.planSql("first_attempt", INCREMENT);
+    MigrationPlan reserved = headquarters.planSql("first_attempt", INCREMENT);
     headquarters.workflow.prepareToPublish(reserved);
     try (TestSite restarted = new TestSite(headquarters.database.getFile(), 1)) {
-      restarted.workflow.prepareToPublish(restarted.workflow.planSql("second_attempt", INCREMENT));
+      restarted.workflow.prepareToPublish(restarted.planSql("second_attempt", INCREMENT));
       restarted.applyMigrations(List.of(reserved.migration()));
       restarted.applyMigrations(List.of(reserved.migration()));
     }
@@ -73,7 +73,7 @@ class DataStatementTest extends TwoSiteTest {
     headquarters.database.execute("VACUUM INTO ?", backup.toString());
     Migration published = headquarters.publishSql(INCREMENT);
     try (TestSite restored = new TestSite(backup, 1)) {
-      restored.workflow.prepareToPublish(restored.workflow.planSql("again", INCREMENT));
+      restored.workflow.prepareToPublish(restored.planSql("again", INCREMENT));
       restored.applyMigrations(List.of(published));
       assertThat(restored.queryRows("SELECT n FROM job")).containsExactly("1");
     }

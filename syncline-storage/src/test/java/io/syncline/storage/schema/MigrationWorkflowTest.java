@@ -75,7 +75,7 @@ class MigrationWorkflowTest extends TwoSiteTest {
     headquarters.executeSql(
         "INSERT INTO job VALUES ('j1', x'00ff'), ('j2', NULL); INSERT INTO van VALUES (7, 'X1')");
     MigrationPlan plan =
-        headquarters.workflow.planSql(
+        headquarters.planSql(
             "drop", "ALTER TABLE job RENAME fax TO old; ALTER TABLE job DROP old; DROP TABLE van");
 
     assertThat(headquarters.workflow.describePlan(plan))
@@ -93,7 +93,7 @@ class MigrationWorkflowTest extends TwoSiteTest {
   @Test
   void archivesValuesThatArriveBetweenPreparingAndApplying() {
     headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");
-    MigrationPlan plan = headquarters.workflow.planSql("drop", "ALTER TABLE job DROP fax");
+    MigrationPlan plan = headquarters.planSql("drop", "ALTER TABLE job DROP fax");
     Path file = headquarters.workflow.prepareToPublish(plan).orElseThrow();
     headquarters.executeSql("UPDATE job SET fax = 'new'; INSERT INTO job VALUES ('j2', 'late')");
 
@@ -110,7 +110,7 @@ class MigrationWorkflowTest extends TwoSiteTest {
   @Test
   void postponesDropWhileArchiveCannotBeWritten() throws IOException {
     headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");
-    MigrationPlan plan = headquarters.workflow.planSql("drop", "ALTER TABLE job DROP fax");
+    MigrationPlan plan = headquarters.planSql("drop", "ALTER TABLE job DROP fax");
     Path file = headquarters.workflow.prepareToPublish(plan).orElseThrow();
     Files.delete(file);
     Files.createDirectory(file);

@@ -143,7 +143,7 @@ class ReplicaSchemaTest extends TwoSiteTest {
 
   @Test
   void refusesMigrationOutsideItsHistory() {
-    Migration competing = device.workflow.planSql("other", "ALTER TABLE job ADD z").migration();
+    Migration competing = device.planSql("other", "ALTER TABLE job ADD z").migration();
     migrateBothSites("ALTER TABLE job ADD a");
     headquarters.publishSql("ALTER TABLE job ADD b");
     Migration fourth = headquarters.publishSql("ALTER TABLE job ADD c");

@@ -38,9 +38,16 @@ final class TestSite implements AutoCloseable {
     outbox = new Outbox(database, siteId, Clock.SYSTEM);
   }
 
+  /** Plans {@code sql} as the version after the newest known one. */
+  MigrationPlan planSql(String name, String sql) {
+    try (MigrationPlanner planner = new MigrationPlanner(schema.getMigrations(), Clock.SYSTEM)) {
+      return planner.planMigration(name, sql);
+    }
+  }
+
   /** Plans, publishes and applies {@code sql} as headquarters does. */
   Migration publishSql(String sql) {
-    MigrationPlan plan = workflow.planSql("test", sql);
+    MigrationPlan plan = planSql("test", sql);
     publishPlan(plan);
     return plan.migration();
   }

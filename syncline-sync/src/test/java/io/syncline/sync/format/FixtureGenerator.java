@@ -3,9 +3,8 @@ package io.syncline.sync.format;
 import static io.syncline.sync.device.LoopbackFleet.waitUntil;
 
 import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.MigrationWorkflow;
+import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.EnrolmentRequest;
@@ -157,8 +156,11 @@ final class FixtureGenerator {
 
   private void publishMigration(String name, String sql) {
     Replica replica = fleet.getReplica("hq");
-    Migration migration = new MigrationWorkflow(replica.getSchema()).planSql(name, sql).migration();
-    Futures.awaitResult(headquarters.publishMigration(migration));
+    try (MigrationPlanner planner =
+        new MigrationPlanner(replica.getSchema().getMigrations(), fleet.getClock())) {
+      Futures.awaitResult(
+          headquarters.publishMigration(planner.planMigration(name, sql).migration()));
+    }
     fleet.getSite("hq").installMigrations(replica);
     replica.getSchema().applyPendingMigrations();
   }

@@ -20,8 +20,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Plays the demo through the command line on real processes, and checks each claim it prints. */
-public final class DemoStory {
+/**
+ * Runs the demo through the command line on real processes, and checks each result that it prints.
+ */
+public final class DemoScenario {
   private static final String NORTH = "depot-north";
   private static final String SOUTH = "depot-south";
   private static final String ANA = "laptop-ana";
@@ -37,16 +39,16 @@ public final class DemoStory {
   private final Path migrationDirectory;
   private final PrintWriter output;
 
-  public DemoStory(LocalCluster cluster, Path migrationDirectory, PrintWriter output) {
+  public DemoScenario(LocalCluster cluster, Path migrationDirectory, PrintWriter output) {
     this.cluster = cluster;
     this.migrationDirectory = migrationDirectory;
     this.output = new PrintWriter(output, true);
   }
 
-  /** Plays every step; throws at the first check that fails. The caller stops the cluster. */
-  public void playStory() {
+  /** Runs every step; throws at the first check that fails. The caller stops the cluster. */
+  public void runScenario() {
     startFleet();
-    spreadSchemaVersions();
+    pinSchemaVersions();
     editOffline();
     holdNewerEdit();
     refuseFastClock();
@@ -66,7 +68,7 @@ public final class DemoStory {
     }
   }
 
-  private void spreadSchemaVersions() {
+  private void pinSchemaVersions() {
     output.println("\n2. Publish versions 12 to 14. Two laptops are pinned to older versions.");
     cluster.runCommand("pin", ANA, "11");
     cluster.runCommand("pin", BEN, "12");
@@ -81,7 +83,7 @@ public final class DemoStory {
     executeSql(ANA, "UPDATE work_order SET notes = 'seal worn', pager = 'p-7' WHERE id = 1");
     executeSql(BEN, "UPDATE work_order SET priority = 2 WHERE id = 1");
     executeSql(CHO, "UPDATE work_order SET state = 'done', signed_by = 'Cho' WHERE id = 2");
-    checkClaim(
+    checkCondition(
         "each laptop has one unsent edit",
         Stream.of(ANA, BEN, CHO).allMatch(name -> readStatus(name, "pending_edit_count") == 1));
   }
@@ -94,7 +96,7 @@ public final class DemoStory {
         ANA,
         "holds the edits of versions 12 and 14 in quarantine",
         () -> readStatus(ANA, "quarantined_edit_count") == 2);
-    checkClaim("no part of a held edit shows on " + ANA, hasValue(ANA, "state", 2, "new"));
+    checkCondition("no part of a held edit shows on " + ANA, hasValue(ANA, "state", 2, "new"));
     checkAfterSync(
         CHO,
         "shows the version 11 edit of notes in the renamed column",
@@ -109,12 +111,13 @@ public final class DemoStory {
     cluster.tryCommand(fastClock, "sql", TABLET, sql).checkExitCode(ExitCode.DONE);
     CommandResult refusal = cluster.tryCommand(fastClock, "sync", TABLET);
     output.println("   " + refusal.standardError().strip());
-    checkClaim("its sync is refused with exit code 3", refusal.exitCode() == ExitCode.CLOCK_SKEW);
+    checkCondition(
+        "its sync is refused with exit code 3", refusal.exitCode() == ExitCode.CLOCK_SKEW);
     executeSql(CHO, "UPDATE work_order SET state = 'scheduled' WHERE id = 3");
     output.println("   The tablet's clock is corrected.");
     syncDevice(TABLET);
     checkAfterSync(CHO, "receives the tablet's saved edit", () -> hasValue(CHO, "hours", 3, "1.5"));
-    checkClaim("the edit that was really later wins", hasValue(CHO, "state", 3, "scheduled"));
+    checkCondition("the edit that was really later wins", hasValue(CHO, "state", 3, "scheduled"));
   }
 
   private void replayHeldEdits() {
@@ -122,7 +125,7 @@ public final class DemoStory {
     List.of(ANA, BEN).parallelStream().forEach(name -> cluster.runCommand("unpin", name));
     checkAfterSync(
         ANA, "replayed its quarantine", () -> readStatus(ANA, "quarantined_edit_count") == 0);
-    checkClaim("the held edit shows on " + ANA, hasValue(ANA, "signed_by", 2, "Cho"));
+    checkCondition("the held edit shows on " + ANA, hasValue(ANA, "signed_by", 2, "Cho"));
   }
 
   private void verifyConvergence() {
@@ -134,8 +137,8 @@ public final class DemoStory {
           return digests.size() == 1;
         };
     boolean hasEqualDigests = Polling.waitUntil(GOSSIP_TIMEOUT, isConverged);
-    checkClaim("all digests are equal: " + readDigest(HEADQUARTERS), hasEqualDigests);
-    checkClaim(
+    checkCondition("all digests are equal: " + readDigest(HEADQUARTERS), hasEqualDigests);
+    checkCondition(
         "the value for the dropped column is kept for review",
         readStatus(HEADQUARTERS, "dropped_value_count") == 1);
     CommandResult rows = cluster.runCommand("sql", BEN, "SELECT * FROM work_order");
@@ -188,20 +191,20 @@ public final class DemoStory {
         .parseJson();
   }
 
-  /** Repeats the sync until the claim holds, because the depots gossip asynchronously. */
-  private void checkAfterSync(String name, String claim, BooleanSupplier isTrue) {
+  /** Repeats the sync until {@code isTrue} holds, because the depots gossip asynchronously. */
+  private void checkAfterSync(String name, String description, BooleanSupplier isTrue) {
     BooleanSupplier isTrueAfterSync =
         () -> {
           syncDevice(name);
           return isTrue.getAsBoolean();
         };
-    checkClaim(name + " " + claim, Polling.waitUntil(GOSSIP_TIMEOUT, isTrueAfterSync));
+    checkCondition(name + " " + description, Polling.waitUntil(GOSSIP_TIMEOUT, isTrueAfterSync));
   }
 
-  private void checkClaim(String claim, boolean isTrue) {
+  private void checkCondition(String description, boolean isTrue) {
     if (!isTrue) {
-      throw new SynclineException("demo check failed: " + claim);
+      throw new SynclineException("demo check failed: " + description);
     }
-    output.println("   [ok] " + claim);
+    output.println("   [ok] " + description);
   }
 }
