@@ -1,5 +1,6 @@
 package io.syncline.cli;
 
+import java.nio.file.Files;
 import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,6 +93,31 @@ class RunbookTest {
     fleet.publishMigration("ALTER TABLE job ADD note TEXT");
     waitUntilSynced("ben", HEADQUARTERS);
     assertThat(fleet.readReport("status", "ben").required("schema_version").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void restoredHeadquartersWithoutVoterPublishesOnlyAfterPeerContact() throws IOException {
+    String backupFile = root.resolve("headquarters.backup").toString();
+    fleet.runCommand("backup", HEADQUARTERS, backupFile);
+    fleet.publishMigration("ALTER TABLE job ADD hours REAL");
+    fleet.syncDevices("ana");
+    fleet.killNode(HEADQUARTERS);
+    fleet.runCommand("restore", HEADQUARTERS, backupFile);
+    fleet.runCommand("restore", "copy", backupFile);
+    fleet.getCluster().startDepot(HEADQUARTERS);
+    Path otherDirectory = Files.createDirectory(root.resolve("other-migrations"));
+    Files.writeString(otherDirectory.resolve("V2__other.sql"), "ALTER TABLE job ADD other");
+
+    CommandResult refusal =
+        fleet.tryCommand("migrate", HEADQUARTERS, otherDirectory.toString(), "--yes");
+    assertThat(refusal.checkExitCode(ExitCode.FAILED).standardError()).contains("--assume-current");
+    fleet.syncDevices("ana");
+    fleet.publishMigration("ALTER TABLE job ADD note TEXT");
+    fleet.syncDevices("ben");
+    assertThat(fleet.readReport("status", "ben").required("schema_version").asInt()).isEqualTo(3);
+
+    fleet.killNode(HEADQUARTERS);
+    fleet.runCommand("migrate", "copy", otherDirectory.toString(), "--yes", "--assume-current");
   }
 
   @Test

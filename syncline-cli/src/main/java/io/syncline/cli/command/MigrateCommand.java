@@ -42,6 +42,11 @@ final class MigrateCommand extends SiteCommand {
   @Option(names = "--yes", description = "Publish without asking.")
   boolean isConfirmed;
 
+  @Option(
+      names = "--assume-current",
+      description = "Publish from a restored headquarters that no other site has connected to.")
+  boolean isAssumedCurrent;
+
   @Mixin ReportOption reportOption;
 
   @Override
@@ -58,6 +63,9 @@ final class MigrateCommand extends SiteCommand {
       if (!plans.isEmpty() && isDryRun) {
         workflow.runOnCopy(plans, directory);
       } else if (!plans.isEmpty()) {
+        if (!isAssumedCurrent) {
+          Futures.awaitResult(headquarters.checkChainIsCurrent());
+        }
         confirmPublishing(plans.size());
         try (ProgressBar bar = new ProgressBar(getContext())) {
           for (int index = 0; index < plans.size(); index++) {

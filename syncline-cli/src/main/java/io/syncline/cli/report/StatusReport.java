@@ -20,6 +20,7 @@ public final class StatusReport {
   private StatusReport() {}
 
   public static Report createReport(Site site, Replica replica) {
+    replica.getOutbox().checkpointEditCount();
     ReplicaStatus status = replica.getStatus();
     OptionalInt pin = replica.getSchema().getPin();
     Optional<LastSync> lastSync = LastSync.findLastSync(replica);

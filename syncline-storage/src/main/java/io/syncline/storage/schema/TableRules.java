@@ -16,7 +16,7 @@ import java.util.Set;
 
 /** Checks the key, the columns and the indexes of one table of a draft. */
 final class TableRules {
-  static final int MAX_COLUMN_COUNT = 1000;
+  static final int MAX_COLUMN_COUNT = 1024;
   private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_");
 
   private final Database database;

@@ -57,6 +57,24 @@ public final class AuthorityOperations {
     return runOperation((service, incarnation) -> spreadRecords(service));
   }
 
+  /**
+   * Fails if this is a restored copy that nothing keeps from publishing a version a second time: it
+   * has no voter, and no other site has returned its records.
+   */
+  public CompletableFuture<Void> checkChainIsCurrent() {
+    return runOperation(
+        (service, incarnation) ->
+            service
+                .submitTask(() -> isChainCurrent(incarnation))
+                .thenAccept(
+                    isCurrent -> {
+                      if (!isCurrent) {
+                        throw new SynclineException(
+                            "this headquarters is a restored or copied directory without a voting depot, so it may lack published migrations; run 'syncline serve' and sync the site with the newest schema first, or pass --assume-current if no site has a newer one");
+                      }
+                    }));
+  }
+
   /** Revokes a site. Completes with the number of serving sites that have stored the record. */
   public CompletableFuture<Integer> revokeSite(String name) {
     return storeAndSpread(() -> authority.revokeSite(name));
@@ -65,6 +83,14 @@ public final class AuthorityOperations {
   /** Declares a batch lost. Completes like {@link #revokeSite}. */
   public CompletableFuture<Integer> skipPredecessor(SkippedPredecessor skipped) {
     return storeAndSpread(() -> authority.skipPredecessor(skipped));
+  }
+
+  private boolean isChainCurrent(long incarnation) {
+    return store.callInTransaction(
+        view ->
+            !view.getVoterIds().isEmpty()
+                || view.getChainHead().getIncarnation() == incarnation
+                || Incarnation.hasPeerContact(store));
   }
 
   private CompletableFuture<Integer> storeAndSpread(Supplier<?> task) {

@@ -192,7 +192,20 @@ public final class ControlService implements AutoCloseable {
 
   private ControlChannel registerChannel(ControlChannel channel) {
     channels.add(channel);
+    if (store.getIdentity().role() == Role.HEADQUARTERS && view.getVoterIds().isEmpty()) {
+      var unused = channel.getExchange().getCompletion().thenRun(() -> recordPeerContact(channel));
+    }
     return channel;
+  }
+
+  /** Without voters, only such a contact lets a restored headquarters publish. */
+  private void recordPeerContact(ControlChannel channel) {
+    if (channel.getPeer().role() != Role.HEADQUARTERS) {
+      Futures.handleOutcome(
+          submitTask(() -> Incarnation.recordPeerContact(store, environment.getRandom())),
+          result -> {},
+          failure -> logFailure("record a contact with another site", failure));
+    }
   }
 
   private Listener startServing(Listener socket) {

@@ -24,22 +24,51 @@ final class Incarnation {
   private static final String ID_STATE_NAME = "incarnation_id";
   private static final String FINGERPRINT_STATE_NAME = "incarnation_fingerprint";
 
+  private static final String CONTACT_STATE_NAME = "incarnation_with_peer_contact";
+
   private Incarnation() {}
+
+  /** Records that this copy has exchanged control records with another site. */
+  static boolean recordPeerContact(ControlStore store, RandomGenerator random) {
+    return store.callInTransaction(
+        view -> {
+          if (!hasPeerContact(store)) {
+            confirmIncarnation(store, random);
+            store.writeLocalState(CONTACT_STATE_NAME, store.readLocalState(ID_STATE_NAME));
+          }
+          return true;
+        });
+  }
+
+  static boolean hasPeerContact(ControlStore store) {
+    return isMarkerCurrent(store)
+        && Arrays.equals(
+            store.readLocalState(CONTACT_STATE_NAME), store.readLocalState(ID_STATE_NAME));
+  }
 
   /** Returns the id of this copy, and makes every copy taken earlier detectably stale. */
   static long confirmIncarnation(ControlStore store, RandomGenerator random) {
-    Path markerFile = store.getDirectory().resolve(ControlStore.MARKER_FILE_NAME);
+    Path markerFile = getMarkerFile(store);
     return store.callInTransaction(
         view -> {
-          if (!Files.exists(markerFile)
-              || !Arrays.equals(
-                  computeFingerprint(markerFile), store.readLocalState(FINGERPRINT_STATE_NAME))) {
+          if (!isMarkerCurrent(store)) {
             store.writeLocalState(ID_STATE_NAME, generateToken(random));
           }
           DurableFiles.writePrivateFile(markerFile, output -> output.write(generateToken(random)));
           store.writeLocalState(FINGERPRINT_STATE_NAME, computeFingerprint(markerFile));
           return ByteBuffer.wrap(store.readLocalState(ID_STATE_NAME)).getLong();
         });
+  }
+
+  private static Path getMarkerFile(ControlStore store) {
+    return store.getDirectory().resolve(ControlStore.MARKER_FILE_NAME);
+  }
+
+  private static boolean isMarkerCurrent(ControlStore store) {
+    Path markerFile = getMarkerFile(store);
+    return Files.exists(markerFile)
+        && Arrays.equals(
+            computeFingerprint(markerFile), store.readLocalState(FINGERPRINT_STATE_NAME));
   }
 
   private static byte[] generateToken(RandomGenerator random) {

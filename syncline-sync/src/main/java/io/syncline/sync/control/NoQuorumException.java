@@ -11,8 +11,7 @@ public final class NoQuorumException extends SynclineException {
   NoQuorumException(Quorum quorum, Set<Integer> answeringIds, FleetView view) {
     super(
         ("cannot reserve the publication: it needs %d of the %d voting depots%s, and these did not"
-                + " answer: %s. Start them and run the command again, or revoke one that is permanently lost"
-                + " for good")
+                + " answer: %s. Start them and run the command again, or revoke one that is permanently lost")
             .formatted(
                 quorum.getRequiredDepotCount(),
                 quorum.voterIds().size(),

@@ -1,5 +1,8 @@
 package io.syncline.sync.files;
 
+import java.util.Set;
+import java.nio.file.attribute.AclEntryFlag;
+import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -48,6 +51,19 @@ public final class DurableFiles {
       }
     } catch (IOException e) {
       throw FileFailures.describeFailure("write", file, e);
+    }
+  }
+
+  /** Creates a missing {@code directory} that only its owner can enter, and its parents. */
+  public static void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(getParentDirectory(directory));
+    if (isPosix(directory)) {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } else {
+      Files.createDirectories(directory);
+      restrictAcl(directory, EnumSet.of(AclEntryFlag.FILE_INHERIT, AclEntryFlag.DIRECTORY_INHERIT));
     }
   }
 
@@ -107,17 +123,22 @@ public final class DurableFiles {
   /** A temporary file has mode 0600 on POSIX; elsewhere its ACL is replaced while it is empty. */
   private static Path createPrivateFile(Path directory) throws IOException {
     Path file = Files.createTempFile(directory, ".syncline-", ".tmp");
-    AclFileAttributeView view = Files.getFileAttributeView(file, AclFileAttributeView.class);
-    if (!isPosix(file) && view != null) {
+    restrictAcl(file, Set.of());
+    return file;
+  }
+
+  private static void restrictAcl(Path path, Set<AclEntryFlag> flags) throws IOException {
+    AclFileAttributeView view = Files.getFileAttributeView(path, AclFileAttributeView.class);
+    if (!isPosix(path) && view != null) {
       AclEntry ownerEntry =
           AclEntry.newBuilder()
               .setType(AclEntryType.ALLOW)
               .setPrincipal(view.getOwner())
               .setPermissions(EnumSet.allOf(AclEntryPermission.class))
+              .setFlags(flags)
               .build();
       view.setAcl(List.of(ownerEntry));
     }
-    return file;
   }
 
   private static boolean isPosix(Path path) {

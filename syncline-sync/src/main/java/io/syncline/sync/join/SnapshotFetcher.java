@@ -1,5 +1,7 @@
 package io.syncline.sync.join;
 
+import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.protocol.ClockProbe;
@@ -30,7 +32,7 @@ public final class SnapshotFetcher {
   private final ControlStore store;
   private final Path target;
   private final TransferProgress progress;
-  private final Map<Address, TransportException> failures = new LinkedHashMap<>();
+  private final Map<Address, RuntimeException> failures = new LinkedHashMap<>();
   private long mostDoneByteCount;
 
   SnapshotFetcher(
@@ -64,7 +66,11 @@ public final class SnapshotFetcher {
     Address address = addresses.get(0);
     long initialByteCount = mostDoneByteCount;
     return ClockProbe.sendProbe(environment, service, address)
-        .thenCompose(unused -> service.openSession(address))
+        .thenCompose(
+            refusal ->
+                refusal.isPresent()
+                    ? CompletableFuture.<Connection>failedFuture(refusal.get())
+                    : service.openSession(address))
         .thenCompose(
             connection ->
                 service
@@ -72,7 +78,8 @@ public final class SnapshotFetcher {
                     .whenComplete((file, failure) -> connection.close()))
         .exceptionallyCompose(
             failure -> {
-              if (!(Futures.unwrapFailure(failure) instanceof TransportException cause)) {
+              RuntimeException cause = Futures.unwrapFailure(failure);
+              if (!(cause instanceof TransportException || cause instanceof ClockSkewException)) {
                 return CompletableFuture.failedFuture(failure);
               }
               if (mostDoneByteCount == initialByteCount) {
@@ -87,16 +94,18 @@ public final class SnapshotFetcher {
     progress.reportProgress(doneByteCount, totalByteCount);
   }
 
-  private TransportException summarizeFailures() {
-    for (TransportException failure : failures.values()) {
-      if (failure.getReason() == Reason.UNAUTHORIZED) {
+  /** A refusal explains more than an unreachable address. */
+  private RuntimeException summarizeFailures() {
+    for (RuntimeException failure : failures.values()) {
+      if (!(failure instanceof TransportException transportFailure)
+          || transportFailure.getReason() == Reason.UNAUTHORIZED) {
         return failure;
       }
     }
     String details =
         failures.values().stream()
             .limit(MAX_REPORTED_FAILURE_COUNT)
-            .map(TransportException::getMessage)
+            .map(RuntimeException::getMessage)
             .collect(Collectors.joining("; "));
     return new TransportException(
         Reason.UNREACHABLE,

@@ -1,5 +1,7 @@
 package io.syncline.sync.protocol;
 
+import java.util.Optional;
+import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.core.Clock;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.protocol.wire.Hello;
@@ -20,15 +22,16 @@ public final class ClockProbe implements Link.Listener {
 
   private final Clock clock;
   private final Link link;
-  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+  private final CompletableFuture<Optional<ClockSkewException>> closed = new CompletableFuture<>();
+  private @Nullable ClockSkewException refusal;
 
   private ClockProbe(Clock clock) {
     this.clock = clock;
     link = new Link(clock, new TrafficCounters(), 0, this);
   }
 
-  /** Completes when the depot has seen the time or cannot be reached. Never fails. */
-  public static CompletableFuture<Boolean> sendProbe(
+  /** Completes when the depot has seen the time or cannot be reached. Never fails. The result is the refusal, if the clocks differ by more than the limit. */
+  public static CompletableFuture<Optional<ClockSkewException>> sendProbe(
       Environment environment, ControlService control, Address address) {
     ClockProbe probe = new ClockProbe(environment.getClock());
     probe.link.setConnection(control.connect(address, probe.link));
@@ -49,11 +52,22 @@ public final class ClockProbe implements Link.Listener {
 
   @Override
   public void onMessage(Message message) {
+    if (message.hasRefusal() && message.getRefusal().getReason() == Refusal.Reason.CLOCK_SKEW) {
+      long offsetMillis =
+          clock.getEpochMillis()
+              - ClockComparison.checkEpochMillis(message.getRefusal().getEpochMillis());
+      refusal =
+          new ClockSkewException(
+              "refused for clock skew: this site's clock is %s the clock of %s, and the limit is 5 minutes; correct the clock that is wrong and try again"
+                  .formatted(ClockComparison.describeOffset(offsetMillis), link.getPeer().name()),
+              offsetMillis,
+              message.getRefusal().getIsClockVerified());
+    }
     link.close();
   }
 
   @Override
   public void onClose(@Nullable RuntimeException failure) {
-    closed.complete(true);
+    closed.complete(Optional.ofNullable(refusal));
   }
 }

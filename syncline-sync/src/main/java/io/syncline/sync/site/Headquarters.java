@@ -91,6 +91,11 @@ public final class Headquarters {
     return operations.exchangeRecords();
   }
 
+  /** Fails if this is a restored copy without voters that no other site has connected to. */
+  public CompletableFuture<Void> checkChainIsCurrent() {
+    return operations.checkChainIsCurrent();
+  }
+
   /** Revokes a site. Completes with the number of serving sites that have stored the record. */
   public CompletableFuture<Integer> revokeSite(String name) {
     return operations.revokeSite(name);

@@ -40,7 +40,9 @@ public final class SiteSetup implements AutoCloseable {
     SiteLayout layout = new SiteLayout(directory);
     try {
       boolean isDirectoryNew = !Files.exists(directory);
-      Files.createDirectories(directory);
+      if (!Files.isDirectory(directory)) {
+        DurableFiles.createPrivateDirectory(directory);
+      }
       checkUnused(layout);
       SiteSetup setup = new SiteSetup(layout, lockMarker(layout), isDirectoryNew);
       setup.deleteSiteFiles();

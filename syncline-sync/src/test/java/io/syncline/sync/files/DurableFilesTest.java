@@ -1,5 +1,6 @@
 package io.syncline.sync.files;
 
+import java.nio.file.attribute.AclEntryFlag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,7 +23,13 @@ class DurableFilesTest {
     Configuration windows =
         Configuration.windows().toBuilder().setAttributeViews("basic", "owner", "acl").build();
     try (FileSystem fileSystem = Jimfs.newFileSystem(windows)) {
-      Path file = Files.createDirectory(fileSystem.getPath("C:\\site")).resolve("identity");
+      Path file = fileSystem.getPath("C:\\site\\identity");
+      DurableFiles.createPrivateDirectory(file.getParent());
+      AclFileAttributeView directoryView =
+          Files.getFileAttributeView(file.getParent(), AclFileAttributeView.class);
+      assertThat(directoryView.getAcl())
+          .singleElement()
+          .satisfies(entry -> assertThat(entry.flags()).contains(AclEntryFlag.FILE_INHERIT));
       DurableFiles.writePrivateFile(file, output -> output.write(1));
       AclFileAttributeView view = Files.getFileAttributeView(file, AclFileAttributeView.class);
       assertThat(view.getAcl()).extracting(AclEntry::principal).containsExactly(view.getOwner());

@@ -1,5 +1,8 @@
 package io.syncline.sync.site;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -160,6 +163,20 @@ class JoinTest extends ControlFleetTestBase {
           .hasMessageContaining("another fleet");
     }
     assertThat(root.resolve("laptop")).doesNotExist();
+  }
+
+  @Test
+  @DisabledOnOs(OS.WINDOWS)
+  void restrictsOnlyNewDirectoryToOwner() throws IOException {
+    Path existingDirectory = Files.createDirectory(root.resolve("existing"));
+    Files.setPosixFilePermissions(existingDirectory, PosixFilePermissions.fromString("rwxrwx---"));
+    fleet.addDevice("existing", headquarters);
+    fleet.addDevice("new", headquarters);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(existingDirectory)))
+        .isEqualTo("rwxrwx---");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("new"))))
+        .isEqualTo("rwx------");
   }
 
   @Test
