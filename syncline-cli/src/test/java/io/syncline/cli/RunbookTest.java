@@ -1,6 +1,5 @@
 package io.syncline.cli;
 
-import java.nio.file.Files;
 import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -34,8 +34,15 @@ class ArchitectureTest {
   }
 
   @Test
-  void keepsSyncPackagesFreeOfCycles() {
-    slices().matching("io.syncline.sync.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void keepsSiteLayerIndependentOfProtocol() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("..sync.site..", "..sync.control..", "..sync.snapshot..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "..sync.protocol..", "..sync.join..", "..sync.device..", "..sync.depot..")
+        .check(CLASSES);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package io.syncline.sync.join;
 
-import io.syncline.sync.protocol.ClockSkewException;
-import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.protocol.ClockProbe;
+import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;

@@ -1,14 +1,14 @@
 package io.syncline.sync.protocol;
 
-import java.util.Optional;
-import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.core.Clock;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,10 @@ public final class ClockProbe implements Link.Listener {
     link = new Link(clock, new TrafficCounters(), 0, this);
   }
 
-  /** Completes when the depot has seen the time or cannot be reached. Never fails. The result is the refusal, if the clocks differ by more than the limit. */
+  /**
+   * Completes when the depot has seen the time or cannot be reached. Never fails. The result is the
+   * refusal, if the clocks differ by more than the limit.
+   */
   public static CompletableFuture<Optional<ClockSkewException>> sendProbe(
       Environment environment, ControlService control, Address address) {
     ClockProbe probe = new ClockProbe(environment.getClock());
