@@ -63,7 +63,7 @@ final class Backups {
     context.powerOff(target);
     if (copy.isArchive()) {
       DurableFiles.deleteRecursively(target.getDirectory());
-      target.forgetUnsyncedWrites();
+      target.clearUnsyncedWrites();
       Backup.restore(target.getDirectory(), copy.path(), target.getHost());
     } else {
       target.restoreImage(copy.path());

@@ -81,7 +81,7 @@ final class DiskFaults implements FaultGroup {
               suffix ->
                   DurableFiles.deleteRecursively(depot.getDirectory().resolve(name + suffix)));
     }
-    depot.forgetUnsyncedWrites();
+    depot.clearUnsyncedWrites();
     BitSet ownEditIds =
         lostFiles.contains("data.db")
             ? new BitSet()

@@ -35,7 +35,7 @@ public final class FaultInjector {
   /** Returns false if {@code fault} is not possible now, or if it was only prepared. */
   public boolean injectFault(Fault fault) {
     boolean isInjected = Objects.requireNonNull(injectors.get(fault)).getAsBoolean();
-    membership.forgetRevocationsAfterDepotLoss();
+    membership.clearRevocationsAfterDepotLoss();
     return isInjected;
   }
 

@@ -61,7 +61,7 @@ final class MembershipFaults implements FaultGroup {
     for (SimulatedSite site : fleet.getSites()) {
       if (headquarters != null
           && context.isRevoked(site)
-          && !knowsRevocation(headquarters, site)
+          && !hasRevocation(headquarters, site)
           && context.drawOutcome(probability)) {
         revokeSite(site);
       }
@@ -70,7 +70,7 @@ final class MembershipFaults implements FaultGroup {
 
   /** Records who may not see {@code transaction}. */
   void classifyTransaction(SimulatedSite author, Transaction transaction) {
-    forgetRevocationsAfterDepotLoss();
+    clearRevocationsAfterDepotLoss();
     History history = context.recorder.getHistory();
     if (context.impersonators.contains(author)) {
       history.unauthorizedEditIds().or(transaction.getEditIds());
@@ -92,7 +92,7 @@ final class MembershipFaults implements FaultGroup {
   }
 
   /** A restored depot that reaches no peer cannot know a revocation, and serves the site again. */
-  void forgetRevocationsAfterDepotLoss() {
+  void clearRevocationsAfterDepotLoss() {
     if (knownDepotLossCount != context.getDepotLossCount()) {
       knownDepotLossCount = context.getDepotLossCount();
       context.recorder.getHistory().unauthorizedEditIds().andNot(revokedEditIds);
@@ -108,13 +108,13 @@ final class MembershipFaults implements FaultGroup {
             .filter(context::isMember)
             .allMatch(
                 depot ->
-                    depot.findSite().filter(open -> knowsRevocation(open, site)).isPresent())) {
+                    depot.findSite().filter(open -> hasRevocation(open, site)).isPresent())) {
       enforcedSiteNames.add(site.getName());
     }
     return enforcedSiteNames.contains(site.getName());
   }
 
-  private static boolean knowsRevocation(Site observer, SimulatedSite site) {
+  private static boolean hasRevocation(Site observer, SimulatedSite site) {
     return observer
         .getControlStore()
         .getView()

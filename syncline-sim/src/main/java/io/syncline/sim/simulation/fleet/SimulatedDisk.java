@@ -67,7 +67,7 @@ final class SimulatedDisk {
     }
   }
 
-  void forgetUnsyncedWrites() {
+  void clearUnsyncedWrites() {
     unsyncedCommits.clear();
   }
 

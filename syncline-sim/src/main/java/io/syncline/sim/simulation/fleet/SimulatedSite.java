@@ -213,8 +213,8 @@ public final class SimulatedSite {
   }
 
   /** Call after deleting or replacing files, whose successors could reuse a WAL position. */
-  public void forgetUnsyncedWrites() {
-    disk.forgetUnsyncedWrites();
+  public void clearUnsyncedWrites() {
+    disk.clearUnsyncedWrites();
   }
 
   /** Closes the application's connection, so that the files can be replaced. */
