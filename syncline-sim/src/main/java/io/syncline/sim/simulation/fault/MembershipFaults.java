@@ -107,8 +107,7 @@ final class MembershipFaults implements FaultGroup {
         && fleet.getDepots().stream()
             .filter(context::isMember)
             .allMatch(
-                depot ->
-                    depot.findSite().filter(open -> hasRevocation(open, site)).isPresent())) {
+                depot -> depot.findSite().filter(open -> hasRevocation(open, site)).isPresent())) {
       enforcedSiteNames.add(site.getName());
     }
     return enforcedSiteNames.contains(site.getName());
