@@ -3,7 +3,7 @@
 Seeds shift with every change to frames or timing, so each row gives the sequence instead. A failure was
 reduced by reading its trace; there is no automatic shrinking.
 
-## The first 8,000 seeds
+## The first runs, on one machine
 
 | Promise | Sequence | Cause | Fix |
 |---|---|---|---|

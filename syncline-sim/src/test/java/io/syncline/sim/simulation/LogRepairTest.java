@@ -114,7 +114,7 @@ class LogRepairTest extends SimulatedFleetTestBase {
   private void deleteDatabase(SimulatedSite site, String fileName) throws IOException {
     fleet.stopSite(site);
     Files.delete(site.getDirectory().resolve(fileName));
-    site.forgetUnsyncedWrites();
+    site.clearUnsyncedWrites();
   }
 
   private static long executeOnLog(SimulatedSite site, String sql) {
