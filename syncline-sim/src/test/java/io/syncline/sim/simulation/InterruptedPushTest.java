@@ -30,7 +30,7 @@ class InterruptedPushTest extends SimulatedFleetTestBase {
         WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter WHERE n < %d)
         INSERT INTO job SELECT randomblob(16), NULL FROM counter"""
             .formatted(ROW_COUNT));
-    fleet.getNetwork().setSettings(new NetworkSettings(5_000, 5_000, 100_000, 4 << 10));
+    fleet.getNetwork().setSettings(new NetworkSettings(5_000, 5_000, 100_000, 16 << 10));
     fleet
         .getNetwork()
         .addObserver(

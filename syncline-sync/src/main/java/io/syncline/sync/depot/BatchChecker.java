@@ -24,7 +24,7 @@ final class BatchChecker {
   private final List<Long> schemaHashes = new ArrayList<>();
 
   /** The result of {@link #checkContents}; the failure is null for a valid batch. */
-  record Verdict(Hash batchHash, @Nullable MalformedDataException failure) {}
+  record ValidationResult(Hash batchHash, @Nullable MalformedDataException failure) {}
 
   BatchChecker(ControlStore controlStore, Clock clock) {
     this.controlStore = controlStore;
@@ -38,7 +38,7 @@ final class BatchChecker {
    * @throws ClockSkewException if the batch is acceptable only later
    * @throws MalformedDataException if it is never acceptable
    */
-  BatchHeader checkBatch(ByteSource encoded, int authorId, @Nullable Verdict known) {
+  BatchHeader checkBatch(ByteSource encoded, int authorId, @Nullable ValidationResult known) {
     Batch batch = Batch.decode(encoded);
     BatchHeader header = batch.header();
     if (header.siteId() != authorId) {
@@ -47,21 +47,21 @@ final class BatchChecker {
               .formatted(authorId, header.siteId()));
     }
     checkTimestamps(header);
-    Verdict verdict =
+    ValidationResult validation =
         known != null && known.batchHash().equals(batch.hash()) ? known : checkContents(batch);
-    if (verdict.failure() != null) {
-      throw verdict.failure();
+    if (validation.failure() != null) {
+      throw validation.failure();
     }
     return header;
   }
 
   /** Checks schema and structure, which takes nearly all the time of {@link #checkBatch}. */
-  Verdict checkContents(Batch batch) {
+  ValidationResult checkContents(Batch batch) {
     try {
       BatchValidator.validateBatch(batch, findCatalog(batch.header()));
-      return new Verdict(batch.hash(), null);
+      return new ValidationResult(batch.hash(), null);
     } catch (MalformedDataException e) {
-      return new Verdict(batch.hash(), e);
+      return new ValidationResult(batch.hash(), e);
     }
   }
 

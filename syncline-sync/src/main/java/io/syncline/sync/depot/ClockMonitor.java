@@ -60,7 +60,7 @@ final class ClockMonitor {
     hasDepotWitness |= role.isDepot();
   }
 
-  void tick() {
+  void runHeartbeat() {
     tickCount++;
     disagreements
         .values()

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.sync.protocol.Link;
@@ -96,7 +97,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     services.getControl().addListener(createThrottle(this::applyControlRecords)::requestRun);
     services.getControl().serveSnapshots(snapshotServer);
     periodicTasks.add(
-        new PeriodicTask(eventLoop, services.getSettings().heartbeatMillis(), this::tick));
+        new PeriodicTask(eventLoop, services.getSettings().heartbeatMillis(), this::runHeartbeat));
     periodicTasks.add(
         new PeriodicTask(
             eventLoop, services.getSettings().localPollMillis(), localWriter::pushNewEdits));
@@ -113,6 +114,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   ConnectionHandler acceptConnection() {
     Link link = new InboundHandshake(this, services).getLink();
+    link.enableLingering();
     addLink(link);
     return link;
   }
@@ -188,7 +190,10 @@ final class Depot implements Gossip.Host, LogService.Listener {
     if (failure instanceof TransportException) {
       LOGGER.debug("lost {}: {}", link.getPeer(), failure.getMessage());
     } else if (failure != null && isRunning) {
-      LOGGER.warn("disconnected {}: {}", link.getPeer(), failure.toString());
+      LOGGER.warn(
+          "disconnected {}: {}",
+          link.getPeer(),
+          failure instanceof SynclineException ? failure.getMessage() : failure.toString());
     }
   }
 
@@ -225,20 +230,21 @@ final class Depot implements Gossip.Host, LogService.Listener {
     }
   }
 
-  private void tick() {
+  private void runHeartbeat() {
     replicatedVector = null;
-    clockMonitor.tick();
+    clockMonitor.runHeartbeat();
     services.getClockRecorder().recordSample();
     updateState();
+    links.stream().filter(Link::isClosed).forEach(Link::closeConnection);
     links.removeIf(Link::isClosed);
-    List.copyOf(links).forEach(link -> link.tick(MAX_SILENT_TICK_COUNT));
-    gossip.tick();
-    gapFiller.tick();
+    List.copyOf(links).forEach(link -> link.runHeartbeat(MAX_SILENT_TICK_COUNT));
+    gossip.runHeartbeat();
+    gapFiller.runHeartbeat();
     localWriter.pushAllBatches();
     services.getApplier().requestStep();
     statistics.measureLog(statsPublisher::requestRun);
     if (readiness.getUnavailableReason() == null && clockMonitor.isVerified()) {
-      retention.tick();
+      retention.runHeartbeat();
     }
     runInBackground(statusSchedule.pollStatus().thenCompose(this::publishOwnStatus));
   }

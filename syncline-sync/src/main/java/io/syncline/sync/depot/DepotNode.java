@@ -64,11 +64,6 @@ public final class DepotNode implements AutoCloseable {
     return depot.getStats();
   }
 
-  /** Tells the depot to pass on its own edits now, instead of at its next poll. */
-  public void notifyLocalCommit() {
-    eventLoop.execute(depot.getLocalWriter()::pushNewEdits);
-  }
-
   /** Closes every connection, and completes when the node's files are closed. Idempotent. */
   public CompletableFuture<Void> stop() {
     return eventLoop.startOperation(

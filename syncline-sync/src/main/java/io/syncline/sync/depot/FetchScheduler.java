@@ -82,7 +82,7 @@ final class FetchScheduler {
   }
 
   /** Replaces the sources that have stalled. */
-  void tick() {
+  void runHeartbeat() {
     Map<Source, List<Interval>> requests = new LinkedHashMap<>();
     Set<Source> failedSources = new LinkedHashSet<>();
     for (long streamId : List.copyOf(laggingStreamIds)) {

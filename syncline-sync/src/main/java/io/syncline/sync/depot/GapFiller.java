@@ -37,7 +37,7 @@ final class GapFiller {
     this.floorListener = floorListener;
   }
 
-  void tick() {
+  void runHeartbeat() {
     delayTickCount = Math.max(0, delayTickCount - 1);
     fillGaps();
   }

@@ -122,7 +122,7 @@ final class Gossip implements NeighbourDialer.Network {
   /** Returns whether first attempts to reach neighbours are still worth waiting for. */
   boolean isConnecting() {
     return seedDialer.isConnecting()
-        || dialer.hasYoungAttempt(sessions.isEmpty() ? LONE_WAIT_TICKS : CONNECTED_WAIT_TICKS);
+        || dialer.hasRecentAttempt(sessions.isEmpty() ? LONE_WAIT_TICKS : CONNECTED_WAIT_TICKS);
   }
 
   /**
@@ -144,11 +144,11 @@ final class Gossip implements NeighbourDialer.Network {
     }
   }
 
-  void tick() {
-    dialer.tick();
-    scheduler.tick();
+  void runHeartbeat() {
+    dialer.runHeartbeat();
+    scheduler.runHeartbeat();
     if (sessions.isEmpty()) {
-      seedDialer.tick();
+      seedDialer.runHeartbeat();
     }
   }
 

@@ -148,7 +148,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
   }
 
   @Override
-  public void onTick() {
+  public void onHeartbeat() {
     idleTickCount++;
   }
 
@@ -156,6 +156,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
   public void onClose(@Nullable RuntimeException failure) {
     if (failure != null) {
       LOGGER.info("lost {}: {}", link.getPeer(), failure.getMessage());
+      gossip.getDialer().delayNextAttempt(getDepotId());
     }
     gossip.removeSession(this);
   }

@@ -90,7 +90,7 @@ final class InboundHandshake implements Link.Listener {
   }
 
   @Override
-  public void onTick() {
+  public void onHeartbeat() {
     tickCount++;
     link.checkHandshakeProgress();
     if (isWaiting && tickCount > MAX_READY_TICKS) {

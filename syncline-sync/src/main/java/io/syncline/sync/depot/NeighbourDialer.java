@@ -44,7 +44,7 @@ final class NeighbourDialer {
     rings = newRings;
   }
 
-  void tick() {
+  void runHeartbeat() {
     tickCount++;
     dialNeighbours();
   }
@@ -58,7 +58,13 @@ final class NeighbourDialer {
     attemptsByDepot.remove(depotId);
   }
 
-  /** Records a failed attempt or a lost link. */
+  /** Records a lost link, so that a peer that fails each time is not dialed at every heartbeat. */
+  void delayNextAttempt(int depotId) {
+    if (!attemptsByDepot.containsKey(depotId)) {
+      recordFailure(depotId);
+    }
+  }
+
   void recordFailure(int depotId) {
     Attempts attempts = attemptsByDepot.computeIfAbsent(depotId, unused -> new Attempts());
     attempts.isDialing = false;
@@ -69,8 +75,8 @@ final class NeighbourDialer {
   }
 
   /** Returns whether a depot's first attempt has run for fewer than {@code maxTickCount} ticks. */
-  boolean hasYoungAttempt(int maxTickCount) {
-    return attemptsByDepot.values().stream().anyMatch(attempts -> isYoung(attempts, maxTickCount));
+  boolean hasRecentAttempt(int maxTickCount) {
+    return attemptsByDepot.values().stream().anyMatch(attempts -> isRecent(attempts, maxTickCount));
   }
 
   void dialNeighbours() {
@@ -82,12 +88,12 @@ final class NeighbourDialer {
           neighbourIds.add(depotId);
           break;
         }
-        if (isYoung(dialIfDue(depotId, 1 + index / SUCCESSORS_PER_BACKOFF_STEP), 1)) {
+        if (isRecent(dialIfDue(depotId, 1 + index / SUCCESSORS_PER_BACKOFF_STEP), 1)) {
           break;
         }
       }
     }
-    if (!hasYoungAttempt(1)) {
+    if (!hasRecentAttempt(1)) {
       network.retainOutboundLinks(neighbourIds);
     }
   }
@@ -103,7 +109,7 @@ final class NeighbourDialer {
     return attempts;
   }
 
-  private boolean isYoung(Attempts attempts, int maxTickCount) {
+  private boolean isRecent(Attempts attempts, int maxTickCount) {
     return attempts.isDialing
         && attempts.failureCount == 0
         && tickCount - attempts.lastChangeTick < maxTickCount;

@@ -15,8 +15,11 @@ import java.util.Map;
  * @param uploads the device's partly received batches
  */
 record PullPlan(long backlogByteCount, boolean isSnapshotNeeded, Map<Hash, Long> uploads) {
-  /** A snapshot wins once the backlog exceeds this fraction of the database file. */
-  private static final int DATABASE_BYTES_PER_BACKLOG_BYTE = 8;
+  /**
+   * A snapshot is chosen once the backlog exceeds this fraction of the database file. The times are
+   * equal at about a fifth, where the snapshot has 2.6 times the bytes; see journal/stream-log.md.
+   */
+  private static final int DATABASE_BYTES_PER_BACKLOG_BYTE = 3;
 
   /** Runs on a reader of the log. */
   static PullPlan readPlan(

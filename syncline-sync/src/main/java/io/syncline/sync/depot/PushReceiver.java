@@ -65,14 +65,16 @@ final class PushReceiver {
         lastSubmission
             .thenCompose(unused -> checkLargeBatch(push.getFragment()))
             .thenApply(
-                verdict ->
+                validation ->
                     new Submission(
-                        log.write(streamLog -> storePush(streamLog, push, verdict.orElse(null)))));
+                        log.write(
+                            streamLog -> storePush(streamLog, push, validation.orElse(null)))));
     lastSubmission = submission;
     return submission.thenCompose(Submission::outcome);
   }
 
-  private CompletableFuture<Optional<BatchChecker.Verdict>> checkLargeBatch(Fragment fragment) {
+  private CompletableFuture<Optional<BatchChecker.ValidationResult>> checkLargeBatch(
+      Fragment fragment) {
     if (!fragment.getIsLast() || fragment.getPosition() < MAX_INLINE_CHECK_BYTES) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -93,14 +95,14 @@ final class PushReceiver {
   }
 
   private Outcome storePush(
-      StreamLog streamLog, Push push, BatchChecker.@Nullable Verdict verdict) {
+      StreamLog streamLog, Push push, BatchChecker.@Nullable ValidationResult validation) {
     if (hasRejected) {
       return new Outcome(null, null, 0);
     }
     hasRejected = true; // Stays set if this push fails.
     Outcome outcome =
         push.hasFragment()
-            ? receiveFragment(streamLog, push.getFragment(), verdict)
+            ? receiveFragment(streamLog, push.getFragment(), validation)
             : appendBatches(streamLog, decodeBatches(push.getBatches()), null);
     hasRejected = outcome.rejection() != null;
     return outcome;
@@ -113,14 +115,14 @@ final class PushReceiver {
   }
 
   private Outcome receiveFragment(
-      StreamLog streamLog, Fragment fragment, BatchChecker.@Nullable Verdict verdict) {
+      StreamLog streamLog, Fragment fragment, BatchChecker.@Nullable ValidationResult validation) {
     Hash hash = storeFragment(streamLog, fragment);
     if (!fragment.getIsLast()) {
       return new Outcome(Receipt.getDefaultInstance(), null, 0);
     }
     Outcome outcome =
         appendBatches(
-            streamLog, List.of(streamLog.getUploads().openUpload(authorId, hash)), verdict);
+            streamLog, List.of(streamLog.getUploads().openUpload(authorId, hash)), validation);
     streamLog.getUploads().deleteUpload(authorId, hash);
     return outcome;
   }
@@ -149,13 +151,15 @@ final class PushReceiver {
   }
 
   private Outcome appendBatches(
-      StreamLog streamLog, List<ByteSource> batches, BatchChecker.@Nullable Verdict verdict) {
+      StreamLog streamLog,
+      List<ByteSource> batches,
+      BatchChecker.@Nullable ValidationResult validation) {
     int acceptedCount = 0;
     long editCount = 0;
     Rejection rejection = null;
     try {
       for (ByteSource batch : batches) {
-        editCount += checker.checkBatch(batch, authorId, verdict).editCount();
+        editCount += checker.checkBatch(batch, authorId, validation).editCount();
         acceptedCount++;
       }
     } catch (ClockSkewException e) {

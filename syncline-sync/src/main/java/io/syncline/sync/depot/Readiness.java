@@ -96,7 +96,7 @@ final class Readiness {
       if (resetClockIfStepped() || hasRewound) {
         restartCatchUp();
       }
-      judgeClock();
+      evaluateClock();
       gapFiller.fillGaps();
       // A depot that cannot load the snapshot that it needs serves as an isolated one.
       isCaughtUp |= gossip.isCaughtUp() || gapFiller.getProblem() != null;
@@ -131,7 +131,7 @@ final class Readiness {
     gossip.getDialer().dialNeighbours();
   }
 
-  private void judgeClock() {
+  private void evaluateClock() {
     clockMonitor.updateVerdict(
         gossip.isOnlyDepot(), gossip.countConnectedDepots(), !gossip.isConnecting());
     ClockMonitor.Disagreement majority = clockMonitor.getMajority();

@@ -48,7 +48,7 @@ final class Retention {
   }
 
   /** Call once per heartbeat while the depot's clock is verified and it has caught up. */
-  void tick() {
+  void runHeartbeat() {
     tickCount++;
     boolean isDue =
         tickCount >= MAX_CHECK_TICK_COUNT

@@ -27,7 +27,7 @@ final class SeedDialer {
   }
 
   /** Call once per heartbeat while the depot is isolated. */
-  void tick() {
+  void runHeartbeat() {
     if (++tickCount >= RETRY_TICK_COUNT) {
       dialNextSeed();
     }

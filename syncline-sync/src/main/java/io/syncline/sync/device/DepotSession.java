@@ -149,7 +149,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   }
 
   @Override
-  public void onTick() {
+  public void onHeartbeat() {
     agreement.clockSteps().checkNoStep();
     boolean isWaiting =
         pushSender.isAwaitingReceipt()

@@ -225,7 +225,8 @@ final class DeviceScheduler {
   private void startTimers() {
     if (periodicTasks.isEmpty()) {
       periodicTasks.add(
-          new PeriodicTask(eventLoop, services.getSettings().heartbeatMillis(), this::tick));
+          new PeriodicTask(
+              eventLoop, services.getSettings().heartbeatMillis(), this::runHeartbeat));
       if (watchedDepots != null) {
         periodicTasks.add(
             new PeriodicTask(
@@ -239,9 +240,9 @@ final class DeviceScheduler {
     periodicTasks.clear();
   }
 
-  private void tick() {
+  private void runHeartbeat() {
     services.getClockRecorder().recordSample();
-    List.copyOf(failovers).forEach(Failover::tick);
+    List.copyOf(failovers).forEach(Failover::runHeartbeat);
     if (watchedDepots != null && round == null) {
       services.getApplier().requestStep(); // Replays offline, for example after an unpin.
     }

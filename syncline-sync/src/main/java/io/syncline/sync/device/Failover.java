@@ -44,7 +44,7 @@ final class Failover<T> {
   private final Map<Address, RuntimeException> failures = new LinkedHashMap<>();
   private @Nullable OutboundHandshake attempt;
   private int addressIndex;
-  private int fruitlessPassCount;
+  private int failedPassCount;
   private int tickCount;
   private int skewCount;
   private int connectingTickCount;
@@ -84,12 +84,12 @@ final class Failover<T> {
   }
 
   /** Call once per heartbeat, also after the result while the link stays in use. */
-  void tick() {
+  void runHeartbeat() {
     tickCount++;
     attemptTickCount++;
     if (attempt != null && !attempt.getLink().isClosed()) {
       connectingTickCount += attempt.hasOpened() ? 0 : 1;
-      attempt.getLink().tick(SILENT_TICK_COUNT << fruitlessPassCount);
+      attempt.getLink().runHeartbeat(SILENT_TICK_COUNT << failedPassCount);
     }
   }
 
@@ -134,7 +134,7 @@ final class Failover<T> {
       isRetryUseful |=
           isTransient(failure)
               && (handshake.hasOpened()
-                  || (attemptTickCount >= SILENT_TICK_COUNT && fruitlessPassCount == 0));
+                  || (attemptTickCount >= SILENT_TICK_COUNT && failedPassCount == 0));
       tryNextAddress();
     } else {
       result.completeExceptionally(failure);
@@ -144,8 +144,8 @@ final class Failover<T> {
   private void finishPass() {
     boolean isBusy = busyDelayMillis > 0 && tickCount < MAX_BUSY_TICK_COUNT;
     boolean hasProgress = exchange.getProgress() > passStartProgress;
-    fruitlessPassCount = hasProgress || isBusy ? 0 : fruitlessPassCount + 1;
-    if (!(isBusy || isRetryUseful) || fruitlessPassCount == MAX_PASS_COUNT) {
+    failedPassCount = hasProgress || isBusy ? 0 : failedPassCount + 1;
+    if (!(isBusy || isRetryUseful) || failedPassCount == MAX_PASS_COUNT) {
       result.completeExceptionally(summarizeFailures());
       return;
     }
@@ -153,7 +153,7 @@ final class Failover<T> {
     long baseMillis = isBusy ? 2 * busyDelayMillis : heartbeatMillis / 4;
     long delayMillis =
         Backoff.computeDelayMillis(
-            fruitlessPassCount,
+            failedPassCount,
             baseMillis,
             60 * heartbeatMillis,
             services.getEnvironment().getRandom());

@@ -30,7 +30,7 @@ public final class Link implements ConnectionHandler {
   /** The traffic of one tick, with TLS, up to which a link counts as carrying only heartbeats. */
   private static final int MAX_HEARTBEAT_BYTES = 256;
 
-  private static final int MAX_QUIET_HANDSHAKE_TICKS = 60;
+  private static final int MAX_IDLE_HANDSHAKE_TICKS = 60;
 
   private final Clock clock;
   private final TrafficCounters counters;
@@ -41,13 +41,15 @@ public final class Link implements ConnectionHandler {
   private boolean isOpen;
   private boolean isClosed;
   private boolean isSuspended;
+  private boolean canLinger;
+  private boolean isLingering;
   private boolean hasSentSinceTick;
   private long pendingByteCount;
   private long unsentControlByteCount;
   private long lastReceivedByteCount;
   private int silentTickCount;
   private long lastTrafficByteCount;
-  private int quietTickCount;
+  private int idleTickCount;
 
   /** Receives a link's events. */
   public interface Listener {
@@ -58,7 +60,7 @@ public final class Link implements ConnectionHandler {
     default void onWritable() {}
 
     /** Called once per heartbeat period. */
-    default void onTick() {}
+    default void onHeartbeat() {}
 
     /** Called once and last. The failure is null if either side closed the link in order. */
     void onClose(@Nullable RuntimeException failure);
@@ -164,9 +166,9 @@ public final class Link implements ConnectionHandler {
    * Sends a heartbeat if the link is idle, and fails it after {@code maxSilentTickCount} calls
    * without a received byte. Counting calls keeps a pause of this process from blaming the peer.
    */
-  public void tick(int maxSilentTickCount) {
+  public void runHeartbeat(int maxSilentTickCount) {
     long receivedByteCount = isOpen ? getConnection().getReceivedByteCount() : 0;
-    countQuietTicks();
+    countIdleTicks();
     boolean isSilent = receivedByteCount == lastReceivedByteCount && !isReadPaused();
     lastReceivedByteCount = receivedByteCount;
     silentTickCount = isSilent ? silentTickCount + 1 : 0;
@@ -177,15 +179,15 @@ public final class Link implements ConnectionHandler {
     }
     hasSentSinceTick = false;
     if (!isClosed) {
-      runCallback(listener::onTick);
+      runCallback(listener::onHeartbeat);
     }
   }
 
   /** Throws if a handshake has long carried nothing but heartbeats. Call it on each tick. */
   public void checkHandshakeProgress() {
-    if (quietTickCount > MAX_QUIET_HANDSHAKE_TICKS) {
+    if (idleTickCount > MAX_IDLE_HANDSHAKE_TICKS) {
       throw createUnreachableError(
-          "the handshake made no progress for %d heartbeats".formatted(quietTickCount));
+          "the handshake made no progress for %d heartbeats".formatted(idleTickCount));
     }
   }
 
@@ -208,12 +210,27 @@ public final class Link implements ConnectionHandler {
   public void fail(RuntimeException failure) {
     if (!(failure instanceof TransportException || failure instanceof PeerBusyException)) {
       send(Message.newBuilder().setRefusal(Handshakes.describeFailure(failure)));
+      isLingering = canLinger && isOpen;
     }
     onClose(failure);
   }
 
   public void close() {
     onClose(null);
+  }
+
+  /**
+   * Makes {@link #fail} discard input instead of closing the connection, which with unread input
+   * would reset it and lose the refusal. The owner later calls {@link #closeConnection}.
+   */
+  public void enableLingering() {
+    canLinger = true;
+  }
+
+  public void closeConnection() {
+    if (connection != null) {
+      connection.close();
+    }
   }
 
   @Override
@@ -248,18 +265,19 @@ public final class Link implements ConnectionHandler {
       isClosed = true;
       isOpen = false;
       heldMessages.clear();
-      if (connection != null) {
-        connection.close();
+      if (isLingering) {
+        getConnection().setReadPaused(false);
+      } else {
+        closeConnection();
       }
       listener.onClose(failure);
     }
   }
 
-  private void countQuietTicks() {
+  private void countIdleTicks() {
     long byteCount =
         isOpen ? getConnection().getReceivedByteCount() + getConnection().getSentByteCount() : 0;
-    quietTickCount =
-        byteCount - lastTrafficByteCount > MAX_HEARTBEAT_BYTES ? 0 : quietTickCount + 1;
+    idleTickCount = byteCount - lastTrafficByteCount > MAX_HEARTBEAT_BYTES ? 0 : idleTickCount + 1;
     lastTrafficByteCount = byteCount;
   }
 

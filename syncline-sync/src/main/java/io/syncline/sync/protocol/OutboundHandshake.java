@@ -88,7 +88,7 @@ public final class OutboundHandshake implements Link.Listener {
   }
 
   @Override
-  public void onTick() {
+  public void onHeartbeat() {
     link.checkHandshakeProgress();
   }
 
