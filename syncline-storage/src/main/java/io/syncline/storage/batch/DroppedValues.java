@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** Keeps the values that arrived for a column or table after it was dropped. */
 public final class DroppedValues {
   private static final String INSERT =
-      "INSERT OR IGNORE INTO _syncline_dropped VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+      "INSERT OR IGNORE INTO _syncline_dropped VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
 
   private final Database database;
   private final Metadata metadata;
@@ -29,7 +29,7 @@ public final class DroppedValues {
         """
         CREATE TABLE _syncline_dropped(table_id INTEGER NOT NULL, row_key BLOB NOT NULL,
           column_id INTEGER NOT NULL, clock INTEGER NOT NULL, site_id INTEGER NOT NULL, value,
-          dropped_version INTEGER NOT NULL, received_at INTEGER NOT NULL,
+          dropped_version INTEGER NOT NULL, received_at INTEGER NOT NULL, is_insert INTEGER NOT NULL,
           PRIMARY KEY(table_id, row_key, column_id, clock, site_id)) WITHOUT ROWID""");
   }
 
@@ -56,8 +56,7 @@ public final class DroppedValues {
                 cell.timestamp().clock(),
                 cell.timestamp().siteId(),
                 cell.value(),
-                droppedVersion,
-                nowMillis);
+                droppedVersion, nowMillis, cell.timestamp().equals(row.insertTime()));
       }
     }
     metadata.addToCounter("dropped_value_count", storedCount);

@@ -107,15 +107,12 @@ public final class Quarantine {
   public List<Entry> listDroppedValues(long offset, int limit) {
     Catalog catalog = schema.getCatalog();
     return database.queryList(
-        "SELECT table_id, row_key, column_id, clock, site_id, value, dropped_version FROM _syncline_dropped LIMIT ? OFFSET ?",
+        "SELECT table_id, row_key, column_id, clock, site_id, value, dropped_version, is_insert FROM _syncline_dropped LIMIT ? OFFSET ?",
         row -> {
           RowKey key = RowKey.fromBytes(row.getBytes(1));
           Timestamp timestamp = new Timestamp(row.getLong(3), row.getInt(4));
-          RowState state =
-              row.getInt(2) == 0
-                  ? RowState.ofInsert(key, timestamp, List.of())
-                  : RowState.ofUpdate(
-                      key, List.of(new Cell(row.getInt(2), timestamp, row.getValue(5))));
+List<Cell> cells = row.getInt(2) == 0 ? List.of() : List.of(new Cell(row.getInt(2), timestamp, row.getValue(5)));
+RowState state = new RowState(key, row.getBoolean(7) ? timestamp : null, null, cells);
           return new Entry(
               DROPPED_REASON, row.getInt(6), Edit.unfoldRow(catalog, row.getInt(0), state).get(0));
         },
