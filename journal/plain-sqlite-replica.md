@@ -6,10 +6,10 @@ keep their own drivers, upserts and query speed.
 | Option | Outcome |
 |---|---|
 | An LSM store, or delta tables under views | Not built. It would write about 10 MB, but moves the cost to every query |
-| A clock row per cell, applied in arrival order | Not built. The founders' trial: 8.0 s in one transaction against 3.0 s for plain SQLite, and cr-sqlite's file is 3.5x |
+| A clock row per cell, applied in arrival order | Not built. An earlier prototype took 8.0 s in one transaction against 3.0 s for plain SQLite, and cr-sqlite's file is 3.5x |
 | Fold per row, sort, write each row once | Chosen |
 
-**Row clocks in blocks.** The plan was a side-table row per edited row, which the founders' trial put at
+**Row clocks in blocks.** The alternative is a side-table row per edited row, which an earlier prototype put at
 4.2 s against 3.0 s. Packing about 30 consecutive clocks into one 900-byte blob replaces two statements
 per row by a few per block, and lets other cores do the encoding. The file grows by 0.3% in the main
 job. The per-row form was not built here, so the gain of blocks alone is not measured.

@@ -29,7 +29,6 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -167,11 +166,6 @@ public final class Replica implements AutoCloseable {
     return appliedBatches.getVector();
   }
 
-  /** Removes streams that were collapsed into a checkpoint from the applied vector. */
-  public void removeStreams(Collection<Long> streamIds) {
-    database.runInTransaction(() -> streamIds.forEach(appliedBatches::removeStream));
-  }
-
   /** Seals without a clock check of its own. See {@link #seal(Runnable)}. */
   public List<BatchHeader> seal() {
     return seal(() -> {});
@@ -224,12 +218,7 @@ public final class Replica implements AutoCloseable {
    * merge before it.
    */
   public void runWithoutFsync(Runnable work) {
-    database.setDurable(false);
-    try {
-      database.runInTransaction(work);
-    } finally {
-      database.setDurable(true);
-    }
+    database.runWithoutFsync(() -> database.runInTransaction(work));
     checkpointer.scheduleCheckpoint();
   }
 

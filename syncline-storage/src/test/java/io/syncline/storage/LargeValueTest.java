@@ -34,7 +34,7 @@ class LargeValueTest {
       Replica author = fleet.createReplica();
       Replica receiver = fleet.createReplica();
       for (int id = 1; id <= 9; id++) {
-        fleet.execute(
+        fleet.executeSql(
             author, "INSERT INTO document VALUES (%d, randomblob(30000000))".formatted(id));
       }
       author.seal();

@@ -44,7 +44,7 @@ final class ReplicaFixture implements Clock, AutoCloseable {
     migrations.add(MigrationPlanner.planNext(migrations, sql, this).migration());
   }
 
-  void migrate(Replica replica) {
+  void applyMigrations(Replica replica) {
     migrations.forEach(replica.getSchema()::addMigration);
     replica.getSchema().applyPendingMigrations();
   }
@@ -53,7 +53,7 @@ final class ReplicaFixture implements Clock, AutoCloseable {
     Replica replica =
         Replica.create(directory.resolve(replicas.size() + ".db"), replicas.size() + 1, this);
     replicas.add(replica);
-    migrate(replica);
+    applyMigrations(replica);
     return replica;
   }
 
@@ -64,18 +64,18 @@ final class ReplicaFixture implements Clock, AutoCloseable {
     return replicas.get(replicas.size() - 1);
   }
 
-  void execute(Replica replica, String sql) {
+  void executeSql(Replica replica, String sql) {
     advanceClock(1_000);
     replica.getDatabase().executeScript(sql);
   }
 
   /** Runs {@code sql} and returns the batch that it seals into. */
-  Batch commit(Replica replica, String sql) {
-    execute(replica, sql);
-    return seal(replica);
+  Batch commitBatch(Replica replica, String sql) {
+    executeSql(replica, sql);
+    return sealBatch(replica);
   }
 
-  static Batch seal(Replica replica) {
+  static Batch sealBatch(Replica replica) {
     long sequence = replica.getSealedBatches().getChainHead().sequence();
     assertThat(replica.seal()).hasSize(1);
     Batch batch =
@@ -85,11 +85,11 @@ final class ReplicaFixture implements Clock, AutoCloseable {
     return batch;
   }
 
-  static MergeResult merge(Replica replica, Batch... batches) {
+  static MergeResult mergeBatches(Replica replica, Batch... batches) {
     return replica.merge(List.of(batches), Map.of());
   }
 
-  static List<String> query(Replica replica, String sql) {
+  static List<String> queryRows(Replica replica, String sql) {
     return replica
         .getDatabase()
         .queryList(

@@ -1,8 +1,8 @@
 package io.syncline.storage;
 
-import static io.syncline.storage.ReplicaFixture.merge;
-import static io.syncline.storage.ReplicaFixture.query;
-import static io.syncline.storage.ReplicaFixture.seal;
+import static io.syncline.storage.ReplicaFixture.mergeBatches;
+import static io.syncline.storage.ReplicaFixture.queryRows;
+import static io.syncline.storage.ReplicaFixture.sealBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
@@ -35,7 +35,7 @@ class ReplicaTest {
     fleet.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, note TEXT)");
     first = fleet.createReplica();
     second = fleet.createReplica();
-    merge(second, fleet.commit(first, "INSERT INTO job VALUES (1, 'new', 'n')"));
+    mergeBatches(second, fleet.commitBatch(first, "INSERT INTO job VALUES (1, 'new', 'n')"));
   }
 
   @AfterEach
@@ -45,12 +45,12 @@ class ReplicaTest {
 
   @Test
   void mergesPerColumnWithoutCapturing() {
-    Batch earlier = fleet.commit(first, "UPDATE job SET state = 'a', note = 'a'");
-    Batch later = fleet.commit(second, "UPDATE job SET state = 'b'");
-    merge(first, later);
-    merge(second, earlier);
+    Batch earlier = fleet.commitBatch(first, "UPDATE job SET state = 'a', note = 'a'");
+    Batch later = fleet.commitBatch(second, "UPDATE job SET state = 'b'");
+    mergeBatches(first, later);
+    mergeBatches(second, earlier);
 
-    assertThat(query(first, SELECT_JOBS)).containsExactly("1,'b','a'");
+    assertThat(queryRows(first, SELECT_JOBS)).containsExactly("1,'b','a'");
     assertThat(second.computeDigest().hash()).isEqualTo(first.computeDigest().hash());
     assertThat(second.getOutbox().getEditCount()).isZero();
   }
@@ -59,42 +59,42 @@ class ReplicaTest {
   void firesLocalTriggersOnly() {
     fleet.publishMigration(
         "CREATE TRIGGER stamp AFTER UPDATE OF state ON job BEGIN UPDATE job SET note = note || '+' WHERE id = NEW.id; END");
-    fleet.migrate(first);
-    fleet.migrate(second);
-    fleet.execute(
+    fleet.applyMigrations(first);
+    fleet.applyMigrations(second);
+    fleet.executeSql(
         second,
         "CREATE TABLE local_log(id); CREATE TRIGGER local_audit AFTER UPDATE ON job BEGIN INSERT INTO local_log VALUES (NEW.id); END");
-    merge(second, fleet.commit(first, "UPDATE job SET state = 'a'"));
+    mergeBatches(second, fleet.commitBatch(first, "UPDATE job SET state = 'a'"));
 
-    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'a','n+'");
-    assertThat(query(second, "SELECT * FROM local_log")).containsExactly("1");
+    assertThat(queryRows(second, SELECT_JOBS)).containsExactly("1,'a','n+'");
+    assertThat(queryRows(second, "SELECT * FROM local_log")).containsExactly("1");
   }
 
   @Test
   void revealsMergedValueWhenUnsealedEditIsRestamped() {
     fleet.advanceClock(7_200_000);
-    fleet.execute(second, "UPDATE job SET state = 'fast', note = 'fast'");
+    fleet.executeSql(second, "UPDATE job SET state = 'fast', note = 'fast'");
     second.getOutbox().recordClockRefusal(7_200_000, true);
     fleet.advanceClock(-7_100_000);
-    merge(second, fleet.commit(first, "UPDATE job SET state = 'right'"));
+    mergeBatches(second, fleet.commitBatch(first, "UPDATE job SET state = 'right'"));
     second.getOutbox().recordClockAccepted(0);
-    merge(first, seal(second));
+    mergeBatches(first, sealBatch(second));
 
-    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'right','fast'");
-    assertThat(query(first, SELECT_JOBS)).containsExactly("1,'right','fast'");
+    assertThat(queryRows(second, SELECT_JOBS)).containsExactly("1,'right','fast'");
+    assertThat(queryRows(first, SELECT_JOBS)).containsExactly("1,'right','fast'");
   }
 
   @Test
   void holdsBatchesUntilSchemaAndPredecessorArrive() {
     fleet.publishMigration("ALTER TABLE job ADD COLUMN urgency INTEGER");
-    fleet.migrate(first);
-    Batch newColumn = fleet.commit(first, "UPDATE job SET urgency = 3, state = 'open'");
-    Batch successor = fleet.commit(first, "UPDATE job SET note = 'later'");
-    merge(second, successor);
+    fleet.applyMigrations(first);
+    Batch newColumn = fleet.commitBatch(first, "UPDATE job SET urgency = 3, state = 'open'");
+    Batch successor = fleet.commitBatch(first, "UPDATE job SET note = 'later'");
+    mergeBatches(second, successor);
     assertThat(second.getQuarantine().listMissingPredecessors())
         .extracting(Quarantine.MissingPredecessor::hash)
         .containsExactly(newColumn.hash());
-    merge(second, newColumn, successor);
+    mergeBatches(second, newColumn, successor);
 
     assertThat(second.getQuarantine().listGroups())
         .extracting(Quarantine.Group::reason)
@@ -105,41 +105,41 @@ class ReplicaTest {
             entry ->
                 assertThat(entry.edit().values()).containsEntry("note", Value.ofText("later")));
     assertThat(second.replay().hasProgress()).isFalse();
-    fleet.migrate(second);
+    fleet.applyMigrations(second);
     assertThat(second.replay().getAppliedEditCount()).isEqualTo(2);
-    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'open','later',3");
+    assertThat(queryRows(second, SELECT_JOBS)).containsExactly("1,'open','later',3");
     assertThat(second.getStatus().quarantinedEditCount()).isZero();
   }
 
   @Test
   void isolatesFailingBatchAndRetriesItWhenTheCauseIsGone() {
     Replica third = fleet.createReplica();
-    fleet.execute(
+    fleet.executeSql(
         second,
         "CREATE TRIGGER local_guard BEFORE INSERT ON job WHEN NEW.id = 2 BEGIN SELECT RAISE(ABORT, 'no twos'); END");
     second.merge(
         List.of(
-            fleet.commit(first, "INSERT INTO job(id) VALUES (2)"),
-            fleet.commit(first, "INSERT INTO job(id) VALUES (3)"),
-            fleet.commit(third, "INSERT INTO job(id) VALUES (4)")),
+            fleet.commitBatch(first, "INSERT INTO job(id) VALUES (2)"),
+            fleet.commitBatch(first, "INSERT INTO job(id) VALUES (3)"),
+            fleet.commitBatch(third, "INSERT INTO job(id) VALUES (4)")),
         Map.of(5L, 3L));
 
-    assertThat(query(second, "SELECT id FROM job")).containsExactly("1", "4");
+    assertThat(queryRows(second, "SELECT id FROM job")).containsExactly("1", "4");
     assertThat(second.getAppliedVector()).containsEntry(5L, 3L);
     assertThat(second.getQuarantine().listGroups().get(0).error()).contains("no twos");
     assertThat(second.replay().hasProgress()).isFalse();
-    fleet.execute(second, "DROP TRIGGER local_guard");
+    fleet.executeSql(second, "DROP TRIGGER local_guard");
     second.replay();
-    assertThat(query(second, "SELECT id FROM job")).containsExactly("1", "2", "3", "4");
+    assertThat(queryRows(second, "SELECT id FROM job")).containsExactly("1", "2", "3", "4");
   }
 
   @Test
   void defersBatchFromTheFuture() {
     fleet.advanceClock(600_000);
-    Batch early = fleet.commit(first, "UPDATE job SET state = 'early'");
+    Batch early = fleet.commitBatch(first, "UPDATE job SET state = 'early'");
     fleet.advanceClock(-600_000);
 
-    assertThat(merge(second, early).getHeldEditCount()).isEqualTo(1);
+    assertThat(mergeBatches(second, early).getHeldEditCount()).isEqualTo(1);
     assertThat(second.replay().hasProgress()).isFalse();
     fleet.advanceClock(600_000);
     assertThat(second.replay().getAppliedEditCount()).isEqualTo(1);
@@ -147,25 +147,25 @@ class ReplicaTest {
 
   @Test
   void appliesSuccessorOfSkippedOrPrunedBatch() {
-    Batch lost = fleet.commit(first, "UPDATE job SET state = 'lost'");
-    merge(second, fleet.commit(first, "UPDATE job SET note = 'kept'"));
+    Batch lost = fleet.commitBatch(first, "UPDATE job SET state = 'lost'");
+    mergeBatches(second, fleet.commitBatch(first, "UPDATE job SET note = 'kept'"));
     second.skipPredecessor(first.getSiteId(), lost.hash());
     second.replay();
     second.pruneHistory(fleet.getEpochMillis() + 1);
-    merge(second, fleet.commit(first, "INSERT INTO job(id) VALUES (2)"));
+    mergeBatches(second, fleet.commitBatch(first, "INSERT INTO job(id) VALUES (2)"));
 
-    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'new','kept'", "2,NULL,NULL");
+    assertThat(queryRows(second, SELECT_JOBS)).containsExactly("1,'new','kept'", "2,NULL,NULL");
   }
 
   @Test
   void holdsBatchWhoseMissingPredecessorIsOlderThanPrunedEntries() {
-    Batch missing = fleet.commit(first, "UPDATE job SET state = 'missing'");
-    Batch skipped = fleet.commit(first, "UPDATE job SET note = 'skipped'");
+    Batch missing = fleet.commitBatch(first, "UPDATE job SET state = 'missing'");
+    Batch skipped = fleet.commitBatch(first, "UPDATE job SET note = 'skipped'");
     second.skipPredecessor(first.getSiteId(), skipped.hash());
-    merge(second, fleet.commit(first, "INSERT INTO job(id) VALUES (2)"));
+    mergeBatches(second, fleet.commitBatch(first, "INSERT INTO job(id) VALUES (2)"));
     second.pruneHistory(fleet.getEpochMillis() + 1);
 
-    assertThat(merge(second, skipped).getHeldEditCount()).isEqualTo(1);
+    assertThat(mergeBatches(second, skipped).getHeldEditCount()).isEqualTo(1);
     assertThat(second.getQuarantine().listMissingPredecessors())
         .extracting(Quarantine.MissingPredecessor::hash)
         .containsExactly(missing.hash());
@@ -173,12 +173,12 @@ class ReplicaTest {
 
   @Test
   void listsAndPurgesDroppedValues() {
-    Batch late = fleet.commit(first, "UPDATE job SET state = 'done', note = 'late'");
+    Batch late = fleet.commitBatch(first, "UPDATE job SET state = 'done', note = 'late'");
     fleet.publishMigration("ALTER TABLE job DROP COLUMN note");
-    fleet.migrate(second);
-    merge(second, late, late);
+    fleet.applyMigrations(second);
+    mergeBatches(second, late, late);
 
-    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'done'");
+    assertThat(queryRows(second, SELECT_JOBS)).containsExactly("1,'done'");
     assertThat(second.getQuarantine().listDroppedValues(0, 9))
         .singleElement()
         .satisfies(
@@ -189,24 +189,24 @@ class ReplicaTest {
 
   @Test
   void joinsSnapshotKeepingUnsentEditsAndOmittingLocalTables() {
-    fleet.execute(
+    fleet.executeSql(
         first,
         "CREATE TABLE local_secret(text); INSERT INTO local_secret VALUES ('private'); UPDATE job SET state = 'a'; INSERT INTO job(id) VALUES (2)");
-    fleet.execute(second, "UPDATE job SET note = 'unsent'");
+    fleet.executeSql(second, "UPDATE job SET note = 'unsent'");
     Path snapshot = directory.resolve("snapshot.db");
     first.writeSnapshot(snapshot);
     second.mergeSnapshot(snapshot);
     Replica joined = fleet.joinFrom(first);
-    merge(joined, seal(second));
+    mergeBatches(joined, sealBatch(second));
 
-    assertThat(query(second, SELECT_JOBS)).containsExactly("1,'a','unsent'", "2,NULL,NULL");
+    assertThat(queryRows(second, SELECT_JOBS)).containsExactly("1,'a','unsent'", "2,NULL,NULL");
     assertThat(joined.computeDigest().hash()).isEqualTo(second.computeDigest().hash());
     assertThat(snapshot).content(StandardCharsets.ISO_8859_1).doesNotContain("private");
   }
 
   @Test
   void erasesDroppedLocalTableFromSnapshot() {
-    fleet.execute(
+    fleet.executeSql(
         first,
         "PRAGMA secure_delete = OFF; CREATE TABLE local_secret(text); INSERT INTO local_secret VALUES (replace(hex(zeroblob(50000)), '00', 'private')); DROP TABLE local_secret");
     Path snapshot = directory.resolve("snapshot.db");
@@ -217,8 +217,8 @@ class ReplicaTest {
 
   @Test
   void explainsLostWrite() {
-    Batch lost = fleet.commit(first, "UPDATE job SET state = 'a', note = 'a'");
-    merge(first, fleet.commit(second, "UPDATE job SET state = 'b'"));
+    Batch lost = fleet.commitBatch(first, "UPDATE job SET state = 'a', note = 'a'");
+    mergeBatches(first, fleet.commitBatch(second, "UPDATE job SET state = 'b'"));
     List<Write> writes =
         first
             .getWriteHistory()
@@ -235,7 +235,7 @@ class ReplicaTest {
     List<Batch> batches = new ArrayList<>();
     for (int index = 1; index <= 3; index++) {
       batches.add(
-          fleet.commit(
+          fleet.commitBatch(
               first,
               "WITH RECURSIVE n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 9999) INSERT INTO job SELECT i * 3 + 10 + %d, 's', i FROM n"
                   .formatted(index)));

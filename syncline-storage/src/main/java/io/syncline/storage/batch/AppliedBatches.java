@@ -118,10 +118,6 @@ public final class AppliedBatches {
                 offset));
   }
 
-  public void removeStream(long streamId) {
-    database.execute("DELETE FROM _syncline_vector WHERE stream_id = ?", streamId);
-  }
-
   /** Adds everything that another replica's file has recorded. */
   public void copyFrom(Database source) {
     source.forEachRow(

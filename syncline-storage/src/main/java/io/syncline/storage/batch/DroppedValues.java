@@ -56,7 +56,9 @@ public final class DroppedValues {
                 cell.timestamp().clock(),
                 cell.timestamp().siteId(),
                 cell.value(),
-                droppedVersion, nowMillis, cell.timestamp().equals(row.insertTime()));
+                droppedVersion,
+                nowMillis,
+                cell.timestamp().equals(row.insertTime()));
       }
     }
     metadata.addToCounter("dropped_value_count", storedCount);

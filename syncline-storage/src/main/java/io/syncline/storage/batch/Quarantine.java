@@ -111,8 +111,11 @@ public final class Quarantine {
         row -> {
           RowKey key = RowKey.fromBytes(row.getBytes(1));
           Timestamp timestamp = new Timestamp(row.getLong(3), row.getInt(4));
-List<Cell> cells = row.getInt(2) == 0 ? List.of() : List.of(new Cell(row.getInt(2), timestamp, row.getValue(5)));
-RowState state = new RowState(key, row.getBoolean(7) ? timestamp : null, null, cells);
+          List<Cell> cells =
+              row.getInt(2) == 0
+                  ? List.of()
+                  : List.of(new Cell(row.getInt(2), timestamp, row.getValue(5)));
+          RowState state = new RowState(key, row.getBoolean(7) ? timestamp : null, null, cells);
           return new Entry(
               DROPPED_REASON, row.getInt(6), Edit.unfoldRow(catalog, row.getInt(0), state).get(0));
         },

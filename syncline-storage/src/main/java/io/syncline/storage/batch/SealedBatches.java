@@ -113,7 +113,7 @@ public final class SealedBatches {
     }
   }
 
-  /** Forgets all batches and the chain, for a copy that becomes another site. */
+  /** Deletes all batches and the chain, for a copy that becomes another site. */
   public void clear() {
     deleteBatches(" FROM _syncline_sealed");
     setChainHead(ChainHead.EMPTY);

@@ -52,7 +52,7 @@ final class MergePacer {
     }
   }
 
-  /** Learns the merge rate from a transaction that was large enough to show it. */
+  /** Updates the merge rate from a transaction that was large enough to show it. */
   void recordTransaction(long editCount, long elapsedNanos, MergeBudget budget) {
     lastLockMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
     if (editCount * 2 >= budget.maxEditCount() && elapsedNanos > 0) {

@@ -13,7 +13,7 @@ import java.util.PriorityQueue;
  * Merges the sorted sections of one table into blocks of folded rows. Used by one thread at a time.
  */
 final class TableFolder {
-  /** Small blocks die young, so the collector has little to copy. */
+  /** Small blocks are unreachable by the next young collection, so it copies little. */
   private static final long MAX_BLOCK_BYTES = 1 << 20;
 
   private final Table table;

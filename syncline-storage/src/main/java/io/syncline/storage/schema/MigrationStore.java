@@ -32,20 +32,6 @@ final class MigrationStore {
         """);
   }
 
-  /** A power loss may undo a commit that only stores or runs DDL; the site then repeats it. */
-  void runWithoutFsync(Runnable work) {
-    if (database.isInTransaction()) {
-      work.run();
-      return;
-    }
-    database.setDurable(false);
-    try {
-      work.run();
-    } finally {
-      database.setDurable(true);
-    }
-  }
-
   int getAppliedVersion() {
     return (int)
         database.queryLong(

@@ -84,7 +84,7 @@ final class PendingMigrations {
     long startNanos = clock.getMonotonicNanos();
     try {
       if (dataStatements.isEmpty()) {
-        store.runWithoutFsync(
+        database.runWithoutFsync(
             () -> runner.runInTransaction(false, () -> runIfNext(group, dataStatements)));
       } else {
         runner.runInTransaction(true, () -> runIfNext(group, dataStatements));

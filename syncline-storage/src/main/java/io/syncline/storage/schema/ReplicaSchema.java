@@ -82,7 +82,8 @@ public final class ReplicaSchema {
   /** Stores the next migration without applying it. A known migration is ignored. */
   public void addMigration(Migration migration) {
     if (!store.findHash(migration.getVersion()).equals(Optional.of(migration.getHash()))) {
-      store.runWithoutFsync(() -> database.runInTransaction(() -> store.addMigration(migration)));
+      database.runWithoutFsync(
+          () -> database.runInTransaction(() -> store.addMigration(migration)));
     }
   }
 

@@ -216,6 +216,20 @@ public final class Database implements AutoCloseable {
     return hasRun;
   }
 
+  /** Runs {@code work}, whose commits do not fsync. An enclosing transaction keeps its own mode. */
+  public void runWithoutFsync(Runnable work) {
+    if (isInTransaction()) {
+      work.run();
+      return;
+    }
+    setDurable(false);
+    try {
+      work.run();
+    } finally {
+      setDurable(true);
+    }
+  }
+
   public boolean isInTransaction() {
     return transactionDepth > 0;
   }
