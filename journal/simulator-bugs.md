@@ -32,8 +32,9 @@ reduced by reading its trace; there is no automatic shrinking.
 | P5 | 1 | A refusal is delayed seven seconds by a partition | The lower bound of the offset was used as the error | Restamping uses the upper bound |
 | P5 | 1 | A fast clock is corrected during sleep | The step was measured too small by the sleep | A backward step that nothing confirms is an unknown error |
 
-The wrong expectations were these. Each correction is as narrow as the rule that it follows, and the planted
-bugs of P3 and P8 are still caught.
+The wrong expectations were these. The planted bugs of P3 and P8 are still caught. A review found each first
+correction wider than its reason, and they were narrowed after the 100,000 seeds. The checkers cannot see batches,
+so the first one still exempts any edit that had not spread when the deferred one was committed.
 
 | Expectation | Why it was wrong |
 |---|---|

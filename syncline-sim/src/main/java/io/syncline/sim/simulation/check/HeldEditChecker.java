@@ -61,11 +61,23 @@ final class HeldEditChecker implements PromiseChecker {
     }
   }
 
-  /** A slow device defers a batch stamped over five minutes ahead of it, and so its successors. */
-  private static boolean isAuthorDeferred(History history, Round round, int editId) {
+  /**
+   * A slow device defers a batch stamped over five minutes ahead of it, and its successors. Batches
+   * are not visible here, but a transaction that began after the edit had spread is in a later one.
+   */
+  private static boolean isDeferred(History history, Round round, int editId) {
     int siteId = history.editTimes().getOrDefault(editId, EditTime.ZERO).siteId();
-    return round.depotAtStart().editIds().stream()
-        .mapToObj(id -> history.editTimes().getOrDefault(id, EditTime.ZERO))
+    long spreadMillis =
+        history.observations().stream()
+            .filter(item -> item.editIds().get(editId) && !item.ownEditIds().get(editId))
+            .mapToLong(Observation::epochMillis)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return history.transactions().stream()
+        .filter(transaction -> transaction.getCommitMillis() <= spreadMillis)
+        .flatMap(transaction -> transaction.edits().stream())
+        .filter(edit -> round.depotAtStart().editIds().get(edit.id()))
+        .map(edit -> history.editTimes().getOrDefault(edit.id(), EditTime.ZERO))
         .anyMatch(
             time ->
                 time.siteId() == siteId
@@ -83,7 +95,7 @@ final class HeldEditChecker implements PromiseChecker {
           && !depot.ownEditIds().get(editId)
           && transaction.before().schemaVersion() <= device.schemaVersion()
           && !device.editIds().get(editId)
-          && !isAuthorDeferred(history, round, editId)) {
+          && !isDeferred(history, round, editId)) {
         throw new ViolationException("%s did not apply %s".formatted(round, transaction));
       }
     }

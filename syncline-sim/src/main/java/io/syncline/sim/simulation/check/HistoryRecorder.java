@@ -159,7 +159,7 @@ public final class HistoryRecorder {
   /** Records that the disk of {@code site} was replaced by a copy that holds {@code contents}. */
   public void recordDiskReplacement(SimulatedSite site, DiskContents contents) {
     SiteRecord record = new SiteRecord();
-    record.isDiskReplaced = true;
+    record.isLogIncomplete = true;
     record.ownEditIds = contents.ownEditIds();
     record.replicatedEditIds.or(contents.replicatedEditIds());
     record.disturbanceCount = getRecord(site).disturbanceCount + 1;
@@ -214,6 +214,7 @@ public final class HistoryRecorder {
     }
     recordClockReading(device.site());
     getRecord(depot.site()).replicatedEditIds.or(device.ownEditIds());
+    getRecord(depot.site()).isLogIncomplete &= result.isIsolated();
     if (depot.observation() != null) {
       history
           .rounds()
@@ -225,8 +226,7 @@ public final class HistoryRecorder {
                   device.site().getHost().getWallOffsetMillis()
                       - depot.site().getHost().getWallOffsetMillis(),
                   device.wallMillis(),
-                  result.pullProblem() != null
-                      || (result.isIsolated() && getRecord(depot.site()).isDiskReplaced),
+                  result.pullProblem() != null || getRecord(depot.site()).isLogIncomplete,
                   result.isSnapshotLoaded()));
     }
   }

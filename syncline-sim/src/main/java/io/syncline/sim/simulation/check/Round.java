@@ -11,7 +11,8 @@ import io.syncline.sim.simulation.workload.Observation;
  * @param clockLeadMillis how far the device's clock was ahead of the depot's throughout the round
  * @param deviceStartMillis the device's wall time when the round started
  * @param isPullLimited whether the device said that it could not apply what the depot has, or the
- *     round was reported as isolated by a depot that was restored, emptied or joined during the run
+ *     round was reported as isolated by a depot that was restored, emptied or joined and has served
+ *     only isolated rounds since
  */
 public record Round(
     Observation depotAtStart,

@@ -23,8 +23,8 @@ final class SiteRecord {
   /** Whether a verified depot has refused the clock since its last step. */
   boolean isClockRefused;
 
-  /** Whether the site was restored, emptied or joined during the run. */
-  boolean isDiskReplaced;
+  /** Set from a restore, a loss of files or a join until a round that is not isolated. */
+  boolean isLogIncomplete;
 
   /** Counts the events after which a running round can no longer be judged. */
   int disturbanceCount;

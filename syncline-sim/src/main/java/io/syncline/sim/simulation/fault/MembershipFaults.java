@@ -25,8 +25,8 @@ final class MembershipFaults implements FaultGroup {
   /** Hosts whose revocation every depot has known since the last loss of a depot. */
   private final Set<String> enforcedSiteNames = new HashSet<>();
 
-  /** Until {@code revoke} returns, the serving process of headquarters need not know of it. */
-  private boolean hasRevocationReturned;
+  /** Sites whose {@code revoke} has returned. Until then the serving process need not know. */
+  private final Set<String> confirmedSiteNames = new HashSet<>();
 
   private int knownDepotLossCount;
   private int joinCount;
@@ -102,8 +102,7 @@ final class MembershipFaults implements FaultGroup {
   }
 
   private boolean isRevocationEnforced(SimulatedSite site) {
-    if (hasRevocationReturned
-        && context.isRevoked(site)
+    if (confirmedSiteNames.contains(site.getCredentials().getIdentity().name())
         && fleet.getDepots().stream()
             .filter(context::isMember)
             .allMatch(
@@ -151,12 +150,12 @@ final class MembershipFaults implements FaultGroup {
   private void revokeSite(SimulatedSite site) {
     String name = site.getCredentials().getIdentity().name();
     context.revokedSiteNames.add(name);
-    hasRevocationReturned = false;
+    confirmedSiteNames.remove(name);
     context.observeOperation(
         "revoke " + name,
         fleet
             .getHeadquarters()
             .callSite((environment, open) -> new Headquarters(environment, open).revokeSite(name))
-            .thenRun(() -> hasRevocationReturned = true));
+            .thenRun(() -> confirmedSiteNames.add(name)));
   }
 }
