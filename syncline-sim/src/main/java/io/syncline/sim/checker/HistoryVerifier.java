@@ -71,6 +71,7 @@ final class HistoryVerifier {
   private void checkSite(String siteName, int deviceIndex) {
     SiteChecker checker = new SiteChecker(siteName, deviceIndex);
     eventsBySite.apply(siteName).forEach(checker::checkEvent);
+    checker.checkSharedRows();
     checker.checkAuditsExist();
   }
 
@@ -80,6 +81,7 @@ final class HistoryVerifier {
     private final int deviceIndex;
     private final Map<Integer, Read> firstReads = new HashMap<>();
     private final Set<AuditStage> auditStages = new HashSet<>();
+    private final List<Read> reads = new ArrayList<>();
     private int committedSequence;
     private int lastExitCode;
 
@@ -111,6 +113,16 @@ final class HistoryVerifier {
       }
     }
 
+    /** This is most of the verifier's work, so it uses all cores. */
+    void checkSharedRows() {
+      List<List<String>> mismatches = reads.parallelStream().map(model::findMismatches).toList();
+      for (int index = 0; index < reads.size(); index++) {
+        for (String mismatch : mismatches.get(index)) {
+          addViolation(Rule.MERGE_RESULT, reads.get(index).timeMillis(), mismatch);
+        }
+      }
+    }
+
     void checkAuditsExist() {
       AuditStage expectedStage =
           deviceIndex == CheckPlan.REVOKED_DEVICE ? AuditStage.REVOKED : AuditStage.FINAL;
@@ -138,9 +150,7 @@ final class HistoryVerifier {
                   .formatted(author, rowCount, sequence));
         }
       }
-      model
-          .findMismatches(read)
-          .forEach(mismatch -> addViolation(Rule.MERGE_RESULT, read.timeMillis(), mismatch));
+      reads.add(read);
       if (deviceIndex == CheckPlan.REVOKED_DEVICE
           ? read.schemaVersion() > CheckPlan.REVOCATION_VERSION
           : read.finishedAuthors().contains(CheckPlan.REVOKED_DEVICE)) {

@@ -5,12 +5,12 @@ import io.syncline.sim.checker.Event.Operation;
 import io.syncline.sim.checker.Event.Read;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The merge rules for the shared rows, over timestamps that are only partly known.
@@ -28,9 +28,34 @@ final class SharedRowModel {
 
   private record Write(Transaction transaction, String value) {}
 
-  /** By register, author and sequence. */
-  private final Map<Register, Map<Integer, NavigableMap<Integer, Write>>> writes = new HashMap<>();
+  /** One author's writes to one register, in commit order. */
+  private static final class AuthorWrites {
+    private final int author;
+    private final List<@Nullable Write> latestBySequence = new ArrayList<>();
 
+    AuthorWrites(int author) {
+      this.author = author;
+    }
+
+    void addWrite(Write write) {
+      int sequence = write.transaction().sequence();
+      Write previous = findLatest(sequence);
+      while (latestBySequence.size() <= sequence) {
+        latestBySequence.add(previous);
+      }
+      latestBySequence.set(sequence, write);
+    }
+
+    @Nullable Write findLatest(int sequence) {
+      return latestBySequence.isEmpty()
+          ? null
+          : latestBySequence.get(Math.min(sequence, latestBySequence.size() - 1));
+    }
+  }
+
+  private final Map<Register, Map<Integer, AuthorWrites>> writes = new HashMap<>();
+
+  /** Takes each author's transactions in commit order. */
   void addTransaction(Transaction transaction) {
     for (Edit edit : transaction.edits()) {
       if (Workload.isPrivateKey(edit.key())) {
@@ -83,16 +108,12 @@ final class SharedRowModel {
 
   private Optional<String> findMismatch(Read read, Register register, String value) {
     List<Write> candidates = new ArrayList<>();
-    writes
-        .getOrDefault(register, Map.of())
-        .forEach(
-            (author, authorWrites) -> {
-              Map.Entry<Integer, Write> latest =
-                  authorWrites.floorEntry(read.sequences().get(author));
-              if (latest != null) {
-                candidates.add(latest.getValue());
-              }
-            });
+    for (AuthorWrites authorWrites : writes.getOrDefault(register, Map.of()).values()) {
+      Write latest = authorWrites.findLatest(read.sequences().get(authorWrites.author));
+      if (latest != null) {
+        candidates.add(latest);
+      }
+    }
     boolean isAllowed =
         candidates.isEmpty()
             ? value.equals(NULL)
@@ -118,8 +139,8 @@ final class SharedRowModel {
 
   private void addWrite(Transaction transaction, Edit edit, int columnId, String value) {
     writes
-        .computeIfAbsent(new Register(edit.key(), columnId), register -> new TreeMap<>())
-        .computeIfAbsent(transaction.author(), author -> new TreeMap<>())
-        .put(transaction.sequence(), new Write(transaction, value));
+        .computeIfAbsent(new Register(edit.key(), columnId), register -> new LinkedHashMap<>())
+        .computeIfAbsent(transaction.author(), AuthorWrites::new)
+        .addWrite(new Write(transaction, value));
   }
 }
