@@ -120,6 +120,19 @@ class RunbookTest {
   }
 
   @Test
+  void snapshotOfDepotWithUnloggedEditsComesFromServingDepot() {
+    fleet.addDepot("north");
+    waitUntilSynced("ana", "north");
+    fleet.killNode("north");
+    insertJob("north", "unlogged");
+    String snapshotFile = root.resolve("fleet.snapshot").toString();
+    fleet.runCommand("snapshot", "north", snapshotFile);
+
+    fleet.runCommand("join", "cy", fleet.enrollSite("cy", "device"), "--snapshot=" + snapshotFile);
+    assertThat(countJobs("cy")).isZero();
+  }
+
+  @Test
   void stolenLaptopNeitherReadsNorWritesAfterRevocation() {
     insertJob("ana", "before");
     fleet.syncDevices("ana");

@@ -1,12 +1,9 @@
 package io.syncline.cli.command;
 
-import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.output.Report;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.SchemaRepair;
 import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.join.SnapshotFetcher;
-import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,18 +56,9 @@ final class RepairCommand extends ReplicaCommand {
     } else if (referenceFile != null || repair.findTablesNeedingReference().isEmpty()) {
       return repair.repairSchema(referenceFile);
     }
-    Path snapshot = downloadReference(site);
+    Path snapshot = SnapshotCommand.downloadSnapshot(getContext(), site);
     List<String> actions = repair.repairSchema(snapshot);
     DurableFiles.deleteRecursively(snapshot);
     return actions;
-  }
-
-  private Path downloadReference(Site site) {
-    try (NodeRuntime runtime = new NodeRuntime(getContext());
-        ProgressBar bar = new ProgressBar(getContext())) {
-      return Futures.awaitResult(
-          SnapshotFetcher.downloadSnapshot(
-              runtime.getEnvironment(), site, bar::updateSnapshotProgress));
-    }
   }
 }

@@ -1,5 +1,9 @@
 package io.syncline.cli.command;
 
+import io.syncline.cli.output.ProgressBar;
+import io.syncline.cli.process.ProcessContext;
+import io.syncline.sync.join.SnapshotFetcher;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SnapshotFile;
 import java.io.IOException;
@@ -19,8 +23,17 @@ final class SnapshotCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) throws IOException {
-    SnapshotFile.export(site, file);
+    SnapshotFile.export(site, file, () -> downloadSnapshot(getContext(), site));
     reportOption.printWrittenFile(getContext(), file);
     return ExitCode.DONE;
+  }
+
+  static Path downloadSnapshot(ProcessContext context, Site site) {
+    try (NodeRuntime runtime = new NodeRuntime(context);
+        ProgressBar bar = new ProgressBar(context)) {
+      return Futures.awaitResult(
+          SnapshotFetcher.downloadSnapshot(
+              runtime.getEnvironment(), site, bar::updateSnapshotProgress));
+    }
   }
 }

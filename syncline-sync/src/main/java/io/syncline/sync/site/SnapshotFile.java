@@ -5,8 +5,11 @@ import io.syncline.storage.Replica;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** A snapshot with the fleet's control records and no private key, for joining without a depot. */
 public final class SnapshotFile {
@@ -16,15 +19,34 @@ public final class SnapshotFile {
 
   private SnapshotFile() {}
 
-  /** Exports a snapshot of a depot, which may be running. Blocks. */
+  /** Exports a snapshot of a depot whose own edits are all in its log. Blocks. */
   public static void export(Site site, Path file) {
+    export(
+        site,
+        file,
+        () -> {
+          throw new SynclineException(
+              "%s has local edits that are not in its log yet; run 'syncline serve' and try again"
+                  .formatted(site.getIdentity()));
+        });
+  }
+
+  /**
+   * Exports a snapshot of a depot, which may be running. Blocks.
+   *
+   * @param download returns a serving depot's snapshot, which this call consumes. It is used if
+   *     {@code site} has edits that are not in its log, which only its server can put there.
+   */
+  public static void export(Site site, Path file, Supplier<Path> download) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
       ArchiveWriter.writeArchive(
           file,
           ArchiveKind.SNAPSHOT,
           writer -> {
-            writeSnapshot(site, snapshot);
+            if (!tryWriteSnapshot(site, snapshot)) {
+              Files.move(download.get(), snapshot, StandardCopyOption.REPLACE_EXISTING);
+            }
             writer.addBytes(AUTHORITY_ENTRY, getAuthorityKey(site.getControlStore()));
             writer.addBytes(RECORDS_ENTRY, site.getControlStore().exportRecords());
             writer.addFile(DATABASE_ENTRY, snapshot);
@@ -56,19 +78,15 @@ public final class SnapshotFile {
   }
 
   /** An edit that is in no stream has had no clock check, and would reach only the imaged sites. */
-  private static void writeSnapshot(Site site, Path snapshot) {
+  private static boolean tryWriteSnapshot(Site site, Path snapshot) {
     if (!site.getIdentity().role().isDepot()) {
       throw new SynclineException(
           "cannot export a snapshot of " + site.getIdentity() + "; use the directory of a depot");
     }
     try (Replica replica = site.openReplica()) {
-      if (replica.getOutbox().getEditCount() > 0
-          || !replica.tryWriteSnapshot(snapshot)
-          || !replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty()) {
-        throw new SynclineException(
-            "%s has local edits that are not in its log yet; run 'syncline serve' and try again"
-                .formatted(site.getIdentity()));
-      }
+      return replica.getOutbox().getEditCount() == 0
+          && replica.tryWriteSnapshot(snapshot)
+          && replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty();
     }
   }
 
