@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.NetworkSettings;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.device.SyncResult;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,13 +26,10 @@ class InterruptedPushTest extends SimulatedFleetTestBase {
   void eachAttemptKeepsItsProgress(boolean killsDepot) {
     SimulatedSite depot = fleet.createHeadquarters(JOB_SCHEMA);
     SimulatedSite device = addDevice("device");
-    commitSql(
-        device,
-        """
-        WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter WHERE n < %d)
-        INSERT INTO job SELECT randomblob(16), NULL FROM counter"""
-            .formatted(ROW_COUNT));
-    fleet.getNetwork().setSettings(new NetworkSettings(5_000, 5_000, 100_000, 16 << 10));
+    insertRandomKeys(device.getReplica().getDatabase());
+    // An interruption repeats at most the send buffer and one fragment (1/32 of the batch), so five
+    // repeat less than a quarter of the batch with this buffer.
+    fleet.getNetwork().setSettings(new NetworkSettings(5_000, 5_000, 100_000, 4 << 10));
     fleet
         .getNetwork()
         .addObserver(
@@ -54,5 +53,17 @@ class InterruptedPushTest extends SimulatedFleetTestBase {
         Long.parseLong(queryStrings(device, "SELECT body_size FROM _syncline_sealed").get(0));
     assertThat(sentByteCount).isLessThan(batchBytes * 5 / 4);
     settleFleet();
+  }
+
+  private static void insertRandomKeys(Database database) {
+    SplittableRandom random = new SplittableRandom(1);
+    database.runInTransaction(
+        () -> {
+          for (int rowIndex = 0; rowIndex < ROW_COUNT; rowIndex++) {
+            byte[] key = new byte[16];
+            random.nextBytes(key);
+            database.execute("INSERT INTO job VALUES (?, ?)", key, null);
+          }
+        });
   }
 }
