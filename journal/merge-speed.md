@@ -24,6 +24,8 @@ WALs, and their frames spliced into the real one. That is the only route to 0.55
 our own page allocator, WAL writer and wal-index protocol beside live SQLite clients, and an error there
 corrupts the file. It would gain little on a two-core laptop.
 
+The whole sync measures 1.28x, so about 0.7 s above that floor remains.
+
 ## Changes, each by itself
 
 | Change | Effect | Kept |
@@ -69,8 +71,11 @@ took 4.5 s in one transaction, and 11.1 and 12.5 s in 25 with a writer between t
 large until there is a sign of a writer. A plain client gives no sign while it waits, so the sign is its
 previous commit, or the signal file that the JDBC driver touches.
 
-A fixed pause of 26 ms starved plain clients (commit p99 1.1 s): after 228 ms of waiting, SQLite's busy
-handler sleeps 100 ms at a time. The pause now follows the time for which the lock was held.
+With a fixed pause of 26 ms, commit p99 was 1.3 s through JDBC and 1.1 s from another process (loaded
+machine). After 228 ms of waiting SQLite's busy handler sleeps 100 ms at a time, so the pause now follows
+the time for which the lock was held. The quiet figures since are 0.48 s and 0.99 s: still a miss. One
+20,000-edit batch is indivisible and holds the lock for 0.2 s or more. We suspect that the rest is the
+application's own commit, which fsyncs the merge's pages and may run the checkpoint; that is not profiled.
 
 ## Bugs
 
