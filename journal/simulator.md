@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design's Python model did not cover retention, snapshots, wrong depot clocks, crashes or
+An earlier Python model of the merge and the protocol did not cover retention, snapshots, wrong depot clocks, crashes or
 authorization, and it shared no code with the product. Those parts needed a test that is repeatable and
 runs the code that ships.
 

@@ -41,10 +41,10 @@ class InterruptedPushTest extends SimulatedFleetTestBase {
       CompletableFuture<SyncResult> round = device.sync();
       fleet.waitUntil("a sixth is sent", () -> sentByteCount >= limit);
       fleet.getScheduler().runFor(50);
-      SimulatedSite victim = killsDepot ? depot : device;
-      victim.crash(CrashKind.POWER_LOSS);
-      fleet.waitUntil("the round ends", () -> round.isDone() && victim.isDown());
-      fleet.startSite(victim);
+      SimulatedSite crashedSite = killsDepot ? depot : device;
+      crashedSite.crash(CrashKind.POWER_LOSS);
+      fleet.waitUntil("the round ends", () -> round.isDone() && crashedSite.isDown());
+      fleet.startSite(crashedSite);
       assertThat(depot.findDepot().orElseThrow().getStats().streamCount()).isZero();
     }
     syncDevice(device);
