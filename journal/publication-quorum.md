@@ -55,3 +55,10 @@ crashes a proposer just after it has stored a decision.
 | Planted: headquarters' vote always counts | 4 of 100 |
 | Planted: the proposer ignores an accepted entry | 61 of 100 |
 | As shipped | 0 of 1,000 |
+
+## One depot is no witness
+
+The process checker restored headquarters from a backup that named no voter, seconds after it had restored
+a depot to a backup just as old. Headquarters exchanged records with that depot, learned nothing, appointed
+it and so forked the chain; every other site then refused it. A restored copy without voters now waits for
+three depots, or all, before it appoints any, and `migrate` waits for that appointment.

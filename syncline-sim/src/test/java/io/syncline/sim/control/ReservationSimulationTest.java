@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -94,7 +95,40 @@ class ReservationSimulationTest {
     assertThat(issuedSiteIds).doesNotHaveDuplicates();
   }
 
+  @Test
+  void appointsNoVoterOnTheWordOfOneRestoredDepot() {
+    scheduler = new Scheduler(1, 1_800_000_000_000L);
+    network = new SimulatedNetwork(scheduler);
+    random = scheduler.createRandom();
+    Node first = joinDepots(3);
+    Backup.create(first.site, root.resolve("backup"));
+    try (Site depot = Site.open(depots.get(0).directory, depots.get(0).host)) {
+      Backup.create(depot, root.resolve("depot-backup"));
+    }
+    startDepots(first);
+    Node staleDepot = new Node("stale");
+    Backup.restore(staleDepot.directory, root.resolve("depot-backup"), staleDepot.host);
+    depots.add(staleDepot.start());
+    Node copy = new Node("restored");
+    Backup.restore(copy.directory, root.resolve("backup"), copy.host);
+    copies.add(copy.start());
+
+    staleDepot.connectTo(copy);
+    scheduler.runFor(30_000);
+    assertThat(copy.site.getControlStore().getView().getVoterIds()).isEmpty();
+    depots.get(1).connectTo(copy);
+    scheduler.runFor(30_000);
+    assertThat(copy.site.getControlStore().getView().getVoterIds()).hasSize(3);
+  }
+
   private void createFleet(int depotCount) {
+    Node first = joinDepots(depotCount);
+    startDepots(first);
+    Backup.create(first.site, root.resolve("backup"));
+    restoreCopy();
+  }
+
+  private Node joinDepots(int depotCount) {
     Node first = new Node("hq");
     Headquarters.init(first.directory, "hq", null, first.host, random).close();
     copies.add(first.start());
@@ -106,13 +140,15 @@ class ReservationSimulationTest {
       JoinOptions options = new JoinOptions(null, snapshot, TransferProgress.NONE);
       awaitResult(SiteJoiner.join(first.environment, depot.directory, credentials, options))
           .close();
-      depots.add(depot.start());
-      depot.connectTo(first);
+      depots.add(depot);
     }
+    return first;
+  }
+
+  private void startDepots(Node headquarters) {
+    depots.forEach(depot -> depot.start().connectTo(headquarters));
     scheduler.runFor(30_000);
-    assertThat(first.site.getControlStore().getView().getVoterIds()).hasSize(depotCount);
-    Backup.create(first.site, root.resolve("backup"));
-    restoreCopy();
+    assertThat(headquarters.site.getControlStore().getView().getVoterIds()).hasSize(depots.size());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // An operation may fail; its success is recorded.

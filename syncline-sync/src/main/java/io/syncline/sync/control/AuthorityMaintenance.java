@@ -77,7 +77,10 @@ final class AuthorityMaintenance {
                 incarnation ->
                     new ChainPublisher(service, authority, incarnation)
                         .publishChange(
-                            (entry, view) -> entry.getVoterIdsCount() > view.getVoterIds().size())),
+                            (entry, view) ->
+                                entry.getVoterIdsCount() > view.getVoterIds().size()
+                                    && entry.getVoterIdsCount()
+                                        >= Quorum.countRequiredWitnesses(view, incarnation))),
         unused -> scheduleRetry(),
         failure -> {
           service.logFailure("add voters", failure);

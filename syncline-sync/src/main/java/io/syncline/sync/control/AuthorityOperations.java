@@ -59,7 +59,7 @@ public final class AuthorityOperations {
 
   /**
    * Fails if this is a restored copy that nothing keeps from publishing a version a second time: it
-   * has no voter, and no other site has returned its records.
+   * has no voter, and it has depots that could be voters or no other site has returned its records.
    */
   public CompletableFuture<Void> checkChainIsCurrent() {
     return runOperation(
@@ -70,7 +70,7 @@ public final class AuthorityOperations {
                     isCurrent -> {
                       if (!isCurrent) {
                         throw new SynclineException(
-                            "this headquarters is a restored or copied directory without a voting depot, so it may lack published migrations; run 'syncline serve' and sync the site with the newest schema first, or pass --assume-current if no site has a newer one");
+                            "this headquarters is a restored or copied directory without a voting depot, so it may lack published migrations; run 'syncline serve' until three depots (or all) have connected, and sync the site with the newest schema first, or pass --assume-current if no site has a newer one");
                       }
                     }));
   }
@@ -90,7 +90,8 @@ public final class AuthorityOperations {
         view ->
             !view.getVoterIds().isEmpty()
                 || view.getChainHead().getIncarnation() == incarnation
-                || Incarnation.hasPeerContact(store));
+                || (Quorum.countRequiredWitnesses(view, incarnation) == 0
+                    && Incarnation.hasPeerContact(store)));
   }
 
   private CompletableFuture<Integer> storeAndSpread(Supplier<?> task) {

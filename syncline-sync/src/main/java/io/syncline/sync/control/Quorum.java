@@ -1,5 +1,6 @@
 package io.syncline.sync.control;
 
+import io.syncline.sync.security.Role;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,9 +18,27 @@ import java.util.TreeSet;
  */
 record Quorum(List<Integer> voterIds, boolean isOwnVoteCounted) {
   static final int MAX_VOTER_COUNT = 4;
+  private static final int MAX_WITNESS_COUNT = 3;
 
   static Quorum createQuorum(FleetView view, long incarnation) {
     return new Quorum(view.getVoterIds(), view.getChainHead().getIncarnation() == incarnation);
+  }
+
+  /**
+   * Returns how many depots must have answered before the first voters are appointed. A restored
+   * copy cannot know whether it had appointed some, and one depot is no witness: it may be restored
+   * too.
+   */
+  static long countRequiredWitnesses(FleetView view, long incarnation) {
+    boolean isRestoredWithoutVoters =
+        view.getVoterIds().isEmpty() && view.getChainHead().getIncarnation() != incarnation;
+    return isRestoredWithoutVoters
+        ? Math.min(
+            MAX_WITNESS_COUNT,
+            view.getDepots().stream()
+                .filter(depot -> depot.identity().role() == Role.DEPOT)
+                .count())
+        : 0;
   }
 
   int getRequiredDepotCount() {
