@@ -76,6 +76,8 @@ machine). After 228 ms of waiting SQLite's busy handler sleeps 100 ms at a time,
 the time for which the lock was held. The quiet figures since are 0.48 s and 0.99 s: still a miss. One
 20,000-edit batch is indivisible and holds the lock for 0.2 s or more. We suspect that the rest is the
 application's own commit, which fsyncs the merge's pages and may run the checkpoint; that is not profiled.
+Keeping the checkpoint's connection open and repeating it, to get there before the application, changed
+little (p99 1.26 to 1.22 s and 1.09 to 1.01 s, one run each on a loaded machine) and was dropped.
 
 ## Bugs
 
