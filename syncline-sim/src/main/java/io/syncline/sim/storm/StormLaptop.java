@@ -88,12 +88,19 @@ final class StormLaptop {
     try (Session session = new Session()) {
       long connectMillis = System.currentTimeMillis();
       double seconds = session.pullBacklog();
+      List<Long> merges = session.listBacklogMerges();
       if (kind == LaptopKind.PINNED) {
         session.waitUntil(
             "the quarantine was empty", SLOW_POLL_INTERVAL, () -> session.countHeldEdits() == 0);
         seconds = (System.currentTimeMillis() - connectMillis) / 1000.0;
       }
 
+      // The pinned laptop has received part of the backlog before this session.
+      double backlogSizeSeconds =
+          session.backlogSizeMillis == 0
+              ? seconds
+              : (Math.max(session.pushedMillis, session.backlogSizeMillis) - connectMillis)
+                  / 1000.0;
       context
           .options()
           .appendRecord(
@@ -104,7 +111,8 @@ final class StormLaptop {
                   connectMillis,
                   session.pushedMillis,
                   seconds,
-                  session.listBacklogMerges(),
+                  backlogSizeSeconds,
+                  merges,
                   session.failureCount.get()));
       if (kind == LaptopKind.CONNECTED) {
         try (Visibility visibility = openVisibility(plan.createAllAuthors())) {
@@ -194,6 +202,8 @@ final class StormLaptop {
             context.runtime().createEnvironment(Clock.SYSTEM), site, StormPlan.SETTINGS, this);
     final Queue<Long> mergedEditCounts = new ConcurrentLinkedQueue<>();
     volatile long pushedMillis;
+    volatile long backlogSizeMillis;
+    volatile boolean isClosing;
 
     /** Connects, and returns the seconds until its edits are on a depot and the backlog shows. */
     double pullBacklog() throws Exception {
@@ -234,16 +244,25 @@ final class StormLaptop {
     @Override
     public void onMerge(MergeResult result, VersionVector appliedVector) {
       mergedEditCounts.add(result.getAppliedEditCount());
+      long backlogEditCount = (long) plan.writerSiteIds().size() * plan.countEditsPerSite();
+      if (backlogSizeMillis == 0
+          && mergedEditCounts.stream().mapToLong(Long::longValue).sum() >= backlogEditCount) {
+        backlogSizeMillis = System.currentTimeMillis();
+      }
     }
 
     @Override
     public void onFailure(RuntimeException failure) {
+      if (isClosing) {
+        return;
+      }
       failureCount.incrementAndGet();
       LoggerFactory.getLogger(StormLaptop.class).warn("laptop {}: {}", index, failure.getMessage());
     }
 
     @Override
     public void close() {
+      isClosing = true;
       try (site;
           replica) {
         device.close();

@@ -29,6 +29,8 @@ final class StormRecords {
    *
    * @param pushedMillis when its push last made progress; 0 if it had nothing to push
    * @param backlogSeconds until its edits were acknowledged and a query returned the backlog
+   * @param backlogSizeSeconds until its edits were acknowledged and it had merged as many edits as
+   *     the backlog has, in the order of its depot, which sends its own stream first
    * @param mergedEditCounts the size of each merge transaction up to the one that ended the backlog
    * @param failureCount the connections and rounds that failed
    */
@@ -39,6 +41,7 @@ final class StormRecords {
       long connectMillis,
       long pushedMillis,
       double backlogSeconds,
+      double backlogSizeSeconds,
       List<Long> mergedEditCounts,
       int failureCount) {}
 

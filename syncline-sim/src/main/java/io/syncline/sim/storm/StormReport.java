@@ -88,7 +88,12 @@ final class StormReport {
     printRange(output, "baseline_s", machines, MachineRecord::baselineSeconds);
     printRange(output, "lone_sync_s", machines, MachineRecord::loneSeconds);
     syncsByGroup.forEach(
-        (group, members) -> summarizeSyncs("backlog_" + group, members).print(output));
+        (group, members) ->
+            summarizeSyncs("backlog_" + group, members, SyncRecord::backlogSeconds).print(output));
+    syncsByGroup.forEach(
+        (group, members) ->
+            summarizeSyncs("backlog_size_" + group, members, SyncRecord::backlogSizeSeconds)
+                .print(output));
     printRange(
         output,
         "edits_merged_with_backlog",
@@ -99,7 +104,8 @@ final class StormReport {
     printRange(output, "checked_row_interval", checks, CheckRecord::samplingInterval);
     List<String> problems = listProblems();
     problems.forEach(problem -> output.println("problem: " + problem));
-    summarizeSyncs("storm", syncsByGroup.getOrDefault("no_fault", List.of()))
+    summarizeSyncs(
+            "storm", syncsByGroup.getOrDefault("no_fault", List.of()), SyncRecord::backlogSeconds)
         .add("depots", plan.depotAddresses().size())
         .add("laptops", plan.laptopCount())
         .add("machines", plan.machineCount())
@@ -109,13 +115,14 @@ final class StormReport {
   }
 
   /** Divides each time by the lone sync of its own machine, because machine speeds vary. */
-  private ResultLine summarizeSyncs(String name, List<SyncRecord> members) {
-    Latencies times = collectLatencies(members, SyncRecord::backlogSeconds);
+  private ResultLine summarizeSyncs(
+      String name, List<SyncRecord> members, ToDoubleFunction<SyncRecord> seconds) {
+    Latencies times = collectLatencies(members, seconds);
     Latencies ratios =
         collectLatencies(
             members,
             sync ->
-                sync.backlogSeconds()
+                seconds.applyAsDouble(sync)
                     / Objects.requireNonNull(machinesByIndex.get(sync.machineIndex()))
                         .loneSeconds());
     return new ResultLine(name)

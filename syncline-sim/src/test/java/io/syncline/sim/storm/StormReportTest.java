@@ -36,7 +36,7 @@ class StormReportTest {
     append(new ConvergenceRecord(Role.DEPOT, 0, 9000, "digest"));
     append(new ConvergenceRecord(Role.DEVICE, 0, 9000, "digest"));
     for (int index = 0; index < PLAN.laptopCount(); index++) {
-      append(new SyncRecord(index, PLAN.findKind(index), 0, 1000, 2000, 3, List.of(100L), 0));
+      append(new SyncRecord(index, PLAN.findKind(index), 0, 1000, 2000, 3, 3, List.of(100L), 0));
     }
     append(createCheck(0, 1, List.of()));
     append(createCheck(1, 1, List.of()));
