@@ -24,8 +24,15 @@ own report. The clock tolerance of 500 ms was fixed before the first run.
 
 ## Bugs found
 
-The recorded runs found no violation in the product. The checker was wrong twice, both times in its
-test run on two busy cores:
+**A restored headquarters split from its fleet without any command** (seed 3 at `d35ed37`, `PROGRESS`).
+Headquarters and one depot were restored in the same second, both from backups older than the first voter.
+Their chains agreed and a chain without voters needs no vote, so `serve` appointed that depot at a position
+that the other depots already had. They refused headquarters from then on, and the last three migrations were
+never published. The guard that had just been added to `migrate` did not cover this automatic publication.
+Restoring headquarters alone did not reproduce it in 12 attempts; restoring both while the other depots are
+paused does. The run on 22 machines had passed with this bug present.
+
+The checker was wrong twice, both times in its test run on two busy cores:
 
 | Symptom | Cause | Replacement |
 |---|---|---|
@@ -57,4 +64,6 @@ default settings:
 |---|---|
 | The captured-update check of the generated histories (`2c00ae8`) | As strict. It is the same predicate for a row that a statement writes once, and now covers upserts. It newly accepts only a second edit of a row that changes the first edit's result |
 | The WAL check of `SlowReaderTest`, which now retries (`0e148bf`) | As strict. The nodes do not run meanwhile, so a read snapshot that one holds still fails it |
-| Three exemptions in the simulator's checkers (`eee2d21`) | Each follows from the design, and each was wider than its reason: all edits of an author with one deferred batch; every isolated round of a depot that was ever restored; all revocations while one had not returned |
+| Three exemptions in the simulator's checkers (`eee2d21`) | Each follows from the design, and each was wider than its reason: all edits of an author with one deferred batch; every isolated round of a depot that was ever restored; all revocations while one had not returned. `eb496fb` narrows all three |
+| `InterruptedPushTest`, with seeded keys and a 4 KiB send buffer (`12c3e5c`) | As strict as its first version, with the same buffer and limit. With the 16 KiB buffer in between, five losses of the buffer alone exceed the limit |
+| This checker's revocation rule (`bae2257`), reviewed by the simulator's author | As strict. It relies on control records travelling before edits |
