@@ -32,6 +32,10 @@ never published. The guard that had just been added to `migrate` did not cover t
 Restoring headquarters alone did not reproduce it in 12 attempts; restoring both while the other depots are
 paused does. The run on 22 machines had passed with this bug present.
 
+Since `388db8a` such a headquarters waits until three depots, or all, have answered. That reproduction no longer
+forks, and seed 3 passes at `79a014f`, as does the new seed 4 at `b20961e`. The split remains possible if
+headquarters and all the depots that answer are restored together from such backups.
+
 The checker was wrong twice, both times in its test run on two busy cores:
 
 | Symptom | Cause | Replacement |
