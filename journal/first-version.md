@@ -5,7 +5,8 @@ README, the manual, the journal and `.ci/run`. It precedes the [merge optimizati
 commit against which later ones are timed.
 
 `mvn verify` failed there in two places: the snapshot export in `RunbookTest`, and a replay test's expected count,
-which the next commit fixed.
+which the next commit fixed. The earliest commit on which `.ci/run` was seen to pass in full, from a fresh clone, is
+`a9400944cd28898c0a0e48f8af1cc5c8fbe35126`. It was not run on every commit in between.
 
 ## Against `79a014f`
 
