@@ -63,9 +63,7 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
       return ExitCode.CLOCK_SKEW;
     }
     boolean isUnreachable =
-        cause instanceof DepotUnreachableException
-            || (cause instanceof TransportException transport
-                && transport.getReason() == TransportException.Reason.UNREACHABLE);
+        cause instanceof DepotUnreachableException || TransportException.isUnreachable(cause);
     return isUnreachable ? ExitCode.NO_DEPOT_REACHABLE : ExitCode.FAILED;
   }
 

@@ -18,12 +18,20 @@ record ScriptStatement(String sql, int line, StatementKind kind) {
     List<ScriptStatement> statements = new ArrayList<>();
     int startIndex = 0;
     int precedingLineCount = 0;
+    // Doubling keeps the time linear if a literal or an unclosed quote spans many lines.
+    long minPartLength = 0;
     for (Matcher end = SEMICOLON_AT_LINE_END.matcher(script); end.find(); ) {
+      if (end.end() - startIndex < minPartLength) {
+        continue;
+      }
       String part = script.substring(startIndex, end.end());
       if (SqlScript.isComplete(part)) {
         addStatements(statements, part, precedingLineCount);
         precedingLineCount += (int) part.chars().filter(character -> character == '\n').count();
         startIndex = end.end();
+        minPartLength = 0;
+      } else {
+        minPartLength = 2L * part.length();
       }
     }
     // The padding gives the tokenizer's error for an unclosed quote the right line number.
@@ -34,10 +42,15 @@ record ScriptStatement(String sql, int line, StatementKind kind) {
   /** Returns whether the statement controls transactions, or fails or is ignored inside one. */
   boolean conflictsWithTransaction() {
     return switch (kind) {
-      case BEGIN, COMMIT, ROLLBACK, SAVEPOINT, PRAGMA, MAINTENANCE -> true;
+      case BEGIN, COMMIT, ROLLBACK, SAVEPOINT -> true;
       case OTHER -> sql.matches("(?is)(attach|detach)\\b.*");
-      default -> false;
+      default -> isPragmaOrVacuum();
     };
+  }
+
+  boolean isPragmaOrVacuum() {
+    return kind == StatementKind.PRAGMA
+        || (kind == StatementKind.MAINTENANCE && sql.matches("(?is)vacuum\\b.*"));
   }
 
   String describeLocation() {

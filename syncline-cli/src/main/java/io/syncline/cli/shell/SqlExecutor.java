@@ -31,18 +31,23 @@ public final class SqlExecutor {
   }
 
   /**
-   * Runs {@code script} in one transaction, so that a failure changes nothing. A script that
-   * controls transactions itself runs as written. After a failure the caller closes the connection.
+   * Runs {@code script} in one transaction, so that a failure changes nothing. Leading and trailing
+   * PRAGMA and VACUUM statements run outside it. A script that controls transactions itself runs as
+   * written. After a failure the caller closes the connection.
    */
   public void executeAtomically(String script) throws SQLException {
     List<ScriptStatement> statements = ScriptStatement.splitScript(script);
-    int pragmaCount =
-        (int)
-            statements.stream()
-                .takeWhile(statement -> statement.kind() == StatementKind.PRAGMA)
-                .count();
-    statements.subList(0, pragmaCount).forEach(this::executeStatement);
-    List<ScriptStatement> body = statements.subList(pragmaCount, statements.size());
+    int startIndex = (int) statements.stream().takeWhile(ScriptStatement::isPragmaOrVacuum).count();
+    int endIndex = statements.size();
+    while (endIndex > startIndex && statements.get(endIndex - 1).isPragmaOrVacuum()) {
+      endIndex--;
+    }
+    statements.subList(0, startIndex).forEach(this::executeStatement);
+    executeBody(statements.subList(startIndex, endIndex));
+    statements.subList(endIndex, statements.size()).forEach(this::executeStatement);
+  }
+
+  private void executeBody(List<ScriptStatement> body) throws SQLException {
     boolean needsTransaction =
         body.size() > 1
             && body.stream().anyMatch(statement -> statement.kind() != StatementKind.QUERY)

@@ -1,6 +1,7 @@
 package io.syncline.cli.shell;
 
 import io.syncline.cli.output.RowFormat;
+import io.syncline.cli.output.TextFormat;
 import io.syncline.core.SynclineException;
 import io.syncline.core.sql.SqlText;
 import java.io.IOException;
@@ -85,7 +86,8 @@ public final class SqlShell {
     } catch (UserInterruptException discardedInput) {
       return true;
     } catch (SynclineException exception) {
-      output.println("error: " + exception.getMessage());
+      output.println(
+          "error: " + TextFormat.escapeControlCharacters(String.valueOf(exception.getMessage())));
     }
     return true;
   }

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlExecutorTest {
   private static final String VALUE_QUERY =
@@ -62,6 +64,28 @@ class SqlExecutorTest {
     createExecutor(RowFormat.TABLE).executeScript("SELECT 'a' || char(27) AS t, NULL AS n");
     assertThat(output.toString().lines())
         .containsExactly("t      n", "-----  ----", "a\\x1b  NULL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ANALYZE", "REINDEX", "VACUUM", "PRAGMA foreign_keys = ON"})
+  void keepsScriptAtomicDespiteFinalUtilityStatement(String utilitySql) throws SQLException {
+    SqlExecutor executor = createExecutor(RowFormat.CSV);
+    executor.executeAtomically("CREATE TABLE t(v UNIQUE); INSERT INTO t VALUES (1); " + utilitySql);
+    assertThatThrownBy(
+            () ->
+                executor.executeAtomically(
+                    "INSERT INTO t VALUES (2); INSERT INTO t VALUES (1); " + utilitySql))
+        .hasMessageContaining("UNIQUE");
+    assertThat(executor.rollBackOpenTransaction()).isTrue();
+    assertThat(executor.queryStrings("SELECT v FROM t")).containsExactly("1");
+  }
+
+  @Test
+  void splitsScriptAroundLiteralWithManySemicolonLines() {
+    String literalQuery = "SELECT '" + "statement;\n".repeat(200_000) + "'";
+    assertThat(ScriptStatement.splitScript("SELECT 1;\n" + literalQuery + ";\nSELECT 2;\n"))
+        .extracting(ScriptStatement::line)
+        .containsExactly(1, 2, 200_003);
   }
 
   @Test
