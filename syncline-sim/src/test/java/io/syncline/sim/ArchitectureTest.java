@@ -7,8 +7,6 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.syncline.core.row.RowState;
-import io.syncline.sync.runtime.Address;
-import io.syncline.sync.security.CredentialsFile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,15 +45,9 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** The one exception is the value type in which a credentials file lists its depots. */
   @Test
   void keepsSyncPackagesFreeOfCycles() {
-    slices()
-        .matching("io.syncline.sync.(*)..")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(CredentialsFile.class, Address.class)
-        .check(CLASSES);
+    slices().matching("io.syncline.sync.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

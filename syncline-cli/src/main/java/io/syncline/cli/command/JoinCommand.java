@@ -1,10 +1,10 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.ProgressBar;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.syncline.sim.storm;
 
-import io.syncline.sync.security.CredentialsFile;
+import io.syncline.sync.control.CredentialsFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

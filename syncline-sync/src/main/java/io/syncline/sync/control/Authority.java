@@ -12,7 +12,6 @@ import io.syncline.sync.control.ControlProto.SkipRecord;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.CertificateAuthority;
 import io.syncline.sync.security.Credentials;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.security.Signer;
 import io.syncline.sync.security.SiteCertificate;

@@ -5,7 +5,6 @@ import io.syncline.core.schema.Migration;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
-import io.syncline.sync.security.CredentialsFile;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -7,6 +7,7 @@ import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.PeerText;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.security.SiteCertificate;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * later frames wait. That also bounds what a peer can queue.
  */
 final class ControlChannel implements Connection, ConnectionHandler {
-  private static final int MAX_REFUSAL_LENGTH = 1000;
 
   private final ControlService service;
   private final RecordExchange exchange;
@@ -288,10 +288,7 @@ final class ControlChannel implements Connection, ConnectionHandler {
   }
 
   private void onRefusal(String reason) {
-    String printable =
-        reason
-            .substring(0, Math.min(reason.length(), MAX_REFUSAL_LENGTH))
-            .replaceAll("\\p{Cc}", " ");
+    String printable = PeerText.sanitizeText(reason);
     closeWithFailure(createRefusal(getRemoteAddress() + " refused the connection: " + printable));
   }
 

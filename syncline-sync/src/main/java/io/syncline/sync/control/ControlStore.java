@@ -9,7 +9,6 @@ import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.runtime.Address;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.Signer;
 import io.syncline.sync.security.SiteCertificate;
 import io.syncline.sync.security.SiteIdentity;

@@ -21,6 +21,7 @@ import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.protocol.wire.Upload;
 import io.syncline.sync.protocol.wire.Welcome;
+import io.syncline.sync.runtime.PeerText;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -220,7 +221,7 @@ final class DeviceSession implements Link.Listener {
             .setQuarantinedEditCount(status.getQuarantinedEditCount())
             .setDroppedValueCount(status.getDroppedValueCount())
             .setDurationMillis(status.getDurationMillis())
-            .setProblem(Handshakes.sanitizeText(status.getProblem()));
+            .setProblem(PeerText.sanitizeText(status.getProblem()));
     return status.hasPinnedVersion() ? copy.setPinnedVersion(status.getPinnedVersion()) : copy;
   }
 }

@@ -3,9 +3,9 @@ package io.syncline.sync.depot;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.syncline.storage.log.SiteRecordStore;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.sync.protocol.Handshakes;
 import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.runtime.PeerText;
 import io.syncline.sync.site.Site;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +79,7 @@ public final class FleetStatus {
         status.getPendingEditCount(),
         status.getQuarantinedEditCount(),
         status.getDroppedValueCount(),
-        status.getProblem().isEmpty() ? null : Handshakes.sanitizeText(status.getProblem()));
+        status.getProblem().isEmpty() ? null : PeerText.sanitizeText(status.getProblem()));
   }
 
   private static SiteStatus.@Nullable ClockRefusal toRefusal(@Nullable SiteRecord item) {

@@ -15,6 +15,7 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Rejection;
 import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.runtime.PeerText;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -210,8 +211,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private void startPush() {
     if (!agreement.welcome().getPushRefusal().isEmpty()) {
       pushFailure =
-          Link.createUnreachableError(
-              Handshakes.sanitizeText(agreement.welcome().getPushRefusal()));
+          Link.createUnreachableError(PeerText.sanitizeText(agreement.welcome().getPushRefusal()));
       return;
     }
     link.continueWith(
@@ -237,7 +237,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private RuntimeException describeRejection(Rejection rejection) {
     String message =
         "%s did not accept this site's edits, which stay saved: %s"
-            .formatted(link.getPeer().name(), Handshakes.sanitizeText(rejection.getDescription()));
+            .formatted(link.getPeer().name(), PeerText.sanitizeText(rejection.getDescription()));
     return rejection.getLeadMillis() > 0
         ? new ClockSkewException(message, rejection.getLeadMillis(), false)
         : new SynclineException(message);

@@ -1,8 +1,8 @@
 package io.syncline.sync.device;
 
-import io.syncline.sync.protocol.Handshakes;
 import io.syncline.sync.protocol.wire.DigestReply;
 import io.syncline.sync.protocol.wire.TableHash;
+import io.syncline.sync.runtime.PeerText;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +34,7 @@ public record DigestComparison(
     List<String> differingTables =
         Stream.concat(ownTables.stream(), depotTables.stream())
             .filter(table -> !ownTables.contains(table) || !depotTables.contains(table))
-            .map(table -> Handshakes.sanitizeText(table.getName()))
+            .map(table -> PeerText.sanitizeText(table.getName()))
             .distinct()
             .sorted()
             .toList();

@@ -3,12 +3,12 @@ package io.syncline.sync.protocol;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Refusal;
+import io.syncline.sync.runtime.PeerText;
 import io.syncline.sync.runtime.TransportException;
 
 /** Builds and checks the messages that open or end a connection. */
 public final class Handshakes {
   static final int PROTOCOL_VERSION = 1;
-  private static final int MAX_DESCRIPTION_LENGTH = 500;
 
   private Handshakes() {}
 
@@ -22,7 +22,7 @@ public final class Handshakes {
 
   /** Returns the failure that a refusal for another reason than the clock or the vector means. */
   public static RuntimeException toFailure(Refusal refusal) {
-    String description = sanitizeText(refusal.getDescription());
+    String description = PeerText.sanitizeText(refusal.getDescription());
     if (refusal.getRetryMillis() > 0) {
       return new PeerBusyException(description, refusal.getRetryMillis());
     }
@@ -31,20 +31,11 @@ public final class Handshakes {
         : Link.createUnreachableError(description);
   }
 
-  /** Makes a peer's text safe for logs and terminals: one line of bounded length. */
-  public static String sanitizeText(String text) {
-    StringBuilder safeText = new StringBuilder();
-    text.codePoints()
-        .limit(MAX_DESCRIPTION_LENGTH)
-        .forEach(point -> safeText.appendCodePoint(Character.isISOControl(point) ? ' ' : point));
-    return safeText.toString();
-  }
-
   static Refusal.Builder describeFailure(RuntimeException failure) {
     boolean isPeerFault =
         failure instanceof ProtocolException || failure instanceof MalformedDataException;
     return Refusal.newBuilder()
         .setReason(isPeerFault ? Refusal.Reason.PROTOCOL_ERROR : Refusal.Reason.UNAVAILABLE)
-        .setDescription(sanitizeText(String.valueOf(failure.getMessage())));
+        .setDescription(PeerText.sanitizeText(String.valueOf(failure.getMessage())));
   }
 }

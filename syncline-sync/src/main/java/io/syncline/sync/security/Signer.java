@@ -54,11 +54,11 @@ public final class Signer {
     return signature;
   }
 
-  static Signer fromProto(StoredSigner stored) {
+  public static Signer fromProto(StoredSigner stored) {
     return new Signer(stored.getSeed(), new VerifyingKey(stored.getVerifyingKey()));
   }
 
-  StoredSigner toProto() {
+  public StoredSigner toProto() {
     return StoredSigner.newBuilder()
         .setSeed(ByteString.copyFrom(seed))
         .setVerifyingKey(verifyingKey.encoded())

@@ -1,5 +1,6 @@
 package io.syncline.sync.control;
 
+import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -152,7 +153,8 @@ class AuthorizationTest extends ControlFleetTestBase {
     headquarters.stopServing();
     fleet.clock.addDays(800);
     headquarters.startServing();
-    ControlFleet.waitUntil(
+    waitUntil(
+        "the record arrives",
         () -> headquarters.getView().getPosition().authorityMillis() > initialExpiryMillis);
     laptop.exchangeWith(headquarters);
     assertThat(laptop.site.getCredentials().certificate().expiryMillis())

@@ -1,5 +1,6 @@
 package io.syncline.sync.control;
 
+import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,7 +91,8 @@ class EnrolmentTest extends ControlFleetTestBase {
     laptop.connectTo(depot);
     ControlFleet.awaitResult(headquarters.getHeadquarters().skipPredecessor(9, new Hash(1, 2)));
     fleet.openNode(root.resolve("hq"), fleet.clock).publishMigration(ControlFleet.CREATE_JOB);
-    ControlFleet.waitUntil(() -> laptop.getService().getView().getSchemaVersion() == 1);
+    waitUntil(
+        "the laptop has version 1", () -> laptop.getService().getView().getSchemaVersion() == 1);
     assertThat(laptop.getView().getSkippedPredecessors())
         .containsExactly(new SkippedPredecessor(9, new Hash(1, 2)));
     assertThat(laptop.site.getDepotAddresses())

@@ -1,5 +1,6 @@
 package io.syncline.sync.control;
 
+import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,7 +37,9 @@ class PublicationTest extends ControlFleetTestBase {
     ControlNode depot = addVoters(1).get(0);
     fleet.openNode(root.resolve("hq"), fleet.clock).publishMigration(ControlFleet.CREATE_JOB);
     assertThat(depot.getView().getSchemaVersion()).isOne();
-    ControlFleet.waitUntil(() -> headquarters.getService().getView().getSchemaVersion() == 1);
+    waitUntil(
+        "the server has version 1",
+        () -> headquarters.getService().getView().getSchemaVersion() == 1);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.Clock;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.EnrolmentRequest;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
@@ -11,7 +12,6 @@ import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.transport.NettyRuntime;

@@ -1,12 +1,11 @@
 package io.syncline.sync.device;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.syncline.core.Clock;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.EnrolmentRequest;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.join.JoinOptions;
@@ -15,7 +14,6 @@ import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
@@ -25,15 +23,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /** Sites in one process, connected by TLS over the loopback interface. */
 public final class LoopbackFleet implements AutoCloseable {
   public static final String SCHEMA = "CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL, state)";
   private static final Address ANY_PORT = new Address("127.0.0.1", 0);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final NettyRuntime runtime = new NettyRuntime(2);
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -102,14 +96,6 @@ public final class LoopbackFleet implements AutoCloseable {
   public <T extends AutoCloseable> T track(T resource) {
     resources.push(resource);
     return resource;
-  }
-
-  public static void waitUntil(String description, BooleanSupplier condition) {
-    long startNanos = System.nanoTime();
-    while (!condition.getAsBoolean()) {
-      assertThat(System.nanoTime() - startNanos).as(description).isLessThan(TIMEOUT_NANOS);
-      LockSupport.parkNanos(200_000);
-    }
   }
 
   @Override

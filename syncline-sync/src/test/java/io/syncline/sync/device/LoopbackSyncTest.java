@@ -1,5 +1,6 @@
 package io.syncline.sync.device;
 
+import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,8 +69,7 @@ class LoopbackSyncTest {
     for (int jobCount = 1; jobCount <= 20; jobCount++) {
       insertJobs(writer, 1);
       int expectedCount = jobCount;
-      LoopbackFleet.waitUntil(
-          "the edit arrives", () -> reader.queryLong(COUNT_JOBS) == expectedCount);
+      waitUntil("the edit arrives", () -> reader.queryLong(COUNT_JOBS) == expectedCount);
     }
 
     assertThat(reader.queryLong(COUNT_JOBS)).isEqualTo(20);
@@ -126,7 +126,7 @@ class LoopbackSyncTest {
     }
 
     assertThat(deviceDatabase.queryLong(COUNT_JOBS)).isEqualTo(10_000);
-    LoopbackFleet.waitUntil(
+    waitUntil(
         "the digests are equal",
         () ->
             Futures.awaitResult(watcher.compareDigest(depots)).verdict()

@@ -1,17 +1,17 @@
 package io.syncline.sync.format;
 
-import static io.syncline.sync.device.LoopbackFleet.waitUntil;
+import static io.syncline.sync.Polling.waitUntil;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.EnrolmentRequest;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Headquarters;

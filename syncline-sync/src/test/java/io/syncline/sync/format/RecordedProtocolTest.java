@@ -1,6 +1,6 @@
 package io.syncline.sync.format;
 
-import static io.syncline.sync.device.LoopbackFleet.waitUntil;
+import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;

@@ -1,6 +1,6 @@
 package io.syncline.sync.format;
 
-import static io.syncline.sync.device.LoopbackFleet.waitUntil;
+import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
@@ -10,10 +10,10 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.io.IOException;

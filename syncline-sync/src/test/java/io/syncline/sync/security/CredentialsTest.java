@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.runtime.Address;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,15 +1,15 @@
 package io.syncline.sync.site;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.syncline.sync.Polling.waitUntil;
 
 import io.syncline.core.Clock;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.EnrolmentRequest;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.transport.NettyRuntime;
 import java.nio.file.Path;
@@ -17,8 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /** A fleet of {@link ControlNode}s on loopback sockets. */
 public final class ControlFleet implements AutoCloseable {
@@ -40,14 +38,6 @@ public final class ControlFleet implements AutoCloseable {
 
   public static <T> T awaitResult(CompletableFuture<T> future) {
     return Futures.awaitResult(future.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS));
-  }
-
-  public static void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
-    while (!condition.getAsBoolean()) {
-      assertThat(System.nanoTime() - deadlineNanos).as("timeout").isNegative();
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-    }
   }
 
   public Environment createEnvironment(Clock nodeClock) {
@@ -87,7 +77,8 @@ public final class ControlFleet implements AutoCloseable {
     CredentialsFile credentials = enrollSite(name, Role.DEPOT, headquarters.getAddress());
     ControlNode depot = joinSite(credentials, JoinOptions.DEFAULT).startServing();
     depot.exchangeWith(headquarters);
-    waitUntil(() -> depot.getView().getVoterIds().contains(depot.getSiteId()));
+    waitUntil(
+        "the depot is a voter", () -> depot.getView().getVoterIds().contains(depot.getSiteId()));
     return depot;
   }
 

@@ -1,5 +1,7 @@
 package io.syncline.sync.site;
 
+import static io.syncline.sync.Polling.waitUntil;
+
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationPlanner;
@@ -66,7 +68,8 @@ public final class ControlNode {
           service.serveSnapshots(
               new SnapshotServer(environment, site.getSnapshotDirectory(), this::writeSnapshot));
         });
-    ControlFleet.waitUntil(
+    waitUntil(
+        "the address is announced",
         () -> service.getView().getDepots().stream().anyMatch(d -> address.equals(d.address())));
     return this;
   }
@@ -74,14 +77,15 @@ public final class ControlNode {
   public void stopServing() {
     runOnLoop(service::close);
     service = new ControlService(environment, site.getControlStore(), 50);
-    ControlFleet.waitUntil(this::isPortFree);
+    waitUntil("the port is free", this::isPortFree);
   }
 
   /** Exchanges records in both directions and returns the open connection. */
   public Connection connectTo(ControlNode depot) {
     Connection connection = runOperation(() -> service.openSession(depot.address));
     int siteCount = site.getControlStore().listSites().size();
-    ControlFleet.waitUntil(
+    waitUntil(
+        "the depot has the records",
         () ->
             depot.site.getControlStore().listSites().size() >= siteCount
                 && depot.getView().getDepots().containsAll(getView().getDepots())

@@ -1,5 +1,6 @@
 package io.syncline.sync.snapshot;
 
+import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,7 +83,8 @@ class SnapshotTransferTest extends ControlFleetTestBase {
     downloadAndCountBytes();
     assertThat(buildCount).hasValue(2);
     headquarters.runOnLoop(server::invalidateSnapshot);
-    ControlFleet.waitUntil(() -> root.resolve("served").toFile().list().length == 0);
+    waitUntil(
+        "the served file is deleted", () -> root.resolve("served").toFile().list().length == 0);
   }
 
   @Test

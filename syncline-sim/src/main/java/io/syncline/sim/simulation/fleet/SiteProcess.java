@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.SynclineException;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
@@ -9,7 +10,6 @@ import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
-import io.syncline.sync.security.CredentialsFile;
 import io.syncline.sync.site.Site;
 import java.nio.file.Files;
 import java.nio.file.Path;

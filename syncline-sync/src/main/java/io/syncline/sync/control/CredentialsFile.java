@@ -1,4 +1,4 @@
-package io.syncline.sync.security;
+package io.syncline.sync.control;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -8,7 +8,12 @@ import io.syncline.core.SynclineException;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.Credentials;
 import io.syncline.sync.security.SecurityProto.StoredCredentials;
+import io.syncline.sync.security.Signer;
+import io.syncline.sync.security.SiteCertificate;
+import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.security.VerifyingKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
