@@ -23,6 +23,7 @@ import io.syncline.storage.merge.Checkpointer;
 import io.syncline.storage.merge.MergeBudget;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
+import io.syncline.storage.merge.SealPreparer;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
@@ -51,6 +52,7 @@ public final class Replica implements AutoCloseable {
   private final AppliedBatches appliedBatches;
   private final HeldBatches heldBatches;
   private final Checkpointer checkpointer;
+  private final SealPreparer sealPreparer;
   private @Nullable Merger merger;
   private boolean isServer;
 
@@ -60,6 +62,7 @@ public final class Replica implements AutoCloseable {
     siteId = (int) new Metadata(database).getLong(SITE_ID);
     schema = new ReplicaSchema(database, siteId, clock);
     outbox = new Outbox(database, siteId, clock);
+    sealPreparer = new SealPreparer(database, outbox, schema, siteId, clock);
     sealedBatches = new SealedBatches(database);
     appliedBatches = new AppliedBatches(database);
     heldBatches = new HeldBatches(database);
@@ -166,6 +169,14 @@ public final class Replica implements AutoCloseable {
     return appliedBatches.getVector();
   }
 
+  /**
+   * Starts encoding a large outbox on another thread, so that the next seal has little left to do.
+   * It fixes no timestamp and may precede the clock check. Call it outside a transaction.
+   */
+  public void prepareSeal() {
+    sealPreparer.startEncoding();
+  }
+
   /** Seals without a clock check of its own. See {@link #seal(Runnable)}. */
   public List<BatchHeader> seal() {
     return seal(() -> {});
@@ -178,7 +189,7 @@ public final class Replica implements AutoCloseable {
    * @param clockCheck runs after the outbox was read and before the commit; throws to cancel
    */
   public List<BatchHeader> seal(Runnable clockCheck) {
-    return outbox.isEmpty() ? List.of() : getMerger().sealEdits(clockCheck);
+    return outbox.isEmpty() ? List.of() : getMerger().sealEdits(sealPreparer, clockCheck);
   }
 
   /** Returns how much to pass to {@link #merge}, and how long to pause after it or a replay. */
@@ -305,6 +316,7 @@ public final class Replica implements AutoCloseable {
 
   @Override
   public void close() {
+    sealPreparer.close();
     if (merger != null) {
       merger.close();
     }

@@ -9,7 +9,6 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.Statement;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** Stores the bodies of sealed and held batches in parts, so that none has to fit in memory. */
 final class BodyStore {
@@ -28,20 +27,16 @@ final class BodyStore {
           bytes BLOB NOT NULL, PRIMARY KEY(body_id, start))""");
   }
 
-  /** Starts a body. Its id stays unique only until the caller's transaction writes another. */
-  Writer createWriter() {
-    Metadata metadata = new Metadata(database);
-    metadata.addToCounter("last_body_id", 1);
-    return new Writer(metadata.getLong("last_body_id"));
-  }
-
   /** Copies {@code body} and returns its id. */
   long copyBody(ByteSource body) {
-    Writer writer = createWriter();
-    for (long offset = 0; offset < body.getSize(); offset += PART_BYTES) {
-      writer.appendBytes(body.read(offset, (int) Math.min(PART_BYTES, body.getSize() - offset)));
+    Metadata metadata = new Metadata(database);
+    metadata.addToCounter("last_body_id", 1);
+    long bodyId = metadata.getLong("last_body_id");
+    for (long start = 0; start < body.getSize(); start += PART_BYTES) {
+      byte[] part = body.read(start, (int) Math.min(PART_BYTES, body.getSize() - start));
+      database.execute("INSERT INTO _syncline_body VALUES (?, ?, ?)", bodyId, start, part);
     }
-    return writer.bodyId;
+    return bodyId;
   }
 
   /** Maps the result columns header, hash, body_id and body_size, starting at index 0. */
@@ -78,31 +73,5 @@ final class BodyStore {
               .formatted(database.getFile(), bodyId));
     }
     return result.array();
-  }
-
-  /** Appends to one body. */
-  final class Writer {
-    private final long bodyId;
-    private long size;
-
-    private Writer(long bodyId) {
-      this.bodyId = bodyId;
-    }
-
-    long getBodyId() {
-      return bodyId;
-    }
-
-    void appendBytes(byte[] bytes) {
-      for (int start = 0; start < bytes.length; start += PART_BYTES) {
-        byte[] part = Arrays.copyOfRange(bytes, start, Math.min(bytes.length, start + PART_BYTES));
-        database.execute("INSERT INTO _syncline_body VALUES (?, ?, ?)", bodyId, size, part);
-        size += part.length;
-      }
-    }
-
-    ByteSource openBody() {
-      return BodyStore.this.openBody(bodyId, size);
-    }
   }
 }

@@ -1,10 +1,8 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
-import io.syncline.core.batch.BatchBuilder;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
-import io.syncline.core.schema.Catalog;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
@@ -119,9 +117,20 @@ public final class SealedBatches {
     setChainHead(ChainHead.EMPTY);
   }
 
-  /** Starts the next batch, inside the caller's transaction. */
-  public Draft createDraft(Catalog catalog, int schemaVersion) {
-    return new Draft(catalog, schemaVersion);
+  /** Appends {@code batch}, which follows the chain head, inside the caller's transaction. */
+  public void appendBatch(Batch batch, long nowMillis) {
+    database.execute(
+        """
+        INSERT INTO _syncline_sealed(sequence, hash, header, body_id, body_size, edit_count, sealed_at)
+        VALUES (?, ?, ?, ?, ?, ?, ?)""",
+        batch.header().sequence(),
+        batch.hash(),
+        batch.header().encode(),
+        bodies.copyBody(batch.body()),
+        batch.body().getSize(),
+        batch.header().editCount(),
+        nowMillis);
+    setChainHead(batch.toChainHead());
   }
 
   private void deleteBatches(String fromClause, Object... parameters) {
@@ -163,37 +172,5 @@ public final class SealedBatches {
     metadata.setValue("head_sequence", head.sequence());
     metadata.setValue("head_hash", head.hash());
     metadata.setValue("head_clock", head.maxClock());
-  }
-
-  /** A batch that is being written. */
-  public final class Draft {
-    private final BodyStore.Writer body = bodies.createWriter();
-    private final BatchBuilder builder;
-
-    private Draft(Catalog catalog, int schemaVersion) {
-      builder = new BatchBuilder(catalog, schemaVersion, body::appendBytes);
-    }
-
-    public BatchBuilder getBuilder() {
-      return builder;
-    }
-
-    /** Appends the batch to the site's chain. */
-    public Batch storeBatch(int siteId, long schemaHash, long nowMillis) {
-      Batch batch = builder.buildBatch(siteId, getChainHead(), schemaHash, body::openBody);
-      database.execute(
-          """
-          INSERT INTO _syncline_sealed(sequence, hash, header, body_id, body_size, edit_count, sealed_at)
-          VALUES (?, ?, ?, ?, ?, ?, ?)""",
-          batch.header().sequence(),
-          batch.hash(),
-          batch.header().encode(),
-          body.getBodyId(),
-          batch.body().getSize(),
-          batch.header().editCount(),
-          nowMillis);
-      setChainHead(batch.toChainHead());
-      return batch;
-    }
   }
 }

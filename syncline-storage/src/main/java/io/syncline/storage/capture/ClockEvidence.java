@@ -9,9 +9,7 @@ import io.syncline.core.clock.ClockEvent.Kind;
 import io.syncline.core.clock.ClockHistory;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.storage.sqlite.Database;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -112,20 +110,9 @@ final class ClockEvidence {
   }
 
   /** Applies the stored events and the present time to the outbox. Needs a read snapshot. */
-  List<ClockCorrection> computeCorrections() {
-    ClockHistory history = new ClockHistory();
-    Deque<ClockEvent> events = new ArrayDeque<>(readEvents());
-    database.forEachRow(
-        SELECT_TIMES_SQL,
-        row -> {
-          long sequence = row.getLong(0);
-          while (!events.isEmpty() && events.getFirst().sequence() < sequence) {
-            history.addEvent(events.removeFirst());
-          }
-          history.addEditTime(sequence, row.getLong(1));
-        },
-        0);
-    events.forEach(history::addEvent);
+  List<ClockCorrection> computeCorrections(EditTimes editTimes) {
+    editTimes.readNewTimes(database);
+    ClockHistory history = editTimes.createHistory(readEvents());
     history.addEvent(new ClockEvent(getLastSequence(), Kind.READING, clock.getEpochMillis(), 0));
     return history.computeCorrections();
   }

@@ -1,6 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -33,6 +34,11 @@ final class CommitPoints {
       this.points = points;
     }
 
+    /** Returns a cursor at the first point. */
+    Cursor createCopy() {
+      return new Cursor(points);
+    }
+
     /** Returns the last point before the record at {@code sequence}. */
     Point findPrecedingPoint(long sequence) {
       while (index + 1 < points.size() && points.get(index + 1).sequence < sequence) {
@@ -58,12 +64,20 @@ final class CommitPoints {
         INSERT INTO _syncline_commit_point VALUES(0, 0, 0)""");
   }
 
-  Cursor openCursor() {
-    return new Cursor(
-        database.queryList(
-            "SELECT sequence, max(clock) OVER (ORDER BY sequence), schema_version"
-                + " FROM _syncline_commit_point ORDER BY sequence",
-            row -> new Point(row.getLong(0), row.getLong(1), row.getInt(2))));
+  /** Opens a cursor for the records after {@code afterSequence}. */
+  Cursor openCursor(long afterSequence) {
+    List<Point> points = new ArrayList<>();
+    database.forEachRow(
+        """
+        SELECT sequence, clock, schema_version FROM _syncline_commit_point WHERE sequence >= coalesce(
+          (SELECT max(sequence) FROM _syncline_commit_point WHERE sequence <= ?), 0) ORDER BY sequence""",
+        row -> {
+          long previousClock = points.isEmpty() ? 0 : points.get(points.size() - 1).clock();
+          points.add(
+              new Point(row.getLong(0), Math.max(previousClock, row.getLong(1)), row.getInt(2)));
+        },
+        afterSequence);
+    return new Cursor(points);
   }
 
   void recordClock(long sequence, long clock) {

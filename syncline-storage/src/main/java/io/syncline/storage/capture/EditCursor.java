@@ -19,14 +19,17 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
   private final WriteReader reader;
   private final CommitPoints.Cursor commitPoints;
   private final EditStamper stamper;
+  private final ReadPosition position;
   private final int siteId;
   private @Nullable CapturedWrite nextWrite;
 
   EditCursor(
-      WriteReader reader, CommitPoints.Cursor commitPoints, EditStamper stamper, int siteId) {
+      WriteReader reader, CommitPoints.Cursor commitPoints, ReadPosition position, int siteId) {
     this.reader = reader;
     this.commitPoints = commitPoints;
-    this.stamper = stamper;
+    this.position = position;
+    stamper = new EditStamper(position.corrections);
+    stamper.observeClock(position.clock);
     this.siteId = siteId;
     nextWrite = readEditWrite(reader);
   }
@@ -43,6 +46,12 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
     return nextWrite != null;
   }
 
+  /** Returns whether there is a next edit and it was made at {@code schemaVersion}. */
+  public boolean hasNextInVersion(int schemaVersion) {
+    return nextWrite != null
+        && commitPoints.findPrecedingPoint(nextWrite.sequence()).schemaVersion() == schemaVersion;
+  }
+
   @Override
   public UnsealedEdit next() {
     CapturedWrite write = nextWrite;
@@ -53,6 +62,8 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
     stamper.observeClock(point.clock());
     Timestamp timestamp =
         new Timestamp(stamper.stampEdit(write.sequence(), write.wallMillis()), siteId);
+    position.sequence = write.sequence();
+    position.clock = timestamp.clock();
     nextWrite = readEditWrite(reader);
     boolean isCommitPoint =
         nextWrite == null

@@ -3,13 +3,13 @@ package io.syncline.storage.capture;
 import io.syncline.core.Clock;
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.ClockEvent;
-import io.syncline.core.clock.EditStamper;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local edits that are not sealed yet. Triggers store values and raw wall times; timestamps are
@@ -29,7 +29,7 @@ public final class Outbox {
   private final ClockEvidence clockEvidence;
   private final RestampLog restampLog;
 
-  /** The corrections behind the latest {@link #readEdits}, which a seal then makes final. */
+  /** The corrections of the latest read or revalidation, which a seal then makes final. */
   private List<ClockCorrection> corrections = List.of();
 
   public Outbox(Database database, int siteId, Clock clock) {
@@ -62,6 +62,11 @@ public final class Outbox {
   /** Returns whether there is neither an edit nor a write for {@link #reconcile} to examine. */
   public boolean isEmpty() {
     return database.callInSnapshot(() -> getRemovedSequence() == getLastSequence());
+  }
+
+  /** Returns the number of records after {@code sequence}; an edit has two or more. O(1). */
+  public long countRecordsAfter(long sequence) {
+    return getLastSequence() - Math.max(sequence, getRemovedSequence());
   }
 
   /** Returns the number of unsealed row-level edits. A key change counts as two. */
@@ -102,7 +107,7 @@ public final class Outbox {
           reconciledSequence); // A repair belongs to one of those transactions.
     }
     markReconciled();
-    try (EditCursor edits = openCursor(0, catalog, List.of())) {
+    try (EditCursor edits = openCursor(createPosition(null), Long.MAX_VALUE, catalog)) {
       if (edits.hasNext()) {
         return appendedCount;
       }
@@ -114,20 +119,59 @@ public final class Outbox {
   /**
    * Returns the edits after {@code afterSequence}. Use it inside a transaction or a snapshot. The
    * last edit, and the last one of each schema version, are commit points. The cost is that of the
-   * whole outbox unless nothing follows {@code afterSequence}.
+   * whole outbox.
    */
   public EditCursor readEdits(long afterSequence, Catalog catalog) {
-    if (afterSequence >= getLastSequence()) {
-      return openCursor(afterSequence, catalog, List.of());
-    }
-    corrections = clockEvidence.computeCorrections();
-    EditCursor edits = openCursor(0, catalog, corrections);
+    EditCursor edits = readEdits(createPosition(null), Long.MAX_VALUE, catalog);
     edits.skipThrough(afterSequence);
     return edits;
   }
 
   /**
-   * Removes sealed edits, in the transaction that read and sealed them.
+   * Returns the edits between {@code position}, which the cursor advances, and {@code maxSequence}.
+   *
+   * @param position created or revalidated in the current transaction or snapshot
+   * @param maxSequence a sequence that lies between transactions
+   */
+  public EditCursor readEdits(ReadPosition position, long maxSequence, Catalog catalog) {
+    if (position.corrections.isEmpty()) {
+      position.corrections = clockEvidence.computeCorrections(position.editTimes);
+    }
+    corrections = position.corrections;
+    return openCursor(position, maxSequence, catalog);
+  }
+
+  /**
+   * Returns the position before the oldest edit.
+   *
+   * @param previous a position last used in a committed transaction, whose wall times the new one
+   *     takes over instead of reading them again; or null
+   */
+  public ReadPosition createPosition(@Nullable ReadPosition previous) {
+    long firstSequence = getFirstSequence();
+    EditTimes editTimes = previous != null ? previous.editTimes : new EditTimes();
+    editTimes.removeBefore(firstSequence);
+    return new ReadPosition(firstSequence, editTimes);
+  }
+
+  /**
+   * Returns whether the edits before {@code position} are all still unsealed, with the timestamps
+   * under which they were read. It reads only the records that were written since.
+   */
+  public boolean revalidatePosition(ReadPosition position) {
+    if (position.firstSequence != getFirstSequence()) {
+      return false;
+    }
+    corrections = clockEvidence.computeCorrections(position.editTimes);
+    if (!position.hasSameTimestamps(corrections)) {
+      return false;
+    }
+    position.corrections = corrections;
+    return true;
+  }
+
+  /**
+   * Removes sealed edits, in the transaction that read or revalidated them.
    *
    * @param sequence a commit point
    * @param lastClock the clock value of the last sealed edit
@@ -215,13 +259,17 @@ public final class Outbox {
     return restampLog.listEntries();
   }
 
-  private EditCursor openCursor(
-      long afterSequence, Catalog catalog, List<ClockCorrection> clockCorrections) {
+  private EditCursor openCursor(ReadPosition position, long maxSequence, Catalog catalog) {
+    CommitPoints.Cursor points = commitPoints.openCursor(position.sequence);
     return new EditCursor(
-        new WriteReader(database, catalog, afterSequence),
-        commitPoints.openCursor(),
-        new EditStamper(clockCorrections),
+        new WriteReader(database, catalog, position.sequence, maxSequence, points.createCopy()),
+        points,
+        position,
         siteId);
+  }
+
+  private long getFirstSequence() {
+    return database.queryLong("SELECT " + OutboxSql.FIRST_SEQUENCE);
   }
 
   /** Returns the sequence that precedes the first record. */

@@ -21,29 +21,34 @@ final class OutboxSql {
   /** An expression for the last sequence that the stored edit count covers, or 0. */
   static final String COUNTED_SEQUENCE = selectCheckpointValue("outbox_counted_sequence");
 
-  /**
-   * Adds the records after the {@link EditCountCheckpoint} to its count. An update that ends
-   * directly after its start changed no column, and is not an edit.
-   */
+  /** Adds the records after the {@link EditCountCheckpoint} to its count. */
   static final String COUNT_EDITS =
-      """
-      SELECT %6$s + count(*) FROM %1$s AS record
-      WHERE sequence > %7$s AND %2$s >= %3$d AND (%2$s <> %4$d OR (
-        SELECT %2$s FROM %1$s WHERE sequence < record.sequence AND operation <> 0
-        ORDER BY sequence DESC LIMIT 1) <> %5$d)"""
-          .formatted(
-              TABLE,
-              KIND_SQL,
-              RecordKind.INSERT_END.code,
-              RecordKind.UPDATE_END.code,
-              RecordKind.UPDATE_START.code,
-              selectCheckpointValue("outbox_edit_count"),
-              COUNTED_SEQUENCE);
+      createCountQuery(selectCheckpointValue("outbox_edit_count"), COUNTED_SEQUENCE);
+
+  /** Counts the edits after the first parameter, up to the second. */
+  static final String COUNT_EDITS_IN_RANGE = createCountQuery("0", "? AND sequence <= ?");
 
   /** The wall time of a start record. */
   static final String WALL_MILLIS = JulianDay.toEpochMillisSql("v0");
 
   private OutboxSql() {}
+
+  /** An update that ends directly after its start changed no column, and is not an edit. */
+  private static String createCountQuery(String initialCount, String afterSequence) {
+    return """
+        SELECT %6$s + count(*) FROM %1$s AS record
+        WHERE sequence > %7$s AND %2$s >= %3$d AND (%2$s <> %4$d OR (
+          SELECT %2$s FROM %1$s WHERE sequence < record.sequence AND operation <> 0
+          ORDER BY sequence DESC LIMIT 1) <> %5$d)"""
+        .formatted(
+            TABLE,
+            KIND_SQL,
+            RecordKind.INSERT_END.code,
+            RecordKind.UPDATE_END.code,
+            RecordKind.UPDATE_START.code,
+            initialCount,
+            afterSequence);
+  }
 
   private static String selectCheckpointValue(String name) {
     return """

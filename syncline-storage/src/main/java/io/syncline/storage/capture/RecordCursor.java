@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordCursor implements AutoCloseable {
   private static final int SCANNED_SLOT_COUNT = 2;
   private static final String SCAN_SQL =
-      "SELECT %s, operation FROM %s WHERE sequence > ? ORDER BY sequence"
+      "SELECT %s, operation FROM %s WHERE sequence > ? AND sequence <= ? ORDER BY sequence"
           .formatted(OutboxSql.listSlots(SCANNED_SLOT_COUNT), OutboxSql.TABLE);
   private static final String WIDE_ROW_SQL =
       "SELECT %s FROM %s WHERE sequence = ?"
@@ -27,10 +27,10 @@ final class RecordCursor implements AutoCloseable {
   /** Sequences are consecutive, so they are counted and not read. */
   private long sequence;
 
-  RecordCursor(Database database, long afterSequence) {
+  RecordCursor(Database database, long afterSequence, long maxSequence) {
     scan = database.prepare(SCAN_SQL);
     wideRow = database.prepare(WIDE_ROW_SQL);
-    scan.bindAll(afterSequence);
+    scan.bindAll(afterSequence, maxSequence);
     advanceRow(); // Starts the read snapshot that the next query shares.
     sequence =
         database.queryLong(

@@ -33,7 +33,7 @@ final class RestampLog {
       if (correction.errorMillis() >= ClockSample.MIN_STEP_MILLIS) {
         long rangeEditCount =
             database.queryLong(
-                OutboxSql.COUNT_EDITS + " AND sequence > ? AND sequence <= ?",
+                OutboxSql.COUNT_EDITS_IN_RANGE,
                 afterSequence,
                 Math.min(sealedSequence, correction.lastSequence()));
         editCount += rangeEditCount;

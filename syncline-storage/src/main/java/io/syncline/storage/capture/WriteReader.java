@@ -30,10 +30,25 @@ final class WriteReader implements AutoCloseable {
   private List<Value> lastKeyValues = List.of();
   private RowKey lastKey = RowKey.MINIMUM;
 
+  /** Reads to the end of the outbox. */
   WriteReader(Database database, Catalog catalog, long afterSequence) {
+    this(
+        database,
+        catalog,
+        afterSequence,
+        Long.MAX_VALUE,
+        new CommitPoints(database).openCursor(afterSequence));
+  }
+
+  WriteReader(
+      Database database,
+      Catalog catalog,
+      long afterSequence,
+      long maxSequence,
+      CommitPoints.Cursor commitPoints) {
     this.catalog = catalog;
-    commitPoints = new CommitPoints(database).openCursor();
-    records = new RecordCursor(database, afterSequence);
+    this.commitPoints = commitPoints;
+    records = new RecordCursor(database, afterSequence, maxSequence);
   }
 
   /** Returns the next start or end, or null after the last. */

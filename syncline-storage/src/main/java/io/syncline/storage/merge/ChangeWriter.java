@@ -20,7 +20,7 @@ final class ChangeWriter implements AutoCloseable {
   private final Catalog catalog;
   private final RowClocks rowClocks;
   private final List<Runnable> droppedValueWrites = new ArrayList<>();
-  private @Nullable UnsealedRows unsealedRows;
+  private boolean areUnsealedRowsCurrent;
   private @Nullable TableMerger merger;
   private long pendingDroppedBytes;
 
@@ -117,10 +117,11 @@ final class ChangeWriter implements AutoCloseable {
   }
 
   private UnsealedRows getUnsealedRows() {
-    if (unsealedRows == null) {
-      unsealedRows = new UnsealedRows(stores.database, stores.outbox, catalog);
+    if (!areUnsealedRowsCurrent) {
+      stores.unsealedRows.updateIndex(catalog);
+      areUnsealedRowsCurrent = true;
     }
-    return unsealedRows;
+    return stores.unsealedRows;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -20,6 +21,7 @@ final class MergeStores {
   final Clock clock;
   final ReplicaSchema schema;
   final Outbox outbox;
+  final UnsealedRows unsealedRows;
   final AppliedBatches applied;
   final HeldBatches held;
   final DroppedValues dropped;
@@ -32,6 +34,7 @@ final class MergeStores {
     database = connection.getDatabase();
     schema = new ReplicaSchema(database, siteId, clock);
     outbox = new Outbox(database, siteId, clock);
+    unsealedRows = new UnsealedRows(database, outbox);
     applied = new AppliedBatches(database);
     held = new HeldBatches(database);
     dropped = new DroppedValues(database);
@@ -48,6 +51,10 @@ final class MergeStores {
    */
   void advanceClock(long clock) {
     outbox.recordReceivedClock(clock);
+    raiseMaxClock(clock);
+  }
+
+  void raiseMaxClock(long clock) {
     if (clock > metadata.getLong(MAX_CLOCK)) {
       metadata.setValue(MAX_CLOCK, clock);
     }

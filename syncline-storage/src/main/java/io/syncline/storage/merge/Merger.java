@@ -58,9 +58,9 @@ public final class Merger implements AutoCloseable {
     return getBudget(false);
   }
 
-  public List<BatchHeader> sealEdits(Runnable clockCheck) {
+  public List<BatchHeader> sealEdits(SealPreparer preparer, Runnable clockCheck) {
     pacer.recordLocalEdit(stores.outbox.getLastEditMillis());
-    return new Sealer(stores).sealEdits(clockCheck);
+    return new Sealer(stores, clockCheck).sealEdits(preparer);
   }
 
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
@@ -178,6 +178,9 @@ public final class Merger implements AutoCloseable {
     long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
     boolean canYield =
         batches.size() > 1 && editCount > 2 * pacer.getContendedBudget().maxEditCount();
+    if (editCount > 0 && !stores.outbox.isEmpty()) {
+      stores.unsealedRows.updateIndex(stores.schema.getCatalog()); // Before the write lock.
+    }
     long[] startNanos = new long[1];
     MergeResult result =
         runTransaction(

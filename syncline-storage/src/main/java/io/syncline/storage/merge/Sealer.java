@@ -5,10 +5,9 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.batch.SealedBatches.Draft;
-import io.syncline.storage.capture.UnsealedEdit;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,98 +15,87 @@ import org.slf4j.LoggerFactory;
 final class Sealer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sealer.class);
 
-  /** A batch ends at the first commit point at or after this many edits. */
-  private static final long TARGET_BATCH_EDIT_COUNT = 20_000;
-
-  /** A transaction ends with the first batch at or after this many edits. */
-  private static final long TARGET_TRANSACTION_EDIT_COUNT = 100_000;
-
   private final MergeStores stores;
   private final SealedBatches sealedBatches;
-  private final List<BatchHeader> headers = new ArrayList<>();
+  private final Runnable clockCheck;
 
-  Sealer(MergeStores stores) {
+  Sealer(MergeStores stores, Runnable clockCheck) {
     this.stores = stores;
     this.sealedBatches = new SealedBatches(stores.database);
+    this.clockCheck = clockCheck;
   }
 
-  List<BatchHeader> sealEdits(Runnable clockCheck) {
-    boolean hasEdits = true;
-    while (hasEdits) {
-      hasEdits = stores.connection.callInTransaction(true, () -> sealOldestEdits(clockCheck));
-    }
+  /** Seals at least the edits that were committed before the call. */
+  List<BatchHeader> sealEdits(SealPreparer preparer) {
+    long targetSequence = stores.outbox.getLastSequence();
+    List<BatchHeader> headers = new ArrayList<>();
+    EncodedEdits sealed = null;
+    do {
+      try (EncodedEdits prepared =
+          preparer.takeEncodedEdits(sealed != null ? sealed.getPosition() : null)) {
+        sealed = commitOldestEdits(prepared);
+      }
+      sealed.getBatches().forEach(batch -> headers.add(batch.header()));
+    } while (sealed.getLastSequence() < targetSequence);
     return headers;
   }
 
-  /** Returns whether edits remain. */
-  private boolean sealOldestEdits(Runnable clockCheck) {
-    Catalog catalog = stores.schema.getCatalog();
-    stores.outbox.reconcile(catalog);
-    List<Batch> batches = new ArrayList<>();
-    long editCount = 0;
-    long lastSequence = 0;
-    boolean hasEdits;
-    try (var cursor = stores.outbox.readEdits(0, catalog)) {
-      Draft draft = null;
-      while ((hasEdits = cursor.hasNext())
-          && (draft != null || editCount < TARGET_TRANSACTION_EDIT_COUNT)) {
-        UnsealedEdit edit = cursor.next();
-        if (draft != null && draft.getBuilder().getSchemaVersion() != edit.schemaVersion()) {
-          batches.add(storeBatch(draft));
-          draft = null;
-        }
-        draft = draft != null ? draft : sealedBatches.createDraft(catalog, edit.schemaVersion());
-        draft.getBuilder().addEdit(edit.tableId(), edit.change());
-        editCount++;
-        lastSequence = edit.sequence();
-        if (edit.isCommitPoint()
-            && (draft.getBuilder().getEditCount() >= TARGET_BATCH_EDIT_COUNT
-                || !cursor.hasNext())) {
-          batches.add(storeBatch(draft));
-          draft = null;
-        }
-      }
-      if (draft != null) {
-        batches.add(storeBatch(draft));
-      }
-    }
-    clockCheck.run();
-    long lastClock = sealedBatches.getChainHead().maxClock();
-    stores.outbox.removeThrough(
-        hasEdits ? lastSequence : stores.outbox.getLastSequence(), lastClock);
-    if (lastClock > stores.metadata.getLong(MergeStores.MAX_CLOCK)) {
-      stores.metadata.setValue(MergeStores.MAX_CLOCK, lastClock);
-    }
-    mergeOwnBatches(batches, catalog);
-    return hasEdits;
-  }
-
-  private Batch storeBatch(Draft draft) {
-    return draft.storeBatch(
-        stores.siteId,
-        stores.schema.getSchemaHash(draft.getBuilder().getSchemaVersion()),
-        stores.clock.getEpochMillis());
-  }
-
-  private void mergeOwnBatches(List<Batch> batches, Catalog catalog) {
-    try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
-      BatchFolder.foldBatches(batches, catalog, writer::writeSealedRows);
-      writer.flush();
-    }
-    for (Batch batch : batches) {
-      stores.applied.recordApplied(batch);
-      stores.held.releaseBatch(
-          stores.siteId, batch.hash()); // A clone may have sealed the same one.
-      headers.add(batch.header());
-    }
-    try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
-      stores.database.runInTransaction(writer::prepareMerge);
+  /** A {@code local_*} trigger or schema drift can fail the refresh, and roll the seal back. */
+  private EncodedEdits commitOldestEdits(@Nullable EncodedEdits prepared) {
+    try {
+      return stores.connection.callInTransaction(true, () -> sealAndRefreshRows(prepared));
     } catch (SynclineException e) {
       if (!Merger.isCausedByBatch(e)) {
         throw e;
       }
       // The edits must leave the site regardless. Every merge refreshes these rows first.
-      LOGGER.warn("sealed edits without refreshing their rows: {}", e.getMessage());
+      LOGGER.warn("sealing edits without refreshing their rows: {}", e.getMessage());
+      return stores.connection.callInTransaction(true, () -> sealOldestEdits(null));
+    }
+  }
+
+  private EncodedEdits sealAndRefreshRows(@Nullable EncodedEdits prepared) {
+    EncodedEdits sealed = sealOldestEdits(prepared);
+    if (stores.database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_shadowed)") != 0) {
+      try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
+        writer.prepareMerge();
+      }
+    }
+    return sealed;
+  }
+
+  /** Stores {@code prepared} if nothing has invalidated it, and otherwise encodes the edits now. */
+  private EncodedEdits sealOldestEdits(@Nullable EncodedEdits prepared) {
+    Catalog catalog = stores.schema.getCatalog();
+    stores.outbox.reconcile(catalog);
+    if (prepared != null
+        && prepared.getPredecessor().equals(sealedBatches.getChainHead())
+        && stores.outbox.revalidatePosition(prepared.getPosition())) {
+      storeBatches(prepared, catalog);
+      return prepared;
+    }
+    EncodedEdits.Source source =
+        new EncodedEdits.Source(stores.database, stores.outbox, stores.schema, stores.siteId);
+    try (EncodedEdits encoded = new EncodedEdits(source, null)) {
+      encoded.encodeEdits(source, stores.outbox.getLastSequence(), () -> false);
+      storeBatches(encoded, catalog);
+      return encoded;
+    }
+  }
+
+  /** Removes the edits first, so that the batches and the row clocks reuse their pages. */
+  private void storeBatches(EncodedEdits encoded, Catalog catalog) {
+    clockCheck.run();
+    stores.outbox.removeThrough(encoded.getLastSequence(), encoded.getLastClock());
+    stores.raiseMaxClock(encoded.getLastClock());
+    try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+      BatchFolder.foldBatches(encoded.getBatches(), catalog, writer::writeSealedRows);
+      writer.flush();
+    }
+    for (Batch batch : encoded.getBatches()) {
+      sealedBatches.appendBatch(batch, stores.clock.getEpochMillis());
+      stores.applied.recordApplied(batch);
+      stores.held.releaseBatch(stores.siteId, batch.hash()); // A clone may have sealed it too.
     }
   }
 }

@@ -6,7 +6,9 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.capture.EditCursor;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.ReadPosition;
 import io.syncline.storage.capture.UnsealedEdit;
 import io.syncline.storage.sqlite.Database;
 import java.util.HashSet;
@@ -16,11 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The outbox's edits indexed by row, under their provisional timestamps. The index is a temporary
- * table, so memory stays bounded. Valid for one transaction.
+ * table, so memory stays bounded. It lasts as long as its connection, and each update adds only the
+ * new edits, unless a seal or a clock correction has changed the earlier ones.
  */
 public final class UnsealedRows {
   private final Database database;
+  private final Outbox outbox;
   private final Set<Integer> tableIds = new HashSet<>();
+
+  private @Nullable ReadPosition position;
+
+  /** Counts the changes of the index. The stored count differs after one was rolled back. */
+  private long changeCount;
 
   /** The greatest key that was looked up and the least indexed key at or after it, per table. */
   private int cursorTableId = -1;
@@ -28,25 +37,56 @@ public final class UnsealedRows {
   private RowKey cursorKey = RowKey.MINIMUM;
   private @Nullable RowKey nextKey;
 
-  /** Indexes the outbox, inside the caller's transaction. */
-  public UnsealedRows(Database database, Outbox outbox, Catalog catalog) {
+  public UnsealedRows(Database database, Outbox outbox) {
     this.database = database;
-    database.execute("DELETE FROM temp._syncline_unsealed");
-    ByteWriter record = new ByteWriter();
-    try (var cursor = outbox.readEdits(0, catalog)) {
-      while (cursor.hasNext()) {
-        UnsealedEdit edit = cursor.next();
-        record.clear();
-        RowClockCodec.writeRecord(catalog.getTable(edit.tableId()), edit.change(), true, record);
-        database.execute(
-            "INSERT INTO temp._syncline_unsealed VALUES (?, ?, ?, ?)",
-            edit.tableId(),
-            edit.change().key().getBytes(),
-            edit.sequence(),
-            record.toByteArray());
-        tableIds.add(edit.tableId());
+    this.outbox = outbox;
+  }
+
+  /**
+   * Brings the index up to date, as each transaction must before {@link #findEdits}. Called outside
+   * a transaction, it takes no write lock and leaves little for the next call.
+   */
+  public void updateIndex(Catalog catalog) {
+    cursorTableId = -1;
+    position = database.callInSnapshot(() -> indexNewEdits(catalog));
+  }
+
+  private ReadPosition indexNewEdits(Catalog catalog) {
+    ReadPosition current = position;
+    if (current == null
+        || database.queryLong("SELECT change_count FROM temp._syncline_unsealed_state")
+            != changeCount
+        || !outbox.revalidatePosition(current)) {
+      recordChange();
+      database.execute("DELETE FROM temp._syncline_unsealed");
+      tableIds.clear();
+      current = outbox.createPosition(null);
+    }
+    position = null; // An error leaves the index incomplete.
+    try (EditCursor edits = outbox.readEdits(current, Long.MAX_VALUE, catalog)) {
+      if (edits.hasNext()) {
+        recordChange();
+        ByteWriter record = new ByteWriter();
+        edits.forEachRemaining(edit -> insertEdit(edit, catalog, record));
       }
     }
+    return current;
+  }
+
+  private void recordChange() {
+    changeCount++;
+    database.execute("UPDATE temp._syncline_unsealed_state SET change_count = ?", changeCount);
+  }
+
+  private void insertEdit(UnsealedEdit edit, Catalog catalog, ByteWriter record) {
+    record.clear();
+    RowClockCodec.writeRecord(catalog.getTable(edit.tableId()), edit.change(), true, record);
+    database.execute(
+        "INSERT INTO temp._syncline_unsealed VALUES (?, ?, ?)",
+        edit.tableId(),
+        edit.change().key().getBytes(),
+        record.toByteArray());
+    tableIds.add(edit.tableId());
   }
 
   /** Call once per connection, outside a transaction. */
@@ -54,7 +94,8 @@ public final class UnsealedRows {
     database.executeScript(
         """
         CREATE TEMP TABLE IF NOT EXISTS _syncline_unsealed(table_id INTEGER, row_key BLOB,
-          sequence INTEGER, record BLOB NOT NULL);
+          record BLOB NOT NULL);
+        CREATE TEMP TABLE IF NOT EXISTS _syncline_unsealed_state AS SELECT 0 AS change_count;
         CREATE INDEX IF NOT EXISTS temp._syncline_unsealed_row ON _syncline_unsealed(table_id, row_key)""");
   }
 

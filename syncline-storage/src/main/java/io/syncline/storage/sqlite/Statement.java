@@ -129,7 +129,7 @@ public final class Statement implements AutoCloseable {
     checkOpen();
     return switch (nativeDatabase.column_type(pointer, column)) {
       case Codes.SQLITE_INTEGER -> Value.ofInteger(getLong(column));
-      case Codes.SQLITE_FLOAT -> Value.ofReal(nativeDatabase.column_double(pointer, column));
+      case Codes.SQLITE_FLOAT -> Value.ofReal(getDouble(column));
       case Codes.SQLITE_TEXT -> Value.ofText(getBytes(column));
       case Codes.SQLITE_BLOB -> Value.ofBlob(getBytes(column));
       default -> Value.NULL;
@@ -145,6 +145,12 @@ public final class Statement implements AutoCloseable {
   public long getLong(int column) {
     checkOpen();
     return nativeDatabase.column_long(pointer, column);
+  }
+
+  /** Returns 0 for NULL. */
+  public double getDouble(int column) {
+    checkOpen();
+    return nativeDatabase.column_double(pointer, column);
   }
 
   public int getInt(int column) {

@@ -1,0 +1,124 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchBuilder;
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.schema.Catalog;
+import io.syncline.storage.batch.BodySpool;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.capture.EditCursor;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.ReadPosition;
+import io.syncline.storage.capture.UnsealedEdit;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The oldest unsealed edits as batches that are not stored yet. Encoding only reads the replica, so
+ * it needs no write lock, and the timestamps are provisional until a {@link Sealer} commits them.
+ */
+final class EncodedEdits implements AutoCloseable {
+  /** A batch ends at the first commit point at or after this many edits. */
+  private static final long TARGET_BATCH_EDIT_COUNT = 20_000;
+
+  /** A seal transaction ends with the first batch at or after this many edits. */
+  private static final long TARGET_TRANSACTION_EDIT_COUNT = 100_000;
+
+  /** The stores of one connection that encoding reads. */
+  record Source(Database database, Outbox outbox, ReplicaSchema schema, int siteId) {}
+
+  private final List<Batch> batches = new ArrayList<>();
+  private final BodySpool spool;
+  private final ReadPosition position;
+  private final ChainHead predecessor;
+  private ChainHead head;
+  private long lastSequence;
+  private @Nullable BatchBuilder builder;
+  private long bodyStart;
+
+  /**
+   * Starts at the oldest edit of the caller's transaction or snapshot.
+   *
+   * @param sealedPosition that of the seal committed just before, if any
+   */
+  EncodedEdits(Source source, @Nullable ReadPosition sealedPosition) {
+    spool = new BodySpool(source.database().getFile().toAbsolutePath().resolveSibling(""));
+    position = source.outbox().createPosition(sealedPosition);
+    predecessor = new SealedBatches(source.database()).getChainHead();
+    head = predecessor;
+  }
+
+  List<Batch> getBatches() {
+    return batches;
+  }
+
+  ReadPosition getPosition() {
+    return position;
+  }
+
+  /** Returns the chain head that the first batch follows. */
+  ChainHead getPredecessor() {
+    return predecessor;
+  }
+
+  /** Returns the clock value of the last edit. */
+  long getLastClock() {
+    return head.maxClock();
+  }
+
+  /** Returns the commit point up to which the batches cover the outbox. */
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  /**
+   * Encodes the edits of one seal transaction. Call it once.
+   *
+   * @param maxSequence the end of the outbox directly after an {@link Outbox#reconcile}
+   * @throws CancellationException if {@code isCancelled} turns true
+   */
+  void encodeEdits(Source source, long maxSequence, BooleanSupplier isCancelled) {
+    Catalog catalog = source.schema().getCatalog();
+    long editCount = 0;
+    try (EditCursor cursor = source.outbox().readEdits(position, maxSequence, catalog)) {
+      while (cursor.hasNext() && (builder != null || editCount < TARGET_TRANSACTION_EDIT_COUNT)) {
+        if (isCancelled.getAsBoolean()) {
+          throw new CancellationException();
+        }
+        UnsealedEdit edit = cursor.next();
+        if (builder == null) {
+          builder = new BatchBuilder(catalog, edit.schemaVersion(), spool::appendBytes);
+        }
+        builder.addEdit(edit.tableId(), edit.change());
+        editCount++;
+        lastSequence = edit.sequence();
+        if (!cursor.hasNextInVersion(edit.schemaVersion())
+            || (edit.isCommitPoint() && builder.getEditCount() >= TARGET_BATCH_EDIT_COUNT)) {
+          finishBatch(builder, source);
+        }
+      }
+      lastSequence = cursor.hasNext() ? lastSequence : maxSequence;
+    }
+  }
+
+  private void finishBatch(BatchBuilder finished, Source source) {
+    long schemaHash = source.schema().getSchemaHash(finished.getSchemaVersion());
+    Batch batch =
+        finished.buildBatch(source.siteId(), head, schemaHash, () -> spool.openRange(bodyStart));
+    batches.add(batch);
+    head = batch.toChainHead();
+    bodyStart = spool.getSize();
+    builder = null;
+  }
+
+  /** Releases the bodies of the batches. */
+  @Override
+  public void close() {
+    spool.close();
+  }
+}

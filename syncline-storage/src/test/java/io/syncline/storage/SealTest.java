@@ -1,0 +1,182 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.mergeBatches;
+import static io.syncline.storage.ReplicaFixture.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.row.Timestamp;
+import io.syncline.storage.capture.Restamping;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Seals and merges with an outbox that is read before the write lock is taken. */
+class SealTest {
+  private static final long TWO_HOURS_MILLIS = 7_200_000;
+
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica author;
+  private Replica peer;
+
+  @BeforeEach
+  void createReplicas() {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY, state, note)");
+    author = fleet.createReplica();
+    peer = fleet.createReplica();
+    author.getOutbox().recordClockAccepted(0);
+  }
+
+  @AfterEach
+  void closeReplicas() {
+    fleet.close();
+  }
+
+  @Test
+  void sealsEditsAndMigrationThatFollowPreparation() {
+    insertRows(1, 3_000, "'new'");
+    author.prepareSeal();
+    fleet.executeSql(author, "UPDATE job SET state = 'edited', note = 1 WHERE id < 3");
+    fleet.publishMigration("ALTER TABLE job DROP COLUMN note");
+    fleet.applyMigrations(author);
+    fleet.applyMigrations(peer);
+    fleet.executeSql(author, "DELETE FROM job WHERE id = 1");
+
+    assertThat(author.seal()).extracting(BatchHeader::editCount).containsExactly(3_000L, 2L, 1L);
+    assertPeerConverges();
+  }
+
+  @Test
+  void sealsRepairsWithTheirTransaction() {
+    fleet.executeSql(
+        author,
+        "CREATE TEMP TRIGGER skip AFTER INSERT ON job WHEN NEW.id = 5 BEGIN SELECT RAISE(IGNORE); END");
+    insertRows(1, 3_000, "'new'");
+    author.prepareSeal();
+
+    assertThat(author.seal()).extracting(BatchHeader::editCount).containsExactly(3_000L);
+    assertPeerConverges();
+  }
+
+  @Test
+  void restampsEditsWhenClockIsCorrectedAfterPreparation() {
+    fleet.advanceClock(TWO_HOURS_MILLIS);
+    insertRows(1, 30_000, "'new'");
+    author.getOutbox().checkpointEditCount();
+    author.prepareSeal();
+    assertSealIsCancelled();
+    author.prepareSeal();
+    author.getOutbox().recordClockRefusal(TWO_HOURS_MILLIS, true);
+    fleet.advanceClock(60_000 - TWO_HOURS_MILLIS);
+    author.getOutbox().recordClockAccepted(0);
+
+    assertThat(Timestamp.toEpochMillis(author.seal().get(0).maxClock()))
+        .isEqualTo(fleet.getEpochMillis() - 60_000);
+    assertThat(author.getOutbox().listRestampings())
+        .extracting(Restamping::editCount)
+        .containsExactly(30_000L);
+    assertPeerConverges();
+  }
+
+  @Test
+  void discardsPreparationThatAnotherProcessSealed() {
+    insertRows(1, 3_000, "'new'");
+    author.prepareSeal();
+    try (Replica other = Replica.open(author.getDatabase().getFile(), fleet)) {
+      assertThat(other.seal()).hasSize(1);
+    }
+    fleet.executeSql(author, "DELETE FROM job WHERE id = 1");
+
+    assertThat(author.seal()).extracting(BatchHeader::editCount).containsExactly(1L);
+    assertPeerConverges();
+  }
+
+  @Test
+  void sealsBodiesLargerThanTheHeapBufferInSeveralTransactions() {
+    for (int index = 0; index < 5; index++) {
+      insertRows(1 + index * 25_000, 25_000, "randomblob(60)");
+      author.getOutbox().recordCommitPoint();
+    }
+
+    assertThat(author.seal()).hasSize(5);
+    assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
+    assertPeerConverges();
+  }
+
+  @Test
+  void mergesAroundUnsealedEditsAfterRolledBackMerge() {
+    mergeBatches(author, fleet.commitBatch(peer, "INSERT INTO job VALUES (1, 0, 0), (2, 0, 0)"));
+    Batch first = fleet.commitBatch(peer, "UPDATE job SET state = 'peer' WHERE id = 1");
+    Batch second = fleet.commitBatch(peer, "UPDATE job SET state = 'peer', note = 'peer'");
+    fleet.executeSql(author, "UPDATE job SET state = 'own' WHERE id = 1");
+    mergeBatches(author, first);
+    // The merge repairs and indexes the skipped edit, then fails and rolls both back.
+    fleet.executeSql(
+        author,
+        """
+        CREATE TEMP TRIGGER skip AFTER UPDATE ON job BEGIN SELECT RAISE(IGNORE); END;
+        UPDATE job SET state = 'own' WHERE id = 2;
+        CREATE TRIGGER local_reject BEFORE UPDATE ON job BEGIN SELECT RAISE(ABORT, 'no'); END""");
+    mergeBatches(author, second);
+    assertThat(author.getStatus().quarantinedEditCount()).isEqualTo(2);
+    fleet.executeSql(author, "DROP TRIGGER local_reject");
+    author.replay();
+
+    assertThat(queryRows(author, "SELECT * FROM job"))
+        .containsExactly("1,'own','peer'", "2,'own','peer'");
+  }
+
+  @Test
+  void sealsAlthoughLocalTriggerRollsBackTheRefresh() {
+    mergeBatches(author, fleet.commitBatch(peer, "INSERT INTO job VALUES (1, 0, 0)"));
+    fleet.advanceClock(60_000);
+    Batch remote = fleet.commitBatch(peer, "UPDATE job SET state = 'peer'");
+    fleet.advanceClock(TWO_HOURS_MILLIS);
+    fleet.executeSql(author, "UPDATE job SET state = 'own'");
+    mergeBatches(author, remote);
+    fleet.executeSql(
+        author,
+        "CREATE TRIGGER local_reject BEFORE UPDATE ON job BEGIN SELECT RAISE(ROLLBACK, 'no'); END");
+    fleet.advanceClock(-TWO_HOURS_MILLIS); // The own edit now loses, so its row needs a refresh.
+
+    assertThat(author.seal()).hasSize(1);
+    assertThat(queryRows(author, "SELECT state FROM job")).containsExactly("'own'");
+    fleet.executeSql(author, "DROP TRIGGER local_reject");
+    mergeBatches(author, fleet.commitBatch(peer, "INSERT INTO job(id) VALUES (2)"));
+    assertPeerConverges();
+  }
+
+  private void insertRows(int firstId, int rowCount, String stateSql) {
+    fleet.executeSql(
+        author,
+        "WITH n(i) AS (SELECT %d UNION ALL SELECT i + 1 FROM n LIMIT %d) INSERT INTO job(id, state) SELECT i, %s FROM n"
+            .formatted(firstId, rowCount, stateSql));
+  }
+
+  private void assertSealIsCancelled() {
+    Runnable failingCheck =
+        () -> {
+          throw new IllegalStateException("the clock stepped");
+        };
+    assertThatThrownBy(() -> author.seal(failingCheck)).hasMessage("the clock stepped");
+    assertThat(author.getSealedBatches().listBatches(0, 1)).isEmpty();
+  }
+
+  private void assertPeerConverges() {
+    assertThat(author.getOutbox().isEmpty()).isTrue();
+    List<Batch> batches =
+        author.getSealedBatches().listBatches(0, 100).stream()
+            .map(batch -> Batch.decode(batch.getEncoded().readAll()))
+            .toList();
+    peer.merge(batches, Map.of());
+    assertThat(peer.computeDigest().hash()).isEqualTo(author.computeDigest().hash());
+  }
+}
