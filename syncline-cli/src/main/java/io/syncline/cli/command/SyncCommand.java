@@ -54,15 +54,18 @@ final class SyncCommand extends SiteCommand {
     return isWatching ? watchUntilStopped(site) : syncOnce(site);
   }
 
+  /** Prints the result before closing the device, which waits for the checkpoint of the merge. */
   private int syncOnce(Site site) {
-    SyncResult result;
+    SyncProgressBar progress = new SyncProgressBar(getContext());
     try (NodeRuntime runtime = new NodeRuntime(getContext());
-        SyncProgressBar progress = new SyncProgressBar(getContext());
         DeviceNode device = runtime.createDevice(site, progress)) {
-      result = Futures.awaitResult(device.syncOnce(depots));
+      SyncResult result;
+      try (progress) {
+        result = Futures.awaitResult(device.syncOnce(depots));
+      }
+      printResult(result);
+      return result.isIsolated() ? ExitCode.ISOLATED : ExitCode.DONE;
     }
-    printResult(result);
-    return result.isIsolated() ? ExitCode.ISOLATED : ExitCode.DONE;
   }
 
   private int watchUntilStopped(Site site) throws InterruptedException {

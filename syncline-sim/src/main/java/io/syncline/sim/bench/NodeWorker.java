@@ -57,7 +57,7 @@ final class NodeWorker implements Callable<Integer> {
    * @param result null for an offline replay
    * @param secondsByEvent when each phase first and last reported progress
    * @param checkpointSeconds from the end of the round until the site is closed
-   * @param privateBytes the memory of the process at the end of the round
+   * @param privateBytes the peak memory of the process, from opening the site until closing it
    */
   record SyncSample(
       double seconds,
@@ -108,8 +108,9 @@ final class NodeWorker implements Callable<Integer> {
     List<Double> commitSeconds = new ArrayList<>();
     SyncResult result;
     double seconds;
-    long privateBytes;
-    try (Site site = Site.open(Path.of(request.directory()), Clock.SYSTEM);
+    ProcessMemory memory = new ProcessMemory(ProcessHandle.current());
+    try (memory;
+        Site site = Site.open(Path.of(request.directory()), Clock.SYSTEM);
         DeviceNode device =
             new DeviceNode(environment, site, request.catchUp().createSettings(), phases)) {
       ProbeWriter writer =
@@ -117,7 +118,6 @@ final class NodeWorker implements Callable<Integer> {
       phases.startNanos = System.nanoTime();
       result = runRound(device, request);
       seconds = Timer.getSecondsSince(phases.startNanos);
-      privateBytes = ProcessMemory.readPrivateBytes();
       if (writer != null) {
         commitSeconds.addAll(writer.stop());
       }
@@ -125,7 +125,7 @@ final class NodeWorker implements Callable<Integer> {
     return new SyncSample(
         seconds,
         Timer.getSecondsSince(phases.startNanos) - seconds,
-        privateBytes,
+        memory.getPeakBytes(),
         result,
         phases.secondsByEvent,
         commitSeconds);

@@ -3,21 +3,56 @@ package io.syncline.sim.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Reads the memory that this process occupies. */
-public final class ProcessMemory {
-  private static final Path STATUS_FILE = Path.of("/proc/self/status");
+/**
+ * Samples the private memory of a process, which is its resident memory without mapped files. The
+ * kernel's own peak, VmHWM, includes the mapped database.
+ */
+public final class ProcessMemory implements AutoCloseable {
+  private static final long SAMPLE_INTERVAL_MILLIS = 10;
 
-  private ProcessMemory() {}
+  private final AtomicLong peakBytes = new AtomicLong();
+  private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
 
-  /** Returns the resident memory without mapped files on Linux, and the heap size elsewhere. */
-  public static long readPrivateBytes() throws IOException {
-    List<String> lines = Files.exists(STATUS_FILE) ? Files.readAllLines(STATUS_FILE) : List.of();
-    return lines.stream()
-        .filter(line -> line.startsWith("RssAnon:"))
-        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
-        .findFirst()
-        .orElse(Runtime.getRuntime().totalMemory());
+  /** Samples {@code process} until {@link #close}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task cannot fail.
+  ProcessMemory(ProcessHandle process) {
+    sampler.scheduleWithFixedDelay(
+        () -> peakBytes.accumulateAndGet(readPrivateBytes(process), Math::max),
+        0,
+        SAMPLE_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the private memory of this process on Linux, and its heap size elsewhere. */
+  public static long readPrivateBytes() {
+    long privateBytes = readPrivateBytes(ProcessHandle.current());
+    return privateBytes > 0 ? privateBytes : Runtime.getRuntime().totalMemory();
+  }
+
+  /** Returns 0 if the process has exited or the system is not Linux. */
+  private static long readPrivateBytes(ProcessHandle process) {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+          .filter(line -> line.startsWith("RssAnon:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
+          .sum();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  /** Returns the largest sample, or 0 if the system is not Linux. */
+  long getPeakBytes() {
+    return peakBytes.get();
+  }
+
+  @Override
+  public void close() {
+    sampler.shutdown();
   }
 }

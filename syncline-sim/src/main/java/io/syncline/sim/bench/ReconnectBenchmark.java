@@ -1,6 +1,5 @@
 package io.syncline.sim.bench;
 
-import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.bench.NodeWorker.Action;
 import io.syncline.sim.bench.NodeWorker.Request;
@@ -22,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -160,7 +160,9 @@ final class ReconnectBenchmark extends BenchmarkCommand {
         new ResultLine((runIndex == 0 ? "warm_up " : "run ") + formatName(variant))
             .add("seconds", sample.seconds());
     sample.secondsByEvent().forEach(line::add);
-    print(line.add("checkpoint_s", sample.checkpointSeconds()));
+    print(
+        line.add("checkpoint_s", sample.checkpointSeconds())
+            .add("peak_private_mb", sample.privateBytes() / 1_000_000));
     if (runIndex > 0) {
       checkPush(testbed, sample);
       testbed.checkContents(Fixture.LAPTOP);
@@ -175,13 +177,7 @@ final class ReconnectBenchmark extends BenchmarkCommand {
             new Request(Action.SYNC, directory, address, catchUp, variant == Variant.JDBC_WRITER);
     return switch (variant) {
       case WARM, JDBC_WRITER -> testbed.laptop.call(createRequest.apply(depot), SyncSample.class);
-      case COLD -> {
-        List<String> arguments = List.of("sync", directory, "--depot", depot.toString());
-        double seconds =
-            Timer.measureSeconds(
-                () -> SynclineLauncher.runCommand(List.of(), arguments).checkExitCode(0));
-        yield new SyncSample(seconds, 0, 0, null, Map.of(), List.of());
-      }
+      case COLD -> ColdSync.measureSync(directory, depot);
       case THROTTLED -> {
         try (ThrottlingProxy proxy = new ThrottlingProxy(depot, ThrottlingProxy.Link.DSL)) {
           yield testbed.laptop.call(createRequest.apply(proxy.getAddress()), SyncSample.class);
@@ -220,10 +216,7 @@ final class ReconnectBenchmark extends BenchmarkCommand {
   }
 
   private void printSummary(Testbed testbed) throws IOException {
-    double baselineSeconds =
-        baselineTimings.isEmpty()
-            ? Double.NaN
-            : ResultLine.computeMedian(baselineTimings, Baseline.Timing::getSeconds);
+    double baselineSeconds = computeBaselineMedian(Baseline.Timing::getSeconds);
     double warmSeconds = ResultLine.computeMedian(getSamples(Variant.WARM), SyncSample::seconds);
     samplesByVariant.forEach(
         (variant, samples) -> {
@@ -233,6 +226,9 @@ final class ReconnectBenchmark extends BenchmarkCommand {
                   .add("seconds", seconds)
                   .add("over_baseline", seconds / baselineSeconds)
                   .add("over_warm", seconds / warmSeconds);
+          if (variant == Variant.COLD) {
+            addColdRatios(line, seconds);
+          }
           print(Latencies.of(samples, SyncSample::commitSeconds).addPercentiles(line, "commit"));
         });
     SyncResult result = Objects.requireNonNull(getSamples(Variant.WARM).get(0).result());
@@ -248,14 +244,38 @@ final class ReconnectBenchmark extends BenchmarkCommand {
             .add("contents", "ok"));
   }
 
+  private double computeBaselineMedian(ToDoubleFunction<Baseline.Timing> figure) {
+    return baselineTimings.isEmpty()
+        ? Double.NaN
+        : ResultLine.computeMedian(baselineTimings, figure);
+  }
+
+  /** The baseline ends when its rows can be queried, and the process after its checkpoint. */
+  private void addColdRatios(ResultLine line, double exitSeconds) {
+    double queryableSeconds =
+        ResultLine.computeMedian(
+            getSamples(Variant.COLD), sample -> sample.seconds() - sample.checkpointSeconds());
+    double checkpointedSeconds =
+        computeBaselineMedian(timing -> timing.getSeconds() + timing.checkpointSeconds());
+    line.add("over_checkpointed_baseline", exitSeconds / checkpointedSeconds)
+        .add(ColdSync.QUERYABLE_EVENT, queryableSeconds)
+        .add(
+            "queryable_over_baseline",
+            queryableSeconds / computeBaselineMedian(Baseline.Timing::getSeconds));
+  }
+
   private void printLaptopState(Testbed testbed, SyncResult result) throws IOException {
     long privateBytes =
-        getSamples(Variant.WARM).stream().mapToLong(SyncSample::privateBytes).max().orElseThrow();
+        samplesByVariant.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(SyncSample::privateBytes)
+            .max()
+            .orElseThrow();
     long replicaByteCount = Files.size(testbed.getDatabaseFile(Fixture.LAPTOP));
     print(
         new ResultLine("laptop")
             .add("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
-            .add("private_mb", privateBytes / 1_000_000)
+            .add("peak_private_mb", privateBytes / 1_000_000)
             .add("replica_bytes", replicaByteCount)
             .add("over_plain", replicaByteCount / plainByteCount));
   }

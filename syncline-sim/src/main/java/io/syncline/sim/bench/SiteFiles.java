@@ -9,14 +9,17 @@ import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.stream.LongStream;
 
 /** Restores the files of stopped sites. */
 public final class SiteFiles {
+  private static final long SEGMENT_BYTES = 128 << 20;
   private static final int READ_BYTES = 1 << 20;
   private static final int BLOCK_BYTES = 1 << 14;
 
@@ -47,12 +50,21 @@ public final class SiteFiles {
     if (!Files.exists(target)) {
       Files.copy(template, target, StandardCopyOption.COPY_ATTRIBUTES);
     }
-    ByteBuffer expected = ByteBuffer.allocateDirect(READ_BYTES);
-    ByteBuffer actual = ByteBuffer.allocateDirect(READ_BYTES);
     try (FileChannel input = FileChannel.open(template);
         FileChannel output = FileChannel.open(target, CREATE, READ, WRITE)) {
-      for (long position = 0;
-          input.read(expected.clear(), position) > 0;
+      LongStream.rangeClosed(0, input.size() / SEGMENT_BYTES)
+          .parallel()
+          .forEach(index -> restoreSegment(input, output, index * SEGMENT_BYTES));
+      output.truncate(input.size()).force(true);
+    }
+  }
+
+  private static void restoreSegment(FileChannel input, FileChannel output, long startPosition) {
+    ByteBuffer expected = ByteBuffer.allocateDirect(READ_BYTES);
+    ByteBuffer actual = ByteBuffer.allocateDirect(READ_BYTES);
+    try {
+      for (long position = startPosition;
+          position < startPosition + SEGMENT_BYTES && input.read(expected.clear(), position) > 0;
           position += expected.position()) {
         output.read(actual.clear(), position);
         for (int offset = 0; offset < expected.position(); offset += BLOCK_BYTES) {
@@ -65,7 +77,8 @@ public final class SiteFiles {
           }
         }
       }
-      output.truncate(input.size()).force(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -20,11 +20,7 @@ final class WorkerProcess implements AutoCloseable {
   /** Uses the JVM options of the launcher's {@code optionsProfile}, and the given heap limit. */
   WorkerProcess(String optionsProfile, int heapMegabytes) throws IOException {
     List<String> jvmOptions = new ArrayList<>(List.of("-Xmx" + heapMegabytes + "m"));
-    String extraOptions = System.getProperty("syncline.bench." + optionsProfile + ".options", "");
-    Pattern.compile("\\s+")
-        .splitAsStream(extraOptions)
-        .filter(option -> !option.isEmpty())
-        .forEach(jvmOptions::add);
+    jvmOptions.addAll(listExtraOptions(optionsProfile));
     process =
         SynclineLauncher.createJavaProcessBuilder(
                 optionsProfile, jvmOptions, Main.class.getName(), List.of("bench", "worker"))
@@ -32,6 +28,12 @@ final class WorkerProcess implements AutoCloseable {
             .start();
     responses = process.inputReader(StandardCharsets.UTF_8);
     requests = new PrintWriter(process.outputWriter(StandardCharsets.UTF_8), true);
+  }
+
+  /** Returns the JVM options in the property {@code syncline.bench.PROFILE.options}. */
+  static List<String> listExtraOptions(String optionsProfile) {
+    String options = System.getProperty("syncline.bench." + optionsProfile + ".options", "");
+    return Pattern.compile("\\s+").splitAsStream(options).filter(word -> !word.isEmpty()).toList();
   }
 
   <T> T call(NodeWorker.Request request, Class<T> responseType) throws IOException {

@@ -65,11 +65,15 @@ final class WorkloadOptions implements AutoCloseable {
 
   /** Returns the directory of this workload, which holds only files of the benchmarks. */
   Path getDirectory() throws IOException {
+    return getDirectory(profile);
+  }
+
+  private Path getDirectory(Profile owner) throws IOException {
     if (workDirectory == null) {
       temporaryDirectory = Files.createTempDirectory("syncline-bench");
       workDirectory = temporaryDirectory;
     }
-    String name = "%s-scale%s-seed%d-page%d".formatted(profile, scale, seed, pageSize);
+    String name = "%s-scale%s-seed%d-page%d".formatted(owner, scale, seed, pageSize);
     return Files.createDirectories(workDirectory.resolve(name.toLowerCase(Locale.ROOT)));
   }
 
@@ -81,7 +85,7 @@ final class WorkloadOptions implements AutoCloseable {
 
   /** Returns the base database, generating it unless an earlier run has. */
   Path getBaseFile(Workload workload) throws IOException {
-    Path file = getDirectory().resolve("base.db");
+    Path file = getDirectory(profile.getBaseProfile()).resolve("base.db");
     if (!Files.exists(file)) {
       Path partialFile = recreateDirectory("partial").resolve("base.db");
       BaseDatabase.write(workload, partialFile, pageSize);

@@ -17,11 +17,19 @@ import java.util.stream.LongStream;
 /** Compares every value and type in a SQLite file, edited or not, with the expected contents. */
 public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
 
-  /** Returns the first difference of each table that differs. Scans the tables in parallel. */
+  private static final int ROWS_PER_RANGE = 150_000;
+
+  /** An inclusive range of rowids. The ranges of a table cover every possible rowid. */
+  private record RowidRange(TableSpec table, long firstRowid, long lastRowid) {}
+
+  /** The number of covered rows in a range, and its first difference. */
+  private record RangeResult(long rowCount, Optional<String> difference) {}
+
+  /** Returns the first difference of each table that differs. Scans ranges in parallel. */
   public List<String> findDifferences(Path file) {
     return expected.getWorkload().tables().parallelStream()
-        .flatMap(
-            table -> findDifference(file, table).map(text -> table.name() + ": " + text).stream())
+        .map(table -> findDifference(file, table).map(text -> table.name() + ": " + text))
+        .flatMap(Optional::stream)
         .toList();
   }
 
@@ -36,13 +44,44 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
   }
 
   private Optional<String> findDifference(Path file, TableSpec table) {
+    List<RangeResult> results =
+        splitTable(table).parallelStream().map(range -> checkRange(file, range)).toList();
+    long rowCount = results.stream().mapToLong(RangeResult::rowCount).sum();
+    long expectedRowCount = countExpectedRows(table);
+    return results.stream()
+        .flatMap(result -> result.difference().stream())
+        .findFirst()
+        .or(
+            () ->
+                rowCount == expectedRowCount
+                    ? Optional.empty()
+                    : Optional.of(
+                        "expectedRowCount=" + expectedRowCount + ", actualRowCount=" + rowCount));
+  }
+
+  private static List<RowidRange> splitTable(TableSpec table) {
+    List<RowidRange> ranges = new ArrayList<>();
+    long firstRowid = Long.MIN_VALUE;
+    for (long end = ROWS_PER_RANGE; end <= table.rowCount(); end += ROWS_PER_RANGE) {
+      ranges.add(new RowidRange(table, firstRowid, end - 1));
+      firstRowid = end;
+    }
+    ranges.add(new RowidRange(table, firstRowid, Long.MAX_VALUE));
+    return ranges;
+  }
+
+  private RangeResult checkRange(Path file, RowidRange range) {
+    TableSpec table = range.table();
     long columnMask = table.getColumnMask(schemaVersion);
     List<String> names = table.listColumnNames(columnMask, schemaVersion);
     int[] columnIndexes = TableSpec.listColumnIndexes(columnMask);
-    String query = "SELECT " + String.join(", ", names) + " FROM " + table.name();
+    String query =
+        "SELECT %s FROM %s WHERE rowid BETWEEN ? AND ?"
+            .formatted(String.join(", ", names), table.name());
+    long rowCount = 0;
     try (Database database = Database.open(file, Clock.SYSTEM);
         Statement rows = database.prepare(query)) {
-      long rowCount = 0;
+      rows.bindAll(range.firstRowid(), range.lastRowid());
       while (rows.step()) {
         long rowIndex = table.keyKind().decodeRowIndex(rows);
         if (expected.coversRow(rowIndex)) {
@@ -55,28 +94,29 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
                   .orElse(null);
           if (!Objects.equals(actualValues, expectedValues)
               || !key.equals(table.createKey(rowIndex))) {
-            return Optional.of(
-                "key=" + key + ", expected=" + expectedValues + ", actual=" + actualValues);
+            return new RangeResult(
+                rowCount,
+                Optional.of(
+                    "key=" + key + ", expected=" + expectedValues + ", actual=" + actualValues));
           }
           rowCount++;
         }
       }
-      long expectedRowCount = countExpectedRows(table);
-      return rowCount == expectedRowCount
-          ? Optional.empty()
-          : Optional.of("expectedRowCount=" + expectedRowCount + ", actualRowCount=" + rowCount);
+      return new RangeResult(rowCount, Optional.empty());
     } catch (StorageException e) {
-      return Optional.of(e.toString());
+      return new RangeResult(rowCount, Optional.of(e.toString()));
     }
   }
 
   private long countExpectedRows(TableSpec table) {
     long rowCount = LongStream.range(0, table.rowCount()).filter(expected::coversRow).count();
-    for (long rowIndex : expected.getEditedRowIndexes(table)) {
-      rowCount += expected.findRow(table, rowIndex).isPresent() ? 1 : 0;
-      rowCount -= rowIndex < table.rowCount() ? 1 : 0;
-    }
-    return rowCount;
+    return rowCount
+        + expected.getEditedRowIndexes(table).parallelStream()
+            .mapToLong(
+                rowIndex ->
+                    (expected.findRow(table, rowIndex).isPresent() ? 1 : 0)
+                        - (rowIndex < table.rowCount() ? 1 : 0))
+            .sum();
   }
 
   private static List<Value> listValues(IntFunction<Value> row, int[] columnIndexes) {

@@ -27,6 +27,11 @@ public enum Profile {
   private static final int TITLE_INDEX = 5;
   private static final int NOTES_INDEX = 6;
 
+  /** Returns the first profile that has the same version 1 schema and base rows. */
+  public Profile getBaseProfile() {
+    return this == WIDE || this == NARROW ? this : REFERENCE;
+  }
+
   EditMix getEditMix() {
     return switch (this) {
       case NARROW -> new EditMix(0.9, 0.01, 0, 1, 8);
