@@ -55,6 +55,8 @@ record RunProfile(
     if (random.nextInt(6) == 0) {
       settings.setMinSnapshotBacklogBytes(0);
     }
+    // Small ranges come with small parts, so that pulls pause and resume under every fault.
+    settings.setFirstPartEditCount(settings.build().maxRangeBytes() / 100);
     return new RunProfile(
         depotCount,
         random.nextInt(2, 5),

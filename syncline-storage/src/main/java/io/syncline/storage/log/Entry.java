@@ -1,8 +1,10 @@
 package io.syncline.storage.log;
 
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.MalformedDataException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +74,15 @@ public final class Entry {
       link = digest.digest(entry.data);
     }
     return Hash.fromBytes(link);
+  }
+
+  /** Returns the edits of the batch that starts here; 0 if this entry has no readable header. */
+  long countEdits() {
+    try {
+      return isFirst ? BatchHeader.read(new ByteReader(data)).editCount() : 0;
+    } catch (MalformedDataException e) {
+      return 0; // The merge reports a batch that this release cannot read.
+    }
   }
 
   private int getFlags() {

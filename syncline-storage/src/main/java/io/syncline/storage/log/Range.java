@@ -49,6 +49,15 @@ public record Range(
     return byteCount;
   }
 
+  /** Returns the edits of the batches that start in this range. */
+  public long countEdits() {
+    long editCount = 0;
+    for (Entry entry : entries) {
+      editCount += entry.countEdits();
+    }
+    return editCount;
+  }
+
   /** Returns the stream id, the end offset and the end hash, big-endian. */
   public byte[] encodeSignedContent() {
     ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES + Hash.BYTE_COUNT);

@@ -73,6 +73,9 @@ final class DeviceSession implements Link.Listener {
           if (!plan.isSnapshotNeeded()) {
             isWatching = hello.getMode() == Hello.Mode.WATCH;
             rangeSender.setRangeByteCount(() -> chooseRangeBytes(plan));
+            if (hello.getFirstPartEditCount() > 0) {
+              rangeSender.limitFirstPart(hello.getFirstPartEditCount());
+            }
             rangeSender.sendIntervals(backlog);
             forwardAdvances(heads.listMissing(services.getLog().getHeads()));
           }
@@ -100,6 +103,7 @@ final class DeviceSession implements Link.Listener {
       case PUSH -> receivePush(message);
       case RANGE -> receiveRange(message);
       case UNAVAILABLE -> relayedStreamIds.removeAll(message.getUnavailable().getStreamIdsList());
+      case NEXT_PART_EDIT_COUNT -> rangeSender.startNextPart(message.getNextPartEditCount());
       case REPORT -> receiveReport(message);
       case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
       default -> throw ProtocolException.forUnexpectedMessage(message);

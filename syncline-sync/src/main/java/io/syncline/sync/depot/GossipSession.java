@@ -191,7 +191,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
     CompletableFuture<Boolean> isStored =
         services
             .storeRange(message.getRange())
-            .handle((byteCount, failure) -> failure == null || reportConflict(failure));
+            .handle((stored, failure) -> failure == null || reportConflict(failure));
     link.processMessage(
         message,
         isStored,

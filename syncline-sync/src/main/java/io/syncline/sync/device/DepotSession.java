@@ -10,6 +10,7 @@ import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.PushSender;
 import io.syncline.sync.protocol.RangeSender;
+import io.syncline.sync.protocol.StoredRange;
 import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Push;
@@ -41,7 +42,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final PushSender pushSender;
   private final RangeSender relaySender;
   private final StatusReporter reporter;
-  private final PullProgress pullProgress;
+  private final PartRequester parts;
   private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
   private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
   private final Deque<Push> unsentPushes = new ArrayDeque<>();
@@ -75,7 +76,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             this);
     relaySender = new RangeSender(link, services, streamIds -> finishRoundIfDone());
     reporter = new StatusReporter(services, link);
-    pullProgress = new PullProgress(services.getClock(), agreement.welcome().getBacklogByteCount());
+    parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
   }
 
   /** Returns the status that the site reported at the end of the round. */
@@ -91,10 +92,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
       services
           .getApplier()
           .setMergeGate(
-              () ->
-                  link.isClosed()
-                      || pullState != PullState.RECEIVING
-                      || pullProgress.isPartWorthMerging());
+              () -> link.isClosed() || pullState != PullState.RECEIVING || parts.isWorthMerging());
       services.getApplier().requestStep();
       mergeIfReceived();
     }
@@ -132,7 +130,10 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     waitingTickCount = 0;
     switch (message.getBodyCase()) {
       case RANGE ->
-          link.processMessage(message, services.storeRange(message.getRange()), this::recordRange);
+          link.processMessage(
+              message,
+              services.storeRange(message.getRange()),
+              range -> recordRange(range, message.getRange().getIsPartEnd()));
       case RECEIPT -> pushSender.receiveReceipt(message.getReceipt());
       case REJECTION -> stopPush(describeRejection(message.getRejection()));
       case REPORT_REPLY -> reporter.receiveReply(message.getReportReply());
@@ -155,7 +156,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     boolean isWaiting =
         pushSender.isAwaitingReceipt()
             || reporter.isAwaitingReply()
-            || (pullState == PullState.RECEIVING && !link.hasPendingInput());
+            || (pullState == PullState.RECEIVING && !link.hasPendingInput() && !parts.isPaused());
     waitingTickCount = isWaiting ? waitingTickCount + 1 : 0;
     if (waitingTickCount
         > MAX_WAITING_TICK_COUNT + pushSender.getTotalByteCount() / MIN_CHECKED_BYTES_PER_TICK) {
@@ -243,11 +244,13 @@ final class DepotSession implements Link.Listener, PushSender.Target {
         : new SynclineException(message);
   }
 
-  private void recordRange(long byteCount) {
-    long receivedByteCount = pullProgress.recordRange(byteCount);
+  private void recordRange(StoredRange range, boolean isPartEnd) {
+    parts.recordRange(range, isPartEnd);
     if (pullState == PullState.RECEIVING) {
       reportProgress(
-          SyncProgress.Phase.PULL, receivedByteCount, agreement.welcome().getBacklogByteCount());
+          SyncProgress.Phase.PULL,
+          parts.getReceivedByteCount(),
+          agreement.welcome().getBacklogByteCount());
     }
     mergeIfReceived();
     services.getApplier().requestStep();

@@ -1,57 +1,51 @@
 package io.syncline.sync.device;
 
 import io.syncline.core.Clock;
+import io.syncline.sync.protocol.StoredRange;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Follows the download of a round's backlog, and decides when merging starts. One large merge
+ * Follows the download of one part of a pull, and decides when merging starts. One large merge
  * writes each page once, so it beats overlapping unless the wait is longer than a second merge
  * would cost.
  */
 final class PullProgress {
   private static final long MAX_WAIT_MILLIS = 500;
-
-  /** With more than one merge to come, a small first merge delays a whole further one. */
-  private static final long MAX_LONG_BACKLOG_WAIT_MILLIS = 2_000;
-
-  /** About what one merge transaction takes of large batches; of small ones, twice as much. */
-  private static final long FULL_MERGE_BYTES = 16 << 20;
-
-  private static final long MAX_SHORT_BACKLOG_BYTES = 2 * FULL_MERGE_BYTES;
-  private static final int MIN_PART_DIVISOR = 8;
+  private static final double MIN_MERGED_FRACTION = 0.125;
 
   private final Clock clock;
-  private final long targetByteCount;
-  private final long maxWaitMillis;
+  private final long maxByteCount;
+  private final long maxEditCount;
   private final long startNanos;
   private long lastRangeNanos;
-  private long receivedByteCount;
+  private long byteCount;
+  private long editCount;
 
-  PullProgress(Clock clock, long totalByteCount) {
+  /** The part ends at whichever of the two counts it reaches first. */
+  PullProgress(Clock clock, long maxByteCount, long maxEditCount) {
     this.clock = clock;
-    targetByteCount = totalByteCount <= MAX_SHORT_BACKLOG_BYTES ? totalByteCount : FULL_MERGE_BYTES;
-    maxWaitMillis =
-        totalByteCount <= FULL_MERGE_BYTES ? MAX_WAIT_MILLIS : MAX_LONG_BACKLOG_WAIT_MILLIS;
+    this.maxByteCount = Math.max(1, maxByteCount);
+    this.maxEditCount = maxEditCount;
     startNanos = clock.getMonotonicNanos();
     lastRangeNanos = startNanos;
   }
 
-  /** Returns the bytes received so far. */
-  long recordRange(long byteCount) {
+  void recordRange(StoredRange range) {
     lastRangeNanos = clock.getMonotonicNanos();
-    receivedByteCount += byteCount;
-    return receivedByteCount;
+    byteCount += range.byteCount();
+    editCount += range.editCount();
   }
 
-  /** Returns whether to merge what has arrived although more is to come. */
-  boolean isPartWorthMerging() {
+  /** Returns whether to merge what has arrived although more of the part is to come. */
+  boolean isWorthMerging() {
     long nowNanos = clock.getMonotonicNanos();
-    boolean hasStalled = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > maxWaitMillis;
-    if (hasStalled || receivedByteCount >= targetByteCount) {
+    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > MAX_WAIT_MILLIS) {
       return true;
     }
-    double millisPerByte = (nowNanos - startNanos) / 1e6 / Math.max(1, receivedByteCount);
-    return millisPerByte * (targetByteCount - receivedByteCount) > maxWaitMillis
-        && receivedByteCount >= targetByteCount / MIN_PART_DIVISOR;
+    double fraction =
+        Math.max((double) byteCount / maxByteCount, (double) editCount / maxEditCount);
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos);
+    return fraction >= MIN_MERGED_FRACTION
+        && elapsedMillis * (1 - fraction) / fraction > MAX_WAIT_MILLIS;
   }
 }

@@ -105,6 +105,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     int maxVersion = status.hasPinnedVersion() ? status.getPinnedVersion() : Integer.MAX_VALUE;
     return Hello.newBuilder()
         .setMode(isWatching ? Hello.Mode.WATCH : Hello.Mode.ROUND)
+        .setFirstPartEditCount(services.getSettings().firstPartEditCount())
         .setMaxSnapshotVersion(
             snapshotCount > 0 || !status.getProblem().isEmpty() ? 0 : maxVersion);
   }

@@ -99,8 +99,8 @@ public final class NodeServices {
     return new StorageWorker<>(environment.createWorker(name), site::openReplica, Replica::close);
   }
 
-  /** Verifies and appends a received range, and returns the size of its entries after the fsync. */
-  public CompletableFuture<Long> storeRange(CompressedRange encoded) {
+  /** Verifies and appends a received range, and completes after the fsync. */
+  public CompletableFuture<StoredRange> storeRange(CompressedRange encoded) {
     int depotId = StreamIds.getDepotId(encoded.getStreamId());
     VerifyingKey key =
         control
@@ -115,13 +115,16 @@ public final class NodeServices {
             streamLog -> {
               Range range = RangeCodec.decodeRange(encoded, key);
               return new StoredRange(
-                  range.entries().size(), streamLog.appendRange(range), range.countBytes());
+                  range.entries().size(),
+                  streamLog.appendRange(range),
+                  range.countBytes(),
+                  range.countEdits());
             })
         .thenApply(
             stored -> {
               counters.receivedEntryCount += stored.entryCount();
               counters.duplicateEntryCount += stored.entryCount() - stored.newEntryCount();
-              return stored.byteCount();
+              return stored;
             });
   }
 
@@ -232,6 +235,4 @@ public final class NodeServices {
           .forEach(gap -> log.skipStream(gap.streamId(), gap.endOffset()));
     }
   }
-
-  private record StoredRange(int entryCount, int newEntryCount, long byteCount) {}
 }

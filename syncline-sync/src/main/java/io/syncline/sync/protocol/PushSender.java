@@ -9,12 +9,13 @@ import io.syncline.sync.protocol.wire.Receipt;
 import io.syncline.sync.protocol.wire.Upload;
 import io.syncline.sync.runtime.Futures;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Pushes the site's own batches to one depot, within a window, and stores their receipts. A depot
@@ -28,15 +29,20 @@ public final class PushSender {
   private final PushReader reader;
   private final Target target;
   private final Deque<PushReader.PreparedPush> unconfirmedPushes = new ArrayDeque<>();
-  private final List<Confirmation> unstoredConfirmations = new ArrayList<>();
+
+  /** Emptied by the replica's worker, so one transaction takes all that arrived during a merge. */
+  private final Queue<Confirmation> unstoredConfirmations = new ConcurrentLinkedQueue<>();
+
   private long unconfirmedByteCount;
   private long confirmedByteCount;
   private long totalByteCount;
   private long confirmedEditCount;
   private boolean isSealRequested;
   private boolean isListRequested = true;
-  private boolean isWorking;
+  private boolean isReading;
+  private int storingCount;
   private boolean isStopped;
+  private boolean hasFailed;
 
   /** The depot's side. */
   public interface Target {
@@ -76,7 +82,7 @@ public final class PushSender {
   /** Seals and pushes the edits committed so far. Costs one point read if there are none. */
   public void pushNewEdits() {
     isSealRequested = true;
-    startWork();
+    startReading();
   }
 
   /** Like {@link #pushNewEdits}, and also finds the batches that another process has sealed. */
@@ -100,8 +106,11 @@ public final class PushSender {
       unstoredConfirmations.add(
           new Confirmation(
               headers.get(0).sequence(), headers.get(batchCount - 1).sequence(), receipt));
+      storingCount++;
+      Futures.handleOutcome(
+          replica.execute(this::storeReceipts), unused -> finishStoring(), this::failWork);
     }
-    startWork();
+    startReading();
     target.onPushProgress();
   }
 
@@ -113,7 +122,7 @@ public final class PushSender {
 
   /** Returns whether everything requested is confirmed, or stopped, and the receipts are stored. */
   public boolean isIdle() {
-    return !isWorking && unconfirmedPushes.isEmpty();
+    return !isReading && storingCount == 0 && unconfirmedPushes.isEmpty();
   }
 
   public boolean isAwaitingReceipt() {
@@ -133,25 +142,14 @@ public final class PushSender {
     return totalByteCount;
   }
 
-  private void startWork() {
-    boolean reads =
-        !isStopped
-            && (isSealRequested || isListRequested)
-            && unconfirmedByteCount <= WINDOW_BYTES / 2;
-    if (isWorking || (!reads && unstoredConfirmations.isEmpty())) {
-      return;
+  private void startReading() {
+    if (!isReading
+        && !isStopped
+        && (isSealRequested || isListRequested)
+        && unconfirmedByteCount <= WINDOW_BYTES / 2) {
+      isReading = true;
+      Futures.handleOutcome(readPage(), unused -> finishReading(), this::failWork);
     }
-    isWorking = true;
-    List<Confirmation> confirmations = List.copyOf(unstoredConfirmations);
-    unstoredConfirmations.clear();
-    CompletableFuture<Boolean> stored =
-        confirmations.isEmpty()
-            ? CompletableFuture.completedFuture(true)
-            : replica.execute(opened -> storeReceipts(opened, confirmations));
-    Futures.handleOutcome(
-        CompletableFuture.allOf(stored, reads ? readPage() : stored),
-        unused -> finishWork(),
-        this::failWork);
   }
 
   private CompletableFuture<Void> readPage() {
@@ -177,23 +175,36 @@ public final class PushSender {
     }
   }
 
-  private void finishWork() {
-    isWorking = false;
-    startWork();
+  private void finishReading() {
+    isReading = false;
+    startReading();
+    target.onPushProgress();
+  }
+
+  private void finishStoring() {
+    storingCount--;
     target.onPushProgress();
   }
 
   private void failWork(RuntimeException failure) {
     stop();
-    target.onPushFailure(failure);
+    if (!hasFailed) {
+      hasFailed = true;
+      target.onPushFailure(failure);
+    }
   }
 
   /** A receipt that a power loss undoes only causes a second push, so it needs no fsync. */
-  private static void storeReceipts(Replica replica, List<Confirmation> confirmations) {
-    replica.runWithoutFsync(
+  private void storeReceipts(Replica opened) {
+    if (unstoredConfirmations.isEmpty()) {
+      return;
+    }
+    opened.runWithoutFsync(
         () -> {
-          for (Confirmation item : confirmations) {
-            replica
+          for (Confirmation item = unstoredConfirmations.poll();
+              item != null;
+              item = unstoredConfirmations.poll()) {
+            opened
                 .getSealedBatches()
                 .acknowledge(
                     item.firstSequence(),

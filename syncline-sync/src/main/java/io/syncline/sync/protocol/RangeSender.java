@@ -1,14 +1,11 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.storage.log.Interval;
-import io.syncline.storage.log.LogReader;
 import io.syncline.storage.log.Range;
-import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,18 +14,23 @@ import java.util.TreeMap;
 import java.util.function.IntSupplier;
 
 /**
- * Sends intervals of the log over one link: the site's own streams first, then the oldest ranges.
- * It reads one step ahead, and only while the link is writable, so a stalled peer costs one step of
- * memory and no read snapshot.
+ * Sends intervals of the log over one link, in {@link SendOrder} and optionally in parts. It reads
+ * one step ahead, and only while the link is writable, so a stalled peer costs one step of memory
+ * and no read snapshot.
  */
 public final class RangeSender {
   private final Link link;
   private final LogService log;
-  private final int siteId;
+  private final SendOrder order;
 
   private final Map<Long, Interval> unsentIntervals = new TreeMap<>();
   private final Listener listener;
   private IntSupplier rangeByteCount;
+
+  /** The part ends with the range that makes this negative. */
+  private long remainingEditCount = Long.MAX_VALUE;
+
+  private boolean isFirstPart;
   private boolean isReading;
   private boolean isBehind;
 
@@ -42,13 +44,34 @@ public final class RangeSender {
     this.link = link;
     this.listener = listener;
     log = services.getLog();
-    siteId = services.getSiteId();
+    order = new SendOrder(services.getSiteId());
     rangeByteCount = services.getSettings()::maxRangeBytes;
   }
 
   /** Sets the size of a step, up to which stored records are joined. It is read for each step. */
   public void setRangeByteCount(IntSupplier byteCount) {
     rangeByteCount = byteCount;
+  }
+
+  /**
+   * Makes the sender pause once it has begun batches of more than {@code editCount} edits. Only in
+   * this first part can other streams precede the site's own. Call it before anything is sent.
+   */
+  public void limitFirstPart(long editCount) {
+    remainingEditCount = editCount;
+    isFirstPart = true;
+  }
+
+  /** Ends the pause after a part. */
+  public void startNextPart(long editCount) {
+    if (remainingEditCount >= 0 || editCount <= 0) {
+      throw new ProtocolException(
+          "a request for a part of editCount=%d is not positive or precedes the end of the last part"
+              .formatted(editCount));
+    }
+    remainingEditCount = editCount;
+    isFirstPart = false;
+    resumeSending();
   }
 
   /** Sends {@code intervals} in place of what is unsent of their streams. */
@@ -75,7 +98,7 @@ public final class RangeSender {
 
   /** Call when the link becomes writable. */
   public void resumeSending() {
-    if (!isReading && !unsentIntervals.isEmpty() && link.isWritable()) {
+    if (!isReading && !isDrained() && remainingEditCount >= 0 && link.isWritable()) {
       isReading = true;
       Step step = new Step(new ArrayList<>(unsentIntervals.values()), rangeByteCount.getAsInt());
       link.continueWith(
@@ -86,6 +109,7 @@ public final class RangeSender {
 
   private void sendStep(Step step) {
     isReading = false;
+    remainingEditCount -= step.editCount;
     step.frames.forEach(link::sendBulkFrame);
     step.sentOffsets.forEach(this::markSent);
     if (!step.unavailableFloors.isEmpty()) {
@@ -109,10 +133,13 @@ public final class RangeSender {
   private final class Step {
     final List<Interval> intervals;
     final int maxRangeByteCount;
+    final long maxEditCount = remainingEditCount;
+    final boolean isOwnDue = !isFirstPart;
     final List<byte[]> frames = new ArrayList<>();
     final Map<Long, Long> sentOffsets = new TreeMap<>();
     final Map<Long, Long> unavailableFloors = new TreeMap<>();
     long byteCount;
+    long editCount;
 
     Step(List<Interval> intervals, int maxRangeByteCount) {
       this.intervals = intervals;
@@ -120,40 +147,38 @@ public final class RangeSender {
     }
 
     Step readRanges(StreamLog streamLog) {
-      LogReader reader = streamLog.getReader();
-      Map<Long, Long> arrivalIndexes = new HashMap<>();
-      intervals.forEach(item -> arrivalIndexes.put(item.streamId(), reader.getArrivalIndex(item)));
-      intervals.sort(
-          Comparator.<Interval, Boolean>comparing(
-                  item -> StreamIds.getDepotId(item.streamId()) != siteId)
-              .thenComparingLong(item -> arrivalIndexes.getOrDefault(item.streamId(), 0L)));
+      order.sortIntervals(intervals, streamLog.getReader(), isOwnDue);
       intervals.forEach(interval -> readInterval(streamLog, interval));
       return this;
     }
 
     boolean isFull() {
-      return byteCount >= maxRangeByteCount / 2;
+      return byteCount >= maxRangeByteCount / 2 || editCount > maxEditCount;
     }
 
     private void readInterval(StreamLog streamLog, Interval interval) {
       long streamId = interval.streamId();
       long offset = interval.startOffset();
       while (offset < interval.endOffset() && !isFull()) {
+        order.invalidateStream(streamId);
         Optional<Range> range =
             streamLog.getReader().readRange(interval.skipTo(offset), maxRangeByteCount);
         if (range.isEmpty()) {
           unavailableFloors.put(streamId, streamLog.getFloorOffset(streamId));
           return;
         }
-        frames.add(
-            Message.newBuilder()
-                .setRange(RangeCodec.encodeRange(range.get()))
-                .build()
-                .toByteArray());
-        byteCount += range.get().countBytes();
+        addRange(range.get());
         offset = range.get().getEndOffset();
       }
       sentOffsets.put(streamId, offset);
+    }
+
+    private void addRange(Range range) {
+      byteCount += range.countBytes();
+      editCount += range.countEdits();
+      CompressedRange.Builder encoded =
+          RangeCodec.encodeRange(range).toBuilder().setIsPartEnd(editCount > maxEditCount);
+      frames.add(Message.newBuilder().setRange(encoded).build().toByteArray());
     }
   }
 }

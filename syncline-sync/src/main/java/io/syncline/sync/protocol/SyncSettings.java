@@ -16,6 +16,8 @@ import java.time.Duration;
  * @param ringCount the number of gossip rings; a depot has about twice as many neighbours, and a
  *     fleet of at most {@code 2 * ringCount + 1} depots is a full mesh
  * @param maxRangeBytes the size at which a range or a fragment of a batch ends
+ * @param firstPartEditCount the edits that a device downloads and merges before the rest of a
+ *     longer backlog
  * @param maxDeviceCount the number of devices whose rounds a depot serves at once
  * @param logReaderCount the most threads and connections that read the log
  * @param minSnapshotBacklogBytes the smallest backlog for which a snapshot can replace the log
@@ -28,6 +30,7 @@ public record SyncSettings(
     long ownBatchRetentionMillis,
     int ringCount,
     int maxRangeBytes,
+    long firstPartEditCount,
     int maxDeviceCount,
     int logReaderCount,
     long minSnapshotBacklogBytes) {
@@ -42,6 +45,7 @@ public record SyncSettings(
           Duration.ofDays(30).toMillis(),
           3,
           MAX_RANGE_BYTES,
+          500_000,
           1_000,
           4,
           64 << 20);
@@ -54,6 +58,7 @@ public record SyncSettings(
     checkBounds("ownBatchRetentionMillis", ownBatchRetentionMillis, 0, Long.MAX_VALUE);
     checkBounds("ringCount", ringCount, 1, 1 << 20);
     checkBounds("maxRangeBytes", maxRangeBytes, 16, MAX_RANGE_BYTES);
+    checkBounds("firstPartEditCount", firstPartEditCount, 1, Integer.MAX_VALUE);
     checkBounds("maxDeviceCount", maxDeviceCount, 1, Integer.MAX_VALUE);
     checkBounds("logReaderCount", logReaderCount, 1, 64);
     checkBounds("minSnapshotBacklogBytes", minSnapshotBacklogBytes, 0, Long.MAX_VALUE);
@@ -78,6 +83,7 @@ public record SyncSettings(
     private long ownBatchRetentionMillis;
     private int ringCount;
     private int maxRangeBytes;
+    private long firstPartEditCount;
     private int maxDeviceCount;
     private int logReaderCount;
     private long minSnapshotBacklogBytes;
@@ -90,6 +96,7 @@ public record SyncSettings(
       ownBatchRetentionMillis = settings.ownBatchRetentionMillis;
       ringCount = settings.ringCount;
       maxRangeBytes = settings.maxRangeBytes;
+      firstPartEditCount = settings.firstPartEditCount;
       maxDeviceCount = settings.maxDeviceCount;
       logReaderCount = settings.logReaderCount;
       minSnapshotBacklogBytes = settings.minSnapshotBacklogBytes;
@@ -130,6 +137,11 @@ public record SyncSettings(
       return this;
     }
 
+    public Builder setFirstPartEditCount(long value) {
+      firstPartEditCount = value;
+      return this;
+    }
+
     public Builder setMaxDeviceCount(int value) {
       maxDeviceCount = value;
       return this;
@@ -154,6 +166,7 @@ public record SyncSettings(
           ownBatchRetentionMillis,
           ringCount,
           maxRangeBytes,
+          firstPartEditCount,
           maxDeviceCount,
           logReaderCount,
           minSnapshotBacklogBytes);

@@ -129,10 +129,10 @@ class InvalidInputTest {
   @Test
   void refusesANewerProtocol() {
     assertThat(
-            exchangeFrames(createHello().setProtocolVersion(2).build())
+            exchangeFrames(createHello().setProtocolVersion(3).build())
                 .getRefusal()
                 .getDescription())
-        .contains("protocolVersion=2", "upgrade");
+        .contains("protocolVersion=3", "upgrade");
   }
 
   @Test

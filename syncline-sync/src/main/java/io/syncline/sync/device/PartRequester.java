@@ -1,0 +1,79 @@
+package io.syncline.sync.device;
+
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.StoredRange;
+import io.syncline.sync.protocol.wire.Message;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Paces a pull by the merge. The first part is merged before anything else is downloaded, so it
+ * shares neither the cores nor its transaction with the rest. Afterwards the download is at most
+ * two parts ahead. The depot pauses, and the connection stays free for receipts and heartbeats.
+ */
+final class PartRequester {
+  /** Later parts are larger, because a larger transaction costs less per edit. */
+  private static final int LATER_PART_FACTOR = 4;
+
+  private final NodeServices services;
+  private final Link link;
+  private final long backlogByteCount;
+  private long receivedByteCount;
+
+  /** Null while the depot waits for the next request. */
+  private @Nullable PullProgress progress;
+
+  private @Nullable CompletableFuture<Boolean> lastPartMerge;
+
+  PartRequester(NodeServices services, Link link, long backlogByteCount) {
+    this.services = services;
+    this.link = link;
+    this.backlogByteCount = backlogByteCount;
+    startPart(services.getSettings().firstPartEditCount());
+  }
+
+  long getReceivedByteCount() {
+    return receivedByteCount;
+  }
+
+  /** Returns whether the depot waits for this site. */
+  boolean isPaused() {
+    return progress == null;
+  }
+
+  /** Returns whether to merge what has arrived although more is to come. */
+  boolean isWorthMerging() {
+    return progress == null || progress.isWorthMerging();
+  }
+
+  void recordRange(StoredRange range, boolean isPartEnd) {
+    receivedByteCount += range.byteCount();
+    if (progress != null) {
+      progress.recordRange(range);
+      if (isPartEnd) {
+        endPart();
+      }
+    }
+  }
+
+  private void endPart() {
+    progress = null;
+    CompletableFuture<Boolean> merge =
+        services.getApplier().awaitApplied(services.getLog().getHeads().createCopy());
+    CompletableFuture<Boolean> awaited = lastPartMerge == null ? merge : lastPartMerge;
+    lastPartMerge = merge;
+    link.continueWith(awaited, unused -> requestNextPart());
+  }
+
+  private void requestNextPart() {
+    long editCount = LATER_PART_FACTOR * services.getSettings().firstPartEditCount();
+    startPart(editCount);
+    link.send(Message.newBuilder().setNextPartEditCount(editCount));
+  }
+
+  private void startPart(long editCount) {
+    progress =
+        new PullProgress(services.getClock(), backlogByteCount - receivedByteCount, editCount);
+  }
+}

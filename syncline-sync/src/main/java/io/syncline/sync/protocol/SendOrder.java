@@ -1,0 +1,51 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.LogReader;
+import io.syncline.storage.log.StreamIds;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The order in which one peer gets the streams: oldest first until the sender's own streams have
+ * their turn, and from then on those ahead of the others. Used by one read at a time.
+ */
+final class SendOrder {
+  private final int siteId;
+
+  /** For each stream, when the first unsent record arrived. */
+  private final Map<Long, Long> arrivalIndexes = new HashMap<>();
+
+  private boolean isOwnFirst;
+
+  SendOrder(int siteId) {
+    this.siteId = siteId;
+  }
+
+  /**
+   * Sorts {@code intervals}, which is not empty.
+   *
+   * @param isOwnDue whether the own streams' turn has come even if another stream is older
+   */
+  void sortIntervals(List<Interval> intervals, LogReader reader, boolean isOwnDue) {
+    for (Interval interval : intervals) {
+      arrivalIndexes.computeIfAbsent(interval.streamId(), id -> reader.getArrivalIndex(interval));
+    }
+    intervals.sort(Comparator.comparing(item -> arrivalIndexes.getOrDefault(item.streamId(), 0L)));
+    isOwnFirst |= isOwnDue || isOwn(intervals.get(0));
+    if (isOwnFirst) {
+      intervals.sort(Comparator.comparing(item -> !isOwn(item)));
+    }
+  }
+
+  /** Call when the start of a stream's unsent interval moves. */
+  void invalidateStream(long streamId) {
+    arrivalIndexes.remove(streamId);
+  }
+
+  private boolean isOwn(Interval interval) {
+    return StreamIds.getDepotId(interval.streamId()) == siteId;
+  }
+}
