@@ -13,7 +13,6 @@ public final class Handshakes {
   /** Version 2 only adds messages that a peer asks for, so depots can be upgraded first. */
   private static final int MIN_PROTOCOL_VERSION = 1;
 
-
   private Handshakes() {}
 
   public static void checkProtocolVersion(Hello hello) {
