@@ -2,6 +2,7 @@ package io.syncline.sim.bench;
 
 import io.syncline.core.Clock;
 import io.syncline.sim.bench.workload.Author;
+import io.syncline.sim.bench.workload.BulkStatements;
 import io.syncline.sim.bench.workload.ContentsChecker;
 import io.syncline.sim.bench.workload.Edit;
 import io.syncline.sim.bench.workload.ExpectedContents;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import picocli.CommandLine.Command;
 
@@ -64,6 +66,11 @@ final class LocalBenchmark extends BenchmarkCommand {
               new Target(
                   "driver", FleetBuilder.getDatabaseFile(directory.resolve("driver")), driver));
       measureTargets(workload, targets);
+      Optional<BulkStatements> statements =
+          BulkStatements.create(workload, options.getEditCount() * BULK_EDIT_FACTOR);
+      if (statements.isPresent()) {
+        measureStatements(statements.get(), targets);
+      }
       printSummary(targets);
     }
   }
@@ -94,6 +101,23 @@ final class LocalBenchmark extends BenchmarkCommand {
     ContentsChecker checker =
         new ContentsChecker(ExpectedContents.of(workload, List.of(author)), 1);
     targets.forEach(target -> checker.checkContents(target.file()));
+  }
+
+  /** Each statement commits by itself. Assigned keys come last, because they are the largest. */
+  private void measureStatements(BulkStatements statements, List<Target> targets) throws Exception {
+    String selectNextKey = "SELECT max(id) + ? FROM " + statements.target().name();
+    for (int index = 0; index <= options.repeatCount; index++) {
+      measureWork(targets, "update", client -> client.execute(statements.createUpdate()));
+      String insert = statements.createInsert(targets.get(0).client().queryLong(selectNextKey, 1));
+      measureWork(targets, "insert_select", client -> client.execute(insert));
+    }
+    for (int index = 0; index <= options.repeatCount; index++) {
+      String insert = statements.createInsertWithAssignedKeys();
+      measureWork(targets, "assigned_keys", client -> client.execute(insert));
+    }
+    for (Target target : targets.subList(1, targets.size())) {
+      statements.checkEqualRows(targets.get(0).file(), target.file());
+    }
   }
 
   private static List<List<RowStatement>> splitTransactions(List<Edit> edits) {
