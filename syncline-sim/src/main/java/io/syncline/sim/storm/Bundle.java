@@ -15,6 +15,11 @@ record Bundle(Path directory) {
   static final String LAPTOP = "laptop";
   static final String LONE_LAPTOP = "lone";
 
+  /** Returns the second, equal fleet of the lone syncs. Its headquarters has logged the backlog. */
+  Bundle getLoneBundle() {
+    return new Bundle(directory.resolve(LONE_LAPTOP));
+  }
+
   Path getHeadquartersDirectory() {
     return directory.resolve("headquarters");
   }

@@ -58,7 +58,8 @@ final class DepotCommand implements Callable<Integer> {
     StormPlan plan = StormPlan.read(options.bundleDirectory);
     options.checkIndex(plan.depotAddresses().size());
     Path directory = options.siteRoot.resolve(Bundle.DEPOT);
-    if (!Files.exists(directory)) {
+    boolean isFirstStart = !Files.exists(directory);
+    if (isFirstStart) {
       buildSite(plan, directory);
     }
     Address address = Address.parse(plan.depotAddresses().get(options.index));
@@ -73,11 +74,19 @@ final class DepotCommand implements Callable<Integer> {
                     site,
                     StormPlan.SETTINGS,
                     listenAddress,
-                    address))) {
+                    address));
+        LoneSyncDepots loneDepots = new LoneSyncDepots(plan, options.siteRoot)) {
+      if (isFirstStart) {
+        loneDepots.startDepots(options.getBundle(), options.index, listenAddress.host(), runtime);
+      }
       FutureTask<Void> observer = new FutureTask<>(() -> observeProgress(plan, site, depot));
       new Thread(observer, "observer").start();
       while (true) {
-        options.appendRecord(sampleDepot(depot.getStats()));
+        DepotStats stats = depot.getStats();
+        options.appendRecord(sampleDepot(stats));
+        if (stats.counters().acceptedEditCount() > 0) {
+          loneDepots.stopDepots(); // The storm has begun.
+        }
         Timer.sleepMillis(sampleMillis);
         if (observer.isDone()) {
           observer.get();
@@ -90,14 +99,15 @@ final class DepotCommand implements Callable<Integer> {
   private void buildSite(StormPlan plan, Path directory) throws Exception {
     Path partialDirectory = Files.createDirectories(options.siteRoot).resolve("partial");
     DurableFiles.deleteRecursively(partialDirectory);
-    try (SiteBuilder builder =
-        new SiteBuilder(
-            new Bundle(options.bundleDirectory), plan.createWorkload(), options.siteRoot)) {
+    try (SiteBuilder builder = new SiteBuilder(plan.createWorkload(), options.siteRoot)) {
       if (options.index == 0) {
-        builder.buildHeadquarters(partialDirectory, plan.createBacklogAuthors());
+        builder.buildHeadquarters(options.getBundle(), partialDirectory, plan);
       } else {
         builder.buildSite(
-            Bundle.DEPOT + (options.index - 1), partialDirectory, Workload.LAPTOP_VERSION);
+            options.getBundle(),
+            Bundle.DEPOT + (options.index - 1),
+            partialDirectory,
+            Workload.LAPTOP_VERSION);
       }
     }
     Files.move(partialDirectory, directory);
@@ -153,6 +163,7 @@ final class DepotCommand implements Callable<Integer> {
         stats.counters().sentByteCount(),
         stats.counters().receivedByteCount(),
         stats.logByteCount(),
-        stats.unappliedByteCount());
+        stats.unappliedByteCount(),
+        stats.counters().appliedEditCount());
   }
 }

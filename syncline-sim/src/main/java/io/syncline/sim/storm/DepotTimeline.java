@@ -32,6 +32,22 @@ record DepotTimeline(List<DepotRecord> samples) {
         .sum();
   }
 
+  /** Returns the edits applied per second, after the samples that show an unapplied log. */
+  double computeApplyRate() {
+    long editCount = 0;
+    long elapsedMillis = 0;
+    for (int index = 1; index < samples.size(); index++) {
+      DepotRecord previous = samples.get(index - 1);
+      DepotRecord sample = samples.get(index);
+      if (previous.unappliedByteCount() > 0
+          && sample.appliedEditCount() >= previous.appliedEditCount()) {
+        editCount += sample.appliedEditCount() - previous.appliedEditCount();
+        elapsedMillis += sample.epochMillis() - previous.epochMillis();
+      }
+    }
+    return editCount * 1000.0 / Math.max(1, elapsedMillis);
+  }
+
   double findMaximum(ToDoubleFunction<DepotRecord> gauge) {
     return samples.stream().mapToDouble(gauge).max().orElseThrow();
   }

@@ -1,18 +1,13 @@
 package io.syncline.sim.storm;
 
-import io.syncline.core.Clock;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.ResultLine;
 import io.syncline.sim.bench.SiteFiles;
 import io.syncline.sim.bench.Timer;
-import io.syncline.sim.bench.workload.Author;
-import io.syncline.sim.bench.workload.EditWriter;
-import io.syncline.sim.bench.workload.Workload;
 import io.syncline.sim.storm.StormRecords.MachineRecord;
-import io.syncline.storage.Replica;
 import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,14 +64,13 @@ final class LaptopsCommand implements Callable<Integer> {
     List<Integer> laptopIndexes = plan.listLaptopIndexes(options.index);
     ExecutorService threads = Executors.newCachedThreadPool();
     try (NettyRuntime runtime = new NettyRuntime(Math.min(processorCount, laptopIndexes.size()))) {
-      StormLaptop.Context context =
-          new StormLaptop.Context(plan, options, runtime, Duration.ofSeconds(timeoutSeconds));
+      StormLaptop.Context context = createContext(options.getBundle(), runtime);
       double baselineSeconds =
           Double.parseDouble(
               Files.readString(options.siteRoot.resolve(PrepareCommand.BASELINE_FILE_NAME)));
       options.appendRecord(
           new MachineRecord(
-              options.index, processorCount, baselineSeconds, measureLoneSync(context)));
+              options.index, processorCount, baselineSeconds, measureLoneSync(runtime)));
       if (System.currentTimeMillis() > startEpochSeconds * 1000) {
         System.err.println("warning: the lone syncs ended after startTime=" + startEpochSeconds);
       }
@@ -93,8 +87,15 @@ final class LaptopsCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns the median of the runs after the first. The laptop has no edits to push. */
-  private double measureLoneSync(StormLaptop.Context context) throws Exception {
+  private StormLaptop.Context createContext(Bundle bundle, NettyRuntime runtime)
+      throws IOException {
+    return new StormLaptop.Context(
+        StormPlan.read(bundle.directory()), options, runtime, Duration.ofSeconds(timeoutSeconds));
+  }
+
+  /** Returns the median of the runs after the first. Each seals and pushes the same edits. */
+  private double measureLoneSync(NettyRuntime runtime) throws Exception {
+    StormLaptop.Context context = createContext(options.getBundle().getLoneBundle(), runtime);
     Path template = options.siteRoot.resolve(Bundle.LONE_LAPTOP);
     Path directory = options.siteRoot.resolve("lone-run");
     List<Double> seconds = new ArrayList<>();
@@ -102,23 +103,10 @@ final class LaptopsCommand implements Callable<Integer> {
       SiteFiles.restore(template, directory);
       seconds.add(StormLaptop.measureLoneSync(context, directory));
     }
-    warmUpSealing(context.plan(), directory);
+
     DurableFiles.deleteRecursively(directory);
     DurableFiles.deleteRecursively(template);
     return ResultLine.computeMedian(seconds.subList(1, LONE_SYNC_COUNT), Double::doubleValue);
-  }
-
-  /** Compiles the sealing code, which the lone syncs do not run. The batch is never sent. */
-  private static void warmUpSealing(StormPlan plan, Path directory) {
-    Workload workload = plan.createWorkload();
-    try (Site site = Site.open(directory, Clock.SYSTEM);
-        Replica replica = site.openReplica()) {
-      Author author =
-          workload.createAuthor(
-              site.getIdentity().siteId(), Workload.LATEST_VERSION, plan.countEditsPerSite());
-      EditWriter.writeEdits(workload, author, site.getDatabaseFile(), Duration.ZERO);
-      replica.seal();
-    }
   }
 
   private Callable<Boolean> createSyncTask(StormPlan plan, StormLaptop laptop) {

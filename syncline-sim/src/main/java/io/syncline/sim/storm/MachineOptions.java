@@ -40,6 +40,10 @@ final class MachineOptions {
     }
   }
 
+  Bundle getBundle() {
+    return new Bundle(bundleDirectory);
+  }
+
   Path getLaptopDirectory(int laptopIndex) {
     return siteRoot.resolve(Bundle.LAPTOP + laptopIndex);
   }

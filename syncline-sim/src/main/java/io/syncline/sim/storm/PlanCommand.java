@@ -1,10 +1,13 @@
 package io.syncline.sim.storm;
 
+import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.Profile;
 import io.syncline.sim.bench.workload.Workload;
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
@@ -14,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,11 +38,18 @@ final class PlanCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Addresses of the depots; the first is headquarters.")
+      description =
+          "Addresses of the depots; the first is headquarters. The lone syncs use the next ports.")
   private List<String> depotAddresses;
 
   @Option(names = "--laptops", required = true, description = "Number of laptops.")
   private int laptopCount;
+
+  @Option(
+      names = "--simulated-laptops",
+      description =
+          "Further laptops without a replica, whose edits follow the backlog in the log of headquarters from the start (default: 0).")
+  private int simulatedLaptopCount;
 
   @Option(names = "--machines", required = true, description = "Number of laptop machines.")
   private int machineCount;
@@ -54,23 +65,47 @@ final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     checkOptions();
-    Bundle bundle = new Bundle(Files.createDirectories(bundleDirectory));
+    Bundle bundle = new Bundle(bundleDirectory);
     Workload workload =
         Workload.create(Profile.REFERENCE, scale, seed, FleetBuilder.computeWeekStartMillis());
-    Path emptyFile = bundleDirectory.resolve("empty.db");
+    createFleet(bundle, workload, Address.parse(depotAddresses.get(0)));
+    Bundle loneBundle = bundle.getLoneBundle();
+    logBacklog(loneBundle, createFleet(loneBundle, workload, null));
+    return 0;
+  }
+
+  private StormPlan createFleet(Bundle bundle, Workload workload, @Nullable Address address)
+      throws IOException {
+    Path emptyFile = Files.createDirectories(bundle.directory()).resolve("empty.db");
     BaseDatabase.writeSchema(workload, emptyFile, BaseDatabase.DEFAULT_PAGE_SIZE);
     FleetBuilder.adoptDatabase(
         bundle.getHeadquartersDirectory(), emptyFile, FleetBuilder.SETUP_CLOCK);
     Files.delete(emptyFile);
     try (FleetBuilder fleet =
         new FleetBuilder(workload, bundle.getHeadquartersDirectory(), FleetBuilder.SETUP_CLOCK)) {
-      enrollSites(bundle, fleet, workload).write(bundleDirectory);
-
+      StormPlan plan = enrollSites(bundle, fleet, workload);
+      plan.write(bundle.directory());
       fleet.publishMigrations(Workload.LAPTOP_VERSION);
-      fleet.announceAddress(Address.parse(depotAddresses.get(0)));
+      if (address != null) {
+        fleet.announceAddress(address);
+      }
       SnapshotFile.export(fleet.getSite(), bundle.getSnapshotFile());
+      return plan;
     }
-    return 0;
+  }
+
+  /** Also marks the backlog as applied, since nobody reads this headquarters' tables. */
+  private static void logBacklog(Bundle bundle, StormPlan plan) {
+    try (FleetBuilder fleet =
+        new FleetBuilder(
+            plan.createWorkload(), bundle.getHeadquartersDirectory(), FleetBuilder.SETUP_CLOCK)) {
+      fleet.publishMigrations(Workload.LATEST_VERSION);
+      fleet.appendBacklog(plan.createBacklogAuthors(), Integer.MAX_VALUE);
+      try (StreamLog log = StreamLog.open(fleet.getSite().getLogFile(), Clock.SYSTEM);
+          Replica replica = fleet.getSite().openReplica()) {
+        replica.merge(List.of(), log.getHeads().getOffsets());
+      }
+    }
   }
 
   private void checkOptions() {
@@ -100,6 +135,10 @@ final class PlanCommand implements Callable<Integer> {
     List<CredentialsFile> laptops =
         fleet.enrollSites(Bundle.LAPTOP, laptopCount, Role.DEVICE, headquarters);
     bundle.writeCredentials(laptops);
+    List<CredentialsFile> simulatedLaptops =
+        simulatedLaptopCount <= 0
+            ? List.of()
+            : fleet.enrollSites("simulated", simulatedLaptopCount, Role.DEVICE, headquarters);
     return new StormPlan(
         scale,
         seed,
@@ -108,6 +147,7 @@ final class PlanCommand implements Callable<Integer> {
         laptopCount,
         machineCount,
         FleetBuilder.listSiteIds(writers),
-        FleetBuilder.listSiteIds(laptops));
+        FleetBuilder.listSiteIds(laptops),
+        FleetBuilder.listSiteIds(simulatedLaptops));
   }
 }

@@ -34,19 +34,14 @@ final class PrepareCommand implements Callable<Integer> {
     Workload workload = plan.createWorkload();
     double baselineSeconds;
     try (SiteBuilder builder =
-        new SiteBuilder(
-            new Bundle(options.bundleDirectory),
-            workload,
-            Files.createDirectories(options.siteRoot))) {
+        new SiteBuilder(workload, Files.createDirectories(options.siteRoot))) {
       baselineSeconds = measureBaseline(plan, builder);
-      builder.buildSite(
-          Bundle.LONE_LAPTOP + options.index,
-          options.siteRoot.resolve(Bundle.LONE_LAPTOP),
-          Workload.LAPTOP_VERSION);
+      buildLoneLaptop(plan, builder);
       for (int laptopIndex : plan.listLaptopIndexes(options.index)) {
         Author author = plan.createLaptopAuthor(laptopIndex);
         Path directory = options.getLaptopDirectory(laptopIndex);
-        builder.buildSite(Bundle.LAPTOP + laptopIndex, directory, author.schemaVersion());
+        builder.buildSite(
+            options.getBundle(), Bundle.LAPTOP + laptopIndex, directory, author.schemaVersion());
         boolean isFast = plan.findKind(laptopIndex) == StormPlan.LaptopKind.FAST_CLOCK;
         Path file = FleetBuilder.getDatabaseFile(directory);
         EditWriter.writeEdits(workload, author, file, isFast ? FAST_CLOCK_ERROR : Duration.ZERO);
@@ -56,6 +51,19 @@ final class PrepareCommand implements Callable<Integer> {
     Files.writeString(
         options.siteRoot.resolve(BASELINE_FILE_NAME), Double.toString(baselineSeconds));
     return 0;
+  }
+
+  private void buildLoneLaptop(StormPlan plan, SiteBuilder builder) throws IOException {
+    String name = Bundle.LONE_LAPTOP + options.index;
+    Path directory = options.siteRoot.resolve(Bundle.LONE_LAPTOP);
+    Bundle bundle = options.getBundle().getLoneBundle();
+    builder.buildSite(bundle, name, directory, Workload.LAPTOP_VERSION);
+    int siteId = bundle.readCredentials(name).getIdentity().siteId();
+    EditWriter.writeEdits(
+        plan.createWorkload(),
+        plan.createAuthor(siteId, Workload.LAPTOP_VERSION),
+        FleetBuilder.getDatabaseFile(directory),
+        Duration.ZERO);
   }
 
   /** Returns the better of two runs, the first of which warms up. */

@@ -7,13 +7,13 @@ import io.syncline.sim.bench.Timer;
 import io.syncline.sim.storm.StormRecords.ConvergenceRecord;
 import io.syncline.sync.runtime.Address;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -147,16 +147,37 @@ final class RehearseCommand implements Callable<Integer> {
         });
   }
 
+  /** Each depot needs the ports after its own too, for the lone syncs. */
   private List<String> findFreeAddresses() throws IOException {
-    Set<String> addresses = new LinkedHashSet<>();
-    while (addresses.size() < depotCount) {
-      try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-        addresses.add(
-            new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort())
-                .toString());
+    InetAddress host = InetAddress.getLoopbackAddress();
+    List<String> addresses = new ArrayList<>();
+    List<ServerSocket> sockets = new ArrayList<>();
+    try {
+      while (addresses.size() < depotCount) {
+        ServerSocket socket = new ServerSocket(0, 0, host);
+        sockets.add(socket);
+        if (reserveNextPorts(socket, sockets)) {
+          addresses.add(new Address(host.getHostAddress(), socket.getLocalPort()).toString());
+        }
+      }
+    } finally {
+      for (ServerSocket socket : sockets) {
+        socket.close();
       }
     }
-    return List.copyOf(addresses);
+    return addresses;
+  }
+
+  private boolean reserveNextPorts(ServerSocket first, List<ServerSocket> sockets)
+      throws IOException {
+    try {
+      for (int offset = 1; offset <= 1 + machineCount / depotCount; offset++) {
+        sockets.add(new ServerSocket(first.getLocalPort() + offset, 0, first.getInetAddress()));
+      }
+      return true;
+    } catch (BindException e) {
+      return false;
+    }
   }
 
   private List<Process> startMachines(String step, int count, Object... arguments)

@@ -4,7 +4,6 @@ import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.SiteFiles;
-import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.Replica;
@@ -19,7 +18,6 @@ import io.syncline.sync.transport.NettyRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 
 /**
  * Builds full-size sites without a download. Each joins the bundle's empty fleet, then replaces its
@@ -29,14 +27,13 @@ import java.util.List;
 final class SiteBuilder implements AutoCloseable {
   private static final Clock CLOCK = FleetBuilder.SETUP_CLOCK;
 
-  private final Bundle bundle;
   private final Workload workload;
   private final Path scratchDirectory;
   private final Path baseFile;
   private final NettyRuntime runtime = new NettyRuntime(1);
 
-  SiteBuilder(Bundle bundle, Workload workload, Path siteRoot) throws IOException {
-    this.bundle = bundle;
+  SiteBuilder(Workload workload, Path siteRoot) throws IOException {
+
     this.workload = workload;
     scratchDirectory = siteRoot.resolve("scratch");
     DurableFiles.deleteRecursively(scratchDirectory);
@@ -48,17 +45,18 @@ final class SiteBuilder implements AutoCloseable {
     return baseFile;
   }
 
-  void buildHeadquarters(Path directory, List<Author> backlogWriters) throws IOException {
+  void buildHeadquarters(Bundle bundle, Path directory, StormPlan plan) throws IOException {
     SiteFiles.restore(bundle.getHeadquartersDirectory(), directory);
     try (FleetBuilder fleet = new FleetBuilder(workload, directory, CLOCK)) {
       replaceDatabase(fleet.getSite(), Workload.LAPTOP_VERSION);
       fleet.publishMigrations(Workload.LATEST_VERSION);
-      fleet.appendBacklog(backlogWriters, Integer.MAX_VALUE);
+      fleet.appendBacklog(plan.createBacklogAuthors(), Integer.MAX_VALUE);
+      fleet.appendBacklog(plan.createSimulatedAuthors(), Integer.MAX_VALUE);
     }
   }
 
   /** Builds a site that knows version 2. One that is on an older {@code version} stays pinned. */
-  void buildSite(String name, Path directory, int version) throws IOException {
+  void buildSite(Bundle bundle, String name, Path directory, int version) throws IOException {
     DurableFiles.deleteRecursively(directory);
     JoinOptions options = new JoinOptions(null, bundle.getSnapshotFile(), TransferProgress.NONE);
     try (Site site =

@@ -22,6 +22,7 @@ import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
@@ -67,13 +68,11 @@ final class StormLaptop {
     return index;
   }
 
-  /**
-   * Times the backlog for a laptop without edits, from the depot of this machine's first laptop.
-   */
+  /** Times the whole job against a depot that serves nobody else. */
   static double measureLoneSync(Context context, Path directory) throws Exception {
     StormLaptop laptop = new StormLaptop(context, context.options().index, directory);
     try (Session session = laptop.new Session()) {
-      return session.pullBacklog();
+      return session.pullBacklog(List.of(context.plan().findLoneDepot(context.options().index)));
     }
   }
 
@@ -87,7 +86,7 @@ final class StormLaptop {
     }
     try (Session session = new Session()) {
       long connectMillis = System.currentTimeMillis();
-      double seconds = session.pullBacklog();
+      double seconds = session.pullBacklog(plan.listDepots(index));
       List<Long> merges = session.listBacklogMerges();
       if (kind == LaptopKind.PINNED) {
         session.waitUntil(
@@ -206,10 +205,10 @@ final class StormLaptop {
     volatile boolean isClosing;
 
     /** Connects, and returns the seconds until its edits are on a depot and the backlog shows. */
-    double pullBacklog() throws Exception {
+    double pullBacklog(List<Address> depots) throws Exception {
       try (Visibility visibility = openVisibility(plan.createBacklogAuthors())) {
         long startNanos = System.nanoTime();
-        device.watch(plan.listDepots(index));
+        device.watch(depots);
         waitUntil("it had the backlog", POLL_INTERVAL, visibility::isComplete);
         waitUntil(
             "its edits were acknowledged",

@@ -28,7 +28,8 @@ record StormPlan(
     int laptopCount,
     int machineCount,
     List<Integer> writerSiteIds,
-    List<Integer> laptopSiteIds) {
+    List<Integer> laptopSiteIds,
+    List<Integer> simulatedSiteIds) {
   /** Late laptops would otherwise load a snapshot, in which the fixed backlog has no own time. */
   static final SyncSettings SETTINGS = CatchUp.LOG.createSettings();
 
@@ -118,6 +119,12 @@ record StormPlan(
         .toList();
   }
 
+  /** Returns the depot of a machine's lone syncs, on one of the ports after a real depot's. */
+  Address findLoneDepot(int machineIndex) {
+    Address address = Address.parse(depotAddresses.get(machineIndex % depotAddresses.size()));
+    return new Address(address.host(), address.port() + 1 + machineIndex / depotAddresses.size());
+  }
+
   /**
    * Returns when the laptop connects, as a fraction of the storm's window. Real laptops share no
    * machine, so those that do here connect at equal intervals, from a random start.
@@ -136,8 +143,17 @@ record StormPlan(
 
   Author createLaptopAuthor(int laptopIndex) {
     int version = findKind(laptopIndex) == LaptopKind.PINNED ? 1 : Workload.LAPTOP_VERSION;
-    return new Author(
-        laptopSiteIds.get(laptopIndex), version, countEditsPerSite(), EditMix.BALANCED);
+    return createAuthor(laptopSiteIds.get(laptopIndex), version);
+  }
+
+  /** Returns a laptop's week of edits. */
+  Author createAuthor(int siteId, int schemaVersion) {
+    return new Author(siteId, schemaVersion, countEditsPerSite(), EditMix.BALANCED);
+  }
+
+  /** Returns the laptops that have no replica; headquarters starts with their edits in its log. */
+  List<Author> createSimulatedAuthors() {
+    return simulatedSiteIds.stream().map(id -> createAuthor(id, Workload.LAPTOP_VERSION)).toList();
   }
 
   List<Author> createBacklogAuthors() {
@@ -145,7 +161,10 @@ record StormPlan(
   }
 
   List<Author> createAllAuthors() {
-    Stream<Author> laptops = IntStream.range(0, laptopCount).mapToObj(this::createLaptopAuthor);
-    return Stream.concat(createBacklogAuthors().stream(), laptops).toList();
+    List<Author> laptops =
+        IntStream.range(0, laptopCount).mapToObj(this::createLaptopAuthor).toList();
+    return Stream.of(createBacklogAuthors(), createSimulatedAuthors(), laptops)
+        .flatMap(List::stream)
+        .toList();
   }
 }

@@ -30,7 +30,7 @@ final class StormRecords {
    * @param pushedMillis when its push last made progress; 0 if it had nothing to push
    * @param backlogSeconds until its edits were acknowledged and a query returned the backlog
    * @param backlogSizeSeconds until its edits were acknowledged and it had merged as many edits as
-   *     the backlog has, in the order of its depot, which sends its own stream first
+   *     the backlog has, in the order of its depot
    * @param mergedEditCounts the size of each merge transaction up to the one that ended the backlog
    * @param failureCount the connections and rounds that failed
    */
@@ -77,7 +77,9 @@ final class StormRecords {
     }
   }
 
-  /** A depot's state. The CPU time and the traffic count from the start of its process. */
+  /**
+   * A depot's state. The CPU time, the traffic and the edits count from the start of its process.
+   */
   record DepotRecord(
       int depotIndex,
       long epochMillis,
@@ -86,7 +88,8 @@ final class StormRecords {
       long sentByteCount,
       long receivedByteCount,
       long logByteCount,
-      long unappliedByteCount) {}
+      long unappliedByteCount,
+      long appliedEditCount) {}
 
   static synchronized void appendRecord(Path directory, Record record) throws IOException {
     Files.writeString(

@@ -168,6 +168,7 @@ final class StormReport {
         "depot_cpu_s",
         depots,
         depot -> depot.sumIncreases(DepotRecord::cpuSeconds, endMillis));
+    printRange(output, "depot_applied_edits_per_busy_s", depots, DepotTimeline::computeApplyRate);
     printRange(
         output,
         "depot_memory_mb",

@@ -25,7 +25,15 @@ class StormReportTest {
   private static final int WRITER_ID = 10;
   private static final StormPlan PLAN =
       new StormPlan(
-          0.01, 1, 0, List.of("127.0.0.1:7400"), 3, 1, List.of(WRITER_ID), List.of(20, 21, 22));
+          0.01,
+          1,
+          0,
+          List.of("127.0.0.1:7400"),
+          3,
+          1,
+          List.of(WRITER_ID),
+          List.of(20, 21, 22),
+          List.of());
 
   @TempDir Path directory;
 
