@@ -10,6 +10,7 @@ import io.syncline.storage.schema.MigrationPlan;
 import io.syncline.storage.schema.MigrationWorkflow;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -61,7 +62,9 @@ final class MigrateCommand extends SiteCommand {
       List<Report> reports = plans.stream().map(plan -> showPlan(workflow, plan)).toList();
       List<Path> archives = new ArrayList<>();
       if (!plans.isEmpty() && isDryRun) {
-        workflow.runOnCopy(plans, directory);
+        try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+          workflow.runOnCopy(plans, scratch.path());
+        }
       } else if (!plans.isEmpty()) {
         if (!isAssumedCurrent) {
           Futures.awaitResult(headquarters.checkChainIsCurrent());

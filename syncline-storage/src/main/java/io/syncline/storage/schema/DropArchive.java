@@ -3,7 +3,6 @@ package io.syncline.storage.schema;
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +18,7 @@ import java.util.Optional;
  * drop, so each value is in the archive or arrives after the drop and enters the quarantine.
  */
 final class DropArchive {
-  private static final String DIRECTORY_NAME = "archive";
+
   private static final String STAGED_VERSION = "archive_version";
 
   private final ReplicaSchema schema;
@@ -63,14 +62,14 @@ final class DropArchive {
     Path file =
         createDirectory()
             .resolve("V%d-%.8s.db".formatted(migration.getVersion(), migration.getHash()));
-    try (Database archive = DatabaseFiles.createWithRollbackJournal(file)) {
+    try (Database archive = Database.createWithRollbackJournal(file)) {
       archive.runInTransaction(() -> drops.forEach(drop -> drop.copyRows(database, archive)));
     }
     return Optional.of(file);
   }
 
   private Path createDirectory() {
-    Path directory = database.getFile().resolveSibling(DIRECTORY_NAME);
+    Path directory = database.getFile().resolveSibling(MigrationWorkflow.ARCHIVE_DIRECTORY_NAME);
     try {
       return Files.createDirectories(directory);
     } catch (IOException e) {

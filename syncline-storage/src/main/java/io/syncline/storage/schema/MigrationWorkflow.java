@@ -18,6 +18,9 @@ import java.util.Optional;
  * ReplicaSchema#addMigration} and {@link ReplicaSchema#applyPendingMigrations}.
  */
 public final class MigrationWorkflow {
+  /** The directory beside the replica that keeps the data that migrations dropped. */
+  public static final String ARCHIVE_DIRECTORY_NAME = "archive";
+
   private final ReplicaSchema schema;
   private final Database database;
 
@@ -66,8 +69,7 @@ public final class MigrationWorkflow {
    * scratchDirectory}, and throws if one fails.
    */
   public void runOnCopy(List<MigrationPlan> plans, Path scratchDirectory) {
-    Path file = scratchDirectory.resolve("dry-run-%d.db".formatted(ProcessHandle.current().pid()));
-    DatabaseFiles.deleteDatabase(file);
+    Path file = scratchDirectory.resolve("dry-run.db");
     try {
       DatabaseFiles.copyPages(database, file);
       try (Database copy = Database.open(file, schema.getClock())) {

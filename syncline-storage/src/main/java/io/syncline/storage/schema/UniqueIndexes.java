@@ -7,6 +7,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.storage.schema.TableInfo.IndexColumn;
@@ -70,7 +71,7 @@ final class UniqueIndexes {
       }
     }
     table.tableConstraints().stream()
-        .filter(constraint -> table.findInputColumns(constraint.operand()).equals(names))
+        .filter(constraint -> listColumnNames(table, constraint).equals(names))
         .forEach(candidates::add);
     return candidates.stream()
         .filter(constraint -> constraint.kind() == Constraint.Kind.UNIQUE)
@@ -89,6 +90,13 @@ final class UniqueIndexes {
       }
     }
     return constraints;
+  }
+
+  /** Omits the words of the column list that are not columns, such as DESC. */
+  private static Set<String> listColumnNames(TableDefinition table, Constraint constraint) {
+    return Expressions.findColumnNames(constraint.operand()).stream()
+        .filter(name -> table.findColumn(name).isPresent())
+        .collect(Collectors.toSet());
   }
 
   private static String formatColumn(IndexColumn column) {

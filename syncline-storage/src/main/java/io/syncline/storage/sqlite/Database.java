@@ -49,6 +49,13 @@ public final class Database implements AutoCloseable {
     return connect(file, toUri(file), clock, createConfig());
   }
 
+  /** Like {@link #create}, for a database that is complete in its one file after each commit. */
+  public static Database createWithRollbackJournal(Path file) {
+    SQLiteConfig config = createConfig();
+    config.setJournalMode(SQLiteConfig.JournalMode.DELETE);
+    return connect(file, toUri(file), Clock.SYSTEM, config);
+  }
+
   /** Opens {@code file}, which must exist. */
   public static Database open(Path file, Clock clock) {
     SQLiteConfig config = createConfig();
@@ -79,6 +86,7 @@ public final class Database implements AutoCloseable {
 
     config.setJournalMode(SQLiteConfig.JournalMode.WAL);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+    config.enableFullSync(true); // On macOS, fsync alone leaves the data in the drive's cache.
     config.setJournalSizeLimit((int) MAX_IDLE_WAL_BYTES);
     return config;
   }

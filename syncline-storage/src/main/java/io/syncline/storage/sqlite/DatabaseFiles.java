@@ -1,6 +1,5 @@
 package io.syncline.storage.sqlite;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,16 +12,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.sqlite.SQLiteConfig;
 
-/** Creates, copies, moves and deletes SQLite files. */
+/** Copies, moves and deletes SQLite files. */
 public final class DatabaseFiles {
   private DatabaseFiles() {}
-
-  /** Creates a database that is complete in its one file after each commit. */
-  public static Database createWithRollbackJournal(Path file) {
-    Database database = Database.create(file, Clock.SYSTEM);
-    database.executeScript("PRAGMA journal_mode = DELETE");
-    return database;
-  }
 
   /** Copies one snapshot of {@code source} page by page, while other processes may write to it. */
   public static void copyPages(Database source, Path target) {

@@ -8,7 +8,6 @@ import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +22,7 @@ class AdoptionTest {
 
   private Path createSource(String sql) {
     Path file = directory.resolve("source.db");
-    try (Database source = DatabaseFiles.createWithRollbackJournal(file)) {
+    try (Database source = Database.createWithRollbackJournal(file)) {
       source.executeScript(sql);
     }
     return file;

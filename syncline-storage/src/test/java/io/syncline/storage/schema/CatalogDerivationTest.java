@@ -114,6 +114,16 @@ class CatalogDerivationTest {
   }
 
   @Test
+  void keepsConflictActionOfUniqueConstraintOnGeneratedColumn() {
+    Table table =
+        planCatalog(
+                "CREATE TABLE t(id TEXT PRIMARY KEY, a INT, b INT AS (a + 1), UNIQUE(b DESC) ON CONFLICT IGNORE)")
+            .getTable(1);
+    assertThat(table.getUniqueConstraints())
+        .containsExactly(new UniqueConstraint("unique_t_b", "ignore"));
+  }
+
+  @Test
   void omitsStatementsWithoutEffect() {
     Migration migration =
         planMigrations(BILL, "DROP TABLE IF EXISTS notes; CREATE TABLE IF NOT EXISTS bill(x)")

@@ -6,15 +6,22 @@ package io.syncline.sync.site;
  * 64-bit length and the bytes, and ends with an empty name.
  */
 enum ArchiveKind {
-  BACKUP("backup"),
-  SNAPSHOT("snapshot");
-
-  static final int FORMAT_VERSION = 1;
+  /** Version 2 adds the optional entries of {@link DropArchiveEntries}. */
+  BACKUP("backup", 2),
+  SNAPSHOT("snapshot", 1);
 
   private final String label;
 
-  ArchiveKind(String label) {
+  private final int formatVersion;
+
+  ArchiveKind(String label, int formatVersion) {
     this.label = label;
+    this.formatVersion = formatVersion;
+  }
+
+  /** Returns the version that this release writes. It also reads every earlier one. */
+  int getFormatVersion() {
+    return formatVersion;
   }
 
   String getLabel() {

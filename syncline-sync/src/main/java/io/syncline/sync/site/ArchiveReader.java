@@ -16,7 +16,7 @@ import java.io.UTFDataFormatException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Reads the container that {@link ArchiveKind} describes. Entry names never become paths. */
+/** Reads the container that {@link ArchiveKind} describes. Callers choose the target paths. */
 final class ArchiveReader {
   private static final int MAX_HEADER_BYTES = 32;
   private static final int MAX_IN_MEMORY_ENTRY_BYTES = 256 << 20;
@@ -55,6 +55,11 @@ final class ArchiveReader {
     } catch (IOException e) {
       throw FileFailures.describeFailure("extract", file, e);
     }
+  }
+
+  /** Returns the name of the next entry; empty at the end. */
+  String getNextName() {
+    return nextName;
   }
 
   boolean isAtEntry(String name) {
@@ -107,6 +112,8 @@ final class ArchiveReader {
       throw new SynclineException(file + " is not a Syncline " + kind.getLabel() + " file");
     }
     int version = Integer.parseInt(line.substring(kind.getMagic().length()));
-    FileFailures.checkFormatVersion(file, version, ArchiveKind.FORMAT_VERSION);
+    if (version < 1 || version > kind.getFormatVersion()) {
+      FileFailures.checkFormatVersion(file, version, kind.getFormatVersion());
+    }
   }
 }

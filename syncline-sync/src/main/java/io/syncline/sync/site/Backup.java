@@ -45,6 +45,7 @@ public final class Backup {
             for (Path source : sources) {
               writer.addFile(getEntryName(source), scratch.path().resolve(source.getFileName()));
             }
+            DropArchiveEntries.addEntries(writer, layout.getDropArchiveDirectory(), scratch.path());
           });
     }
   }
@@ -66,6 +67,8 @@ public final class Backup {
     try {
       extractSite(staged.directory(), file, clock);
       checkSameSite(layout, staged, file);
+      DropArchiveEntries.moveMissingFiles(
+          staged.getDropArchiveDirectory(), layout.getDropArchiveDirectory());
       replaceDatabases(layout, staged);
     } catch (IOException e) {
       throw FileFailures.describeFailure("restore into", directory, e);
@@ -76,6 +79,7 @@ public final class Backup {
 
   private static void extractSite(Path directory, Path file, Clock clock) {
     try (SiteSetup setup = SiteSetup.beginSetup(directory)) {
+      Path stagingDirectory = setup.getLayout().getSnapshotDirectory();
       byte[] identity =
           ArchiveReader.readArchive(
               file,
@@ -87,9 +91,12 @@ public final class Backup {
                     reader.extractFile(getEntryName(target), target, TransferProgress.NONE);
                   }
                 }
+                DropArchiveEntries.extractEntries(reader, stagingDirectory);
                 return content;
               });
       Replica.open(setup.getLayout().getDatabaseFile(), clock).close(); // Checks the format.
+      DropArchiveEntries.moveMissingFiles(
+          stagingDirectory, setup.getLayout().getDropArchiveDirectory());
       setup.commitSite(CredentialsFile.parse(identity, file), clock).close();
     }
   }

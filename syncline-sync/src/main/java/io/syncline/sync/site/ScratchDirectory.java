@@ -9,12 +9,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A private directory for one export's copies of the databases, on the site's own disk. */
-record ScratchDirectory(Path path) implements AutoCloseable {
+public record ScratchDirectory(Path path) implements AutoCloseable {
   /** The number is the id of the process that uses the directory. */
   private static final Pattern NAME = Pattern.compile("export-([0-9]{1,18})-.*");
 
   /** Also deletes what killed exports have left. */
-  static ScratchDirectory createForExport(Site site) {
+  public static ScratchDirectory createForExport(Site site) {
     Path parent = site.getSnapshotDirectory();
     try {
       for (Path entry : DurableFiles.listDirectory(Files.createDirectories(parent))) {

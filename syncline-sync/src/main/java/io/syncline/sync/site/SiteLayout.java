@@ -1,5 +1,6 @@
 package io.syncline.sync.site;
 
+import io.syncline.storage.schema.MigrationWorkflow;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -29,6 +30,10 @@ public record SiteLayout(Path directory) {
 
   public Path getDownloadFile() {
     return getSnapshotDirectory().resolve("download.db");
+  }
+
+  Path getDropArchiveDirectory() {
+    return directory.resolve(MigrationWorkflow.ARCHIVE_DIRECTORY_NAME);
   }
 
   /** Exists while {@code init}, {@code join} or {@code restore} has not finished. */

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.storage.Replica;
+import io.syncline.storage.schema.MigrationPlan;
+import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.MigrationWorkflow;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +37,28 @@ class BackupTest extends ControlFleetTestBase {
     }
     restored.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
     assertThat(restored.getView().getSchemaVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void restoresDataThatMigrationsDropped() {
+    Path archive;
+    try (Replica replica = headquarters.site.openReplica()) {
+      MigrationPlan plan =
+          MigrationPlanner.planNext(
+              replica.getSchema().getMigrations(), "DROP TABLE job", fleet.clock);
+      archive = new MigrationWorkflow(replica.getSchema()).prepareToPublish(plan).orElseThrow();
+    }
+    fleet.createBackup(headquarters, "hq.backup");
+    fleet.closeNode(headquarters);
+    DurableFiles.deleteRecursively(archive);
+    for (String name : List.of("restored", "hq")) {
+      fleet.restoreNode(backupFile, name);
+      try (Database restored =
+          Database.openReadOnly(
+              root.resolve(name).resolve("archive").resolve(archive.getFileName()))) {
+        assertThat(restored.queryLong("SELECT length(body) FROM job")).isEqualTo(100_000);
+      }
+    }
   }
 
   @Test
@@ -91,7 +118,7 @@ class BackupTest extends ControlFleetTestBase {
     Files.writeString(backupFile, "syncline-snapshot 1\n");
     assertThatThrownBy(() -> fleet.restoreNode(backupFile, "restored"))
         .hasMessageContaining("not a Syncline backup");
-    Files.writeString(backupFile, "syncline-backup 2\n");
+    Files.writeString(backupFile, "syncline-backup 3\n");
     assertThatThrownBy(() -> fleet.restoreNode(backupFile, "restored"))
         .hasMessageContaining("upgrade Syncline");
   }

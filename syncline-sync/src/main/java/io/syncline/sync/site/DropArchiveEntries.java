@@ -1,0 +1,63 @@
+package io.syncline.sync.site;
+
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Carries the files with the data that migrations dropped in a backup. No other site has them. */
+final class DropArchiveEntries {
+  /** An entry has its file's name. The pattern keeps an extracted entry inside its directory. */
+  private static final Pattern FILE_NAME = Pattern.compile("V[0-9]+-[0-9a-f]{8}\\.db");
+
+  private DropArchiveEntries() {}
+
+  /** Reads each file through SQLite, because a running migration can be rewriting it. */
+  static void addEntries(ArchiveWriter writer, Path directory, Path scratchDirectory)
+      throws IOException {
+    for (Path file : listFiles(directory)) {
+      Path copy = scratchDirectory.resolve(file.getFileName());
+      try (Database database = Database.createWithRollbackJournal(file)) {
+        DatabaseFiles.copyPages(database, copy);
+      }
+      writer.addFile(file.getFileName().toString(), copy);
+      Files.delete(copy);
+    }
+  }
+
+  static void extractEntries(ArchiveReader reader, Path directory) throws IOException {
+    while (FILE_NAME.matcher(reader.getNextName()).matches()) {
+      reader.extractFile(
+          reader.getNextName(), directory.resolve(reader.getNextName()), TransferProgress.NONE);
+    }
+  }
+
+  /** Keeps a file that {@code targetDirectory} already has, which is at least as recent. */
+  static void moveMissingFiles(Path sourceDirectory, Path targetDirectory) {
+    try {
+      for (Path file : listFiles(sourceDirectory)) {
+        Path target = Files.createDirectories(targetDirectory).resolve(file.getFileName());
+        if (!Files.exists(target)) {
+          DurableFiles.publishFile(file, target);
+        }
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("restore into", targetDirectory, e);
+    }
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    return DurableFiles.listDirectory(directory).stream()
+        .filter(file -> FILE_NAME.matcher(file.getFileName().toString()).matches())
+        .toList();
+  }
+}
