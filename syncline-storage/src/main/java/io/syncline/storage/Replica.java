@@ -311,6 +311,7 @@ public final class Replica implements AutoCloseable {
     if (merger == null) {
       merger = new Merger(database.getFile(), siteId, clock, checkpointer, isServer);
     }
+    merger.refreshSchema();
     return merger;
   }
 

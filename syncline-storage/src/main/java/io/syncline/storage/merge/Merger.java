@@ -44,7 +44,7 @@ public final class Merger implements AutoCloseable {
   }
 
   public static void createTables(Database database) {
-    MergeConnection.createTables(database);
+    TriggerFilter.createProbe(database);
     TableMerger.createTables(database);
     RowClocks.createTables(database);
   }
@@ -52,6 +52,11 @@ public final class Merger implements AutoCloseable {
   /** Returns the greatest clock that the replica in {@code database} has merged or sealed. */
   public static long readMaxClock(Database database) {
     return new Metadata(database).getLong(MergeStores.MAX_CLOCK);
+  }
+
+  /** Loads a changed schema faster than the next query would. */
+  public void refreshSchema() {
+    stores.connection.refreshSchema();
   }
 
   public MergeBudget getBudget() {

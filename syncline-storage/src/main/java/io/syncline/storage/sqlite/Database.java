@@ -63,6 +63,14 @@ public final class Database implements AutoCloseable {
     return connect(file, toUri(file), clock, config);
   }
 
+  /** Opens {@code file}, which is in WAL mode already, and runs nothing that parses its schema. */
+  public static Database openWithoutSchema(Path file, Clock clock) {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+    config.resetOpenMode(SQLiteOpenMode.CREATE);
+    return connect(file, toUri(file), clock, config);
+  }
+
   /** Opens {@code file} without changing it, whatever its journal mode. */
   public static Database openReadOnly(Path file) {
     SQLiteConfig config = new SQLiteConfig();

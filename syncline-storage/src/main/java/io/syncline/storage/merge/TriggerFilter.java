@@ -1,0 +1,153 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.sql.Tokenizer;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.sql.SQLException;
+import java.util.Map;
+import org.sqlite.SQLiteLimits;
+
+/**
+ * Keeps one connection from firing any trigger except those named {@code local_*}.
+ *
+ * <p>SQLite's switch for triggers is not exposed by the driver, and a guard in each trigger would
+ * slow every write. So the connection parses the schema while the other triggers are deleted inside
+ * a savepoint, and rolls that back. It keeps the parsed schema until SQLite reloads it, which a
+ * probe trigger detects at both ends of every transaction.
+ */
+final class TriggerFilter {
+  /** Admits SQLite's own statements for reading sqlite_schema, and almost no definition. */
+  private static final int STUB_SQL_LENGTH_LIMIT = 100;
+
+  private static final String IS_REPLICATED = "name NOT LIKE 'local!_%' ESCAPE '!'";
+
+  private final Database database;
+  private long filteredSchemaCookie = -1;
+
+  TriggerFilter(Database database) {
+    this.database = database;
+  }
+
+  static void createProbe(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_trigger_probe(value); INSERT INTO _syncline_trigger_probe VALUES (0);
+        CREATE TRIGGER _syncline_trigger_probe_update BEFORE UPDATE ON _syncline_trigger_probe
+        BEGIN SELECT RAISE(IGNORE); END""");
+  }
+
+  /**
+   * Filters a changed schema before a query makes SQLite parse all of it. Call it outside a
+   * transaction. It only saves time, so it does not wait for the write lock.
+   */
+  void refreshSchema() {
+    if (readSchemaCookie() != filteredSchemaCookie && tryBeginTransaction()) {
+      try {
+        loadFilteredSchema();
+      } finally {
+        database.executeScript("ROLLBACK");
+      }
+    }
+  }
+
+  /** Call it first in each write transaction. */
+  void hideTriggers() {
+    if (readSchemaCookie() != filteredSchemaCookie || areTriggersActive()) {
+      loadFilteredSchema();
+    }
+  }
+
+  /** Call it last in each write transaction. */
+  void checkTriggersHidden() {
+    if (areTriggersActive()) {
+      throw new IllegalStateException("the triggers of " + database.getFile() + " are not hidden");
+    }
+  }
+
+  private boolean tryBeginTransaction() {
+    try {
+      database.executeScript("PRAGMA busy_timeout = 0; BEGIN IMMEDIATE");
+      return true;
+    } catch (StorageException e) {
+      if (!e.isBusy()) {
+        throw e;
+      }
+      return false;
+    } finally {
+      database.executeScript("PRAGMA busy_timeout = " + Database.BUSY_TIMEOUT_MILLIS);
+    }
+  }
+
+  private long readSchemaCookie() {
+    return database.queryLong("PRAGMA schema_version");
+  }
+
+  private boolean areTriggersActive() {
+    return database.execute("UPDATE _syncline_trigger_probe SET value = 0") == 0;
+  }
+
+  /** Also hides what only local writes need: the empty guard indexes and AUTOINCREMENT. */
+  private void loadFilteredSchema() {
+    database.executeScript("SAVEPOINT hide");
+    try {
+      loadStubSchema();
+      database.executeScript(
+          "DELETE FROM sqlite_schema WHERE (type = 'trigger' AND %s) OR (type = 'index' AND name GLOB '_syncline_blob_guard_*')"
+              .formatted(IS_REPLICATED));
+      removeAutoincrement();
+    } finally {
+      database.executeScript("PRAGMA writable_schema = RESET");
+    }
+    database.executeScript("SELECT 1 FROM _syncline_trigger_probe; ROLLBACK TO hide; RELEASE hide");
+    checkTriggersHidden();
+    filteredSchemaCookie = readSchemaCookie();
+  }
+
+  /**
+   * Makes sqlite_schema writable without parsing the triggers, which takes 25 ms for 40 tables.
+   * With writable_schema, SQLite skips each definition that fails, here for its length.
+   */
+  private void loadStubSchema() {
+    database.executeScript("PRAGMA writable_schema = RESET; PRAGMA writable_schema = ON");
+    int previousLimit = setSqlLengthLimit(STUB_SQL_LENGTH_LIMIT);
+    try {
+      database.executeScript("SELECT 1 FROM sqlite_schema LIMIT 1");
+    } finally {
+      setSqlLengthLimit(previousLimit);
+    }
+  }
+
+  /** Returns the previous limit. */
+  private int setSqlLengthLimit(int byteCount) {
+    try {
+      return database
+          .getConnection()
+          .getDatabase()
+          .limit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH.getId(), byteCount);
+    } catch (SQLException e) {
+      throw new StorageException(database.getFile(), e);
+    }
+  }
+
+  private void removeAutoincrement() {
+    database
+        .queryList(
+            "SELECT rowid, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%AUTOINCREMENT%' AND "
+                + IS_REPLICATED,
+            row -> Map.entry(row.getLong(0), removeAutoincrement(row.getString(1))))
+        .forEach(
+            table ->
+                database.execute(
+                    "UPDATE sqlite_schema SET sql = ? WHERE rowid = ?",
+                    table.getValue(),
+                    table.getKey()));
+  }
+
+  private static String removeAutoincrement(String sql) {
+    return Tokenizer.tokenize(sql).stream()
+        .filter(token -> token.matches("AUTOINCREMENT"))
+        .findFirst()
+        .map(token -> sql.substring(0, token.start()) + sql.substring(token.getEnd()))
+        .orElse(sql);
+  }
+}
