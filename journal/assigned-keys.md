@@ -34,3 +34,10 @@ The site id takes 18 of 63 bits. The other 45 trade clone collisions against exh
 
 A clone is always a new connection, so it cannot take the plus-one path first. That path also lets bulk inserts skip the
 marker. The measured collision rates in [the capture page](../docs/capture.md#assigned-keys) match the calculation.
+
+## A counter that a deleted row exhausted
+
+AUTOINCREMENT never goes down, so an explicit key of 2^63 - 1 ended assignment at its author even after the row was
+deleted. The assigning trigger cannot help: a statement loads the counter before any trigger fires. A delete trigger
+could, but it would tax every delete and miss deletes that arrive by merge. So each merge step reads `sqlite_sequence`
+and lowers such a counter, to the end of the site's latest run of keys, so that deleted keys are not assigned again.

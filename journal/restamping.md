@@ -41,3 +41,21 @@ At first an unconfirmed backward step counted as unknown only after a forward st
 left a correction during the first sleep under-corrected, so an edit could win by the error. Now every unconfirmed step
 counts. The price: an application that starts under a fast clock and sees it corrected, without any refusal, has its
 unsealed edits moved to the last verified time.
+
+## A clock that includes sleep
+
+`System.nanoTime` stops during sleep on Linux. That hid two errors that began while Syncline was running:
+
+| History | Readings against `nanoTime` | Against the uptime |
+|---|---|---|
+| Two hours fast, corrected during a sleep of two hours | No step at the correction | A step of minus two hours |
+| Two hours fast, the application exits, corrected, synced a day later | One forward step, as for a sleep | A forward step that was no sleep |
+
+Java 17 cannot call `clock_gettime(CLOCK_BOOTTIME)`, but `/proc/uptime` is that clock to 10 ms. Only samples use it, so
+timeouts still do not run during sleep. On Windows `nanoTime` is the performance counter, which includes sleep; that was
+not tested, and neither was a real suspend on Linux: the tests model both clocks.
+
+A forward step that was no sleep either starts an error or ends an unseen slow period, so its edits are in doubt.
+Moving them always would punish every laptop that time synchronization corrects after a boot. So the doubt is stored
+(as the amount of a reading, which keeps the format) and withdrawn when a process that saw the step reaches a check: it
+would have seen the step undone. The suspected error only raises the final estimate and feeds no other inference.

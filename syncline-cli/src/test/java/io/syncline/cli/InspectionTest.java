@@ -51,6 +51,33 @@ class InspectionTest {
   }
 
   @Test
+  void conflictsListsMoreBytesThanTheHeapHolds() {
+    int rowCount = 400;
+    for (String name : List.of("ana", "ben")) {
+      fleet.runCommand(
+          "sql",
+          name,
+          """
+          WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
+          INSERT INTO job(id, state) SELECT 'job-' || i, printf('%%.100000c', '%s') FROM n"""
+              .formatted(rowCount, name));
+    }
+    settleFleet();
+
+    JsonNode report =
+        fleet
+            .getCluster()
+            .tryCommand(List.of("-Xmx48m"), "conflicts", HEADQUARTERS, "--site=ana", "--json")
+            .checkExitCode(0)
+            .parseJson();
+    assertThat(report.required("conflict_count").asInt()).isEqualTo(3 * rowCount);
+    assertThat(report.findValuesAsText("time")).map(Instant::parse).isSorted();
+    assertThat(report.findValuesAsText("winner_value"))
+        .filteredOn("b".repeat(100_000)::equals)
+        .hasSize(rowCount);
+  }
+
+  @Test
   void violationsCheckFailsUntilAnEditResolvesTheDuplicate() {
     fleet.runCommand("sql", "ana", "UPDATE job SET serial = 's' WHERE id = '007'");
     fleet.runCommand("sql", "ben", "UPDATE job SET serial = 's' WHERE id = '8'");
@@ -60,6 +87,9 @@ class InspectionTest {
     JsonNode report = fleet.readReport("violations", "ben", "--limit", "1");
     assertThat(report.required("violation_count").asInt()).isEqualTo(2);
     assertThat(report.findValuesAsText("kind")).containsExactly("unique");
+    settleFleet();
+    JsonNode fleetReport = fleet.readReport("fleet", HEADQUARTERS, "--violations");
+    assertThat(fleetReport.required("violation_count").asInt()).isEqualTo(2);
     fleet.runCommand("sql", "ben", "UPDATE job SET serial = 't' WHERE id = '8'");
     fleet.runCommand("violations", "ben", "--check");
   }

@@ -1,27 +1,28 @@
 package io.syncline.core;
 
+import java.util.OptionalLong;
+
 /** The injected source of time. Implementations are thread-safe. */
 public interface Clock {
   /** The largest accepted lead of a peer's wall clock or of a batch's timestamps. */
   long MAX_SKEW_MILLIS = 5 * 60 * 1000;
 
   /** The operating system's clocks. */
-  Clock SYSTEM =
-      new Clock() {
-        @Override
-        public long getEpochMillis() {
-          return System.currentTimeMillis();
-        }
-
-        @Override
-        public long getMonotonicNanos() {
-          return System.nanoTime();
-        }
-      };
+  // SystemClock is instantiated here only, so no thread initializes it before this interface.
+  @SuppressWarnings("ClassInitializationDeadlock")
+  Clock SYSTEM = new SystemClock();
 
   /** Returns the wall time, which can step in either direction. */
   long getEpochMillis();
 
   /** Returns a non-decreasing time that is comparable only within one process. */
   long getMonotonicNanos();
+
+  /**
+   * Returns a monotonic time that also advances while the machine sleeps, if the platform has one.
+   * Only against such a time is a forward step of the wall clock distinguishable from a sleep.
+   */
+  default OptionalLong findUptimeNanos() {
+    return OptionalLong.empty();
+  }
 }

@@ -6,6 +6,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.syncline.core.Clock;
 import io.syncline.core.row.RowState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,11 +51,14 @@ class ArchitectureTest {
     slices().matching("io.syncline.sync.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
+  /** Linux exposes the one clock that includes sleep as a file. */
   @Test
-  void coreDoesNoIo() {
+  void coreDoesNoIoExceptToReadTheSystemClock() {
     noClasses()
         .that()
         .resideInAPackage("io.syncline.core..")
+        .and()
+        .doNotBelongToAnyOf(Clock.SYSTEM.getClass())
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "java.sql..")

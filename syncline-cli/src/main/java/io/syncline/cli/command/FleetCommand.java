@@ -3,6 +3,8 @@ package io.syncline.cli.command;
 import io.syncline.cli.input.TimeArgument;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.storage.Replica;
+import io.syncline.storage.capture.Violations;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -28,6 +30,13 @@ final class FleetCommand extends SiteCommand {
           "List only the unrevoked sites that have not pushed everything since TIME: an age (30m,"
               + " 12h, 7d) or an ISO 8601 date or time, local unless it has an offset.")
   @Nullable String cutoffText;
+
+  @Option(
+      names = "--violations",
+      description =
+          "Also count the rows that break a constraint, which every synced site shares. This scans"
+              + " the depot's tables.")
+  boolean countsViolations;
 
   @Mixin ReportOption reportOption;
 
@@ -57,8 +66,16 @@ final class FleetCommand extends SiteCommand {
         new Report()
             .addField("not_synced_since", cutoff)
             .addField("site_count", sites.size())
+            .addField("violation_count", countsViolations ? countViolations(site) : null)
             .addField("sites", sites));
     return ExitCode.DONE;
+  }
+
+  private static long countViolations(Site site) {
+    try (Replica replica = site.openReplica()) {
+      return new Violations(replica.getDatabase(), replica.getSchema().getCatalog())
+          .countViolations();
+    }
   }
 
   /** The depot that answers has its own work, however old its last report is. */

@@ -21,7 +21,8 @@ final class ReportOption {
   /** Prints {@code report} as JSON or as text. */
   void printReport(ProcessContext context, Report report) {
     if (isJson) {
-      context.standardOutput().println(JsonFormat.formatJson(report));
+      JsonFormat.writeJson(report, context.standardOutput());
+      context.standardOutput().println();
     } else {
       report.printText(context.standardOutput());
     }

@@ -2,10 +2,12 @@ package io.syncline.cli.output;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonGenerator.Feature;
 import io.syncline.core.row.Value;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +22,21 @@ public final class JsonFormat {
   /** Returns one line. A blob is {@code {"hex": "..."}}, and an infinite real is {@code 9e999}. */
   public static String formatJson(Report report) {
     StringWriter text = new StringWriter();
-    try (JsonGenerator generator = FACTORY.createGenerator(text)) {
+    writeJson(report, text);
+    return text.toString();
+  }
+
+  /**
+   * Writes what {@link #formatJson} returns, one value at a time, and leaves {@code output} open.
+   */
+  public static void writeJson(Report report, Writer output) {
+    try (JsonGenerator generator = FACTORY.createGenerator(output)) {
+      // After a failure, the output must not look like a complete report.
+      generator.disable(Feature.AUTO_CLOSE_TARGET).disable(Feature.AUTO_CLOSE_JSON_CONTENT);
       writeValue(generator, report);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return text.toString();
   }
 
   private static void writeValue(JsonGenerator generator, @Nullable Object value)

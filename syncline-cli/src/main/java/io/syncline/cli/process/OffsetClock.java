@@ -2,6 +2,7 @@ package io.syncline.cli.process;
 
 import io.syncline.core.Clock;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /** The system clock with a constant wall-time error, for the demo and for tests. */
 public record OffsetClock(Duration offset) implements Clock {
@@ -26,5 +27,10 @@ public record OffsetClock(Duration offset) implements Clock {
   @Override
   public long getMonotonicNanos() {
     return Clock.SYSTEM.getMonotonicNanos();
+  }
+
+  @Override
+  public OptionalLong findUptimeNanos() {
+    return Clock.SYSTEM.findUptimeNanos();
   }
 }

@@ -12,6 +12,7 @@ import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,13 +21,11 @@ import java.util.function.Supplier;
 public final class WriteReports {
   private final Site site;
   private final Replica replica;
-
   private final SiteNames names;
 
   public WriteReports(Site site, Replica replica) {
     this.site = site;
     this.replica = replica;
-
     this.names = new SiteNames(site);
   }
 
@@ -41,8 +40,20 @@ public final class WriteReports {
         () -> replica.getWriteHistory().listLostWrites(siteId, this::forEachRetainedBatch));
   }
 
+  /** Returns a view that reads each write when it is printed, while the replica is open. */
   private List<Report> describeWrites(Supplier<List<WriteHistory.Write>> query) {
-    return replica.getDatabase().callInSnapshot(query).stream().map(this::describeWrite).toList();
+    List<WriteHistory.Write> writes = replica.getDatabase().callInSnapshot(query);
+    return new AbstractList<>() {
+      @Override
+      public Report get(int index) {
+        return describeWrite(writes.get(index));
+      }
+
+      @Override
+      public int size() {
+        return writes.size();
+      }
+    };
   }
 
   private void forEachRetainedBatch(Consumer<Batch> consumer) {

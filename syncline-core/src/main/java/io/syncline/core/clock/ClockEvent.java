@@ -5,8 +5,9 @@ package io.syncline.core.clock;
  *
  * @param sequence edits up to this outbox sequence precede the event
  * @param wallMillis the site's wall time; for a step, a time after it
- * @param amountMillis the size of a step, positive if forward; otherwise the site's clock minus the
- *     depot's, or 0 for a reading
+ * @param amountMillis the size of a step, positive if forward; for a check, the site's clock minus
+ *     the depot's; for a reading, 0, or the size of a preceding forward step that was no sleep and
+ *     may have been undone while no process sampled the clock
  */
 public record ClockEvent(long sequence, Kind kind, long wallMillis, long amountMillis) {
   /** The sources of evidence. The names are stored. */

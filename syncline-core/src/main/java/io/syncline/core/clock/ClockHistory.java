@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  *
  * <p>Events divide the edits into ranges of constant error. A forward pass carries each refusal's
  * offset to later edits until the clock is seen to go back. A backward pass carries the error at a
- * check to earlier edits, across steps. A range takes the larger estimate, so an edit in doubt can
- * lose a conflict but cannot win one by the error.
+ * check to earlier edits, across steps. A forward step that was no sleep is carried forward too,
+ * unless samples continued until a check. A range takes the largest estimate, so an edit in doubt
+ * can lose a conflict but cannot win one by the error.
  */
 public final class ClockHistory {
   /** Two measurements of one error differ by at most this much, from latency and drift. */
@@ -36,6 +37,7 @@ public final class ClockHistory {
   private record Boundary(
       ClockEvent event,
       long carriedErrorMillis,
+      long suspectedErrorMillis,
       long floorMillis,
       long maxEditMillis,
       long ceilingMillis,
@@ -43,7 +45,9 @@ public final class ClockHistory {
 
   private final List<Boundary> boundaries = new ArrayList<>();
   private final List<Long> forwardStepMillis = new ArrayList<>();
+  private final List<Long> slowOffsetMillis = new ArrayList<>();
   private long carriedErrorMillis;
+  private long suspectedErrorMillis;
   private long floorMillis;
   private long maxEditMillis;
   private long previousWallMillis = NO_TIME;
@@ -67,6 +71,7 @@ public final class ClockHistory {
       addWallTime(event.sequence(), event.wallMillis());
     }
     if (event.kind() == Kind.READING) {
+      addSuspectedError(event);
       return;
     }
     long verifiedMillis = event.wallMillis() - event.amountMillis();
@@ -78,13 +83,18 @@ public final class ClockHistory {
             : verifiedMillis + MAX_SKEW_MILLIS);
     carriedErrorMillis = event.kind() == Kind.REFUSAL ? Math.max(0, event.amountMillis()) : 0;
     floorMillis = verifiedMillis;
+    suspectedErrorMillis = 0;
     forwardStepMillis.clear();
+    slowOffsetMillis.clear();
+    slowOffsetMillis.add(-event.amountMillis());
   }
 
   /** Returns corrections in sequence order. The last one covers all remaining sequences. */
   public List<ClockCorrection> computeCorrections() {
     List<ClockCorrection> corrections = new ArrayList<>();
-    corrections.add(new ClockCorrection(Long.MAX_VALUE, carriedErrorMillis, floorMillis));
+    corrections.add(
+        new ClockCorrection(
+            Long.MAX_VALUE, Math.max(carriedErrorMillis, suspectedErrorMillis), floorMillis));
     List<Long> unexplainedSteps = new ArrayList<>();
     long errorMillis = 0;
     long ceilingMillis = Long.MAX_VALUE;
@@ -99,7 +109,9 @@ public final class ClockHistory {
       corrections.add(
           new ClockCorrection(
               boundary.event.sequence(),
-              Math.max(errorMillis, boundary.carriedErrorMillis),
+              Math.max(
+                  errorMillis,
+                  Math.max(boundary.carriedErrorMillis, boundary.suspectedErrorMillis)),
               boundary.floorMillis));
     }
     Collections.reverse(corrections);
@@ -111,6 +123,16 @@ public final class ClockHistory {
     return floorMillis == 0
         ? wallMillis < MIN_PLAUSIBLE_MILLIS && previousWallMillis >= MIN_PLAUSIBLE_MILLIS
         : wallMillis < floorMillis - MAX_SKEW_MILLIS;
+  }
+
+  /** A forward step starts an error, unless it ends a slow period that was observed. */
+  private void addSuspectedError(ClockEvent reading) {
+    long stepMillis = reading.amountMillis();
+    if (stepMillis > 0
+        && !isClockSlow(reading.wallMillis() - stepMillis)
+        && !slowOffsetMillis.removeIf(offsetMillis -> isMatch(offsetMillis, stepMillis))) {
+      suspectedErrorMillis = Math.max(suspectedErrorMillis, carriedErrorMillis) + stepMillis;
+    }
   }
 
   private void addStep(ClockEvent step) {
@@ -126,7 +148,9 @@ public final class ClockHistory {
     if (amountMillis > 0) {
       forwardStepMillis.add(amountMillis);
     } else {
+      slowOffsetMillis.add(-amountMillis - Math.max(carriedErrorMillis, suspectedErrorMillis));
       carriedErrorMillis = Math.max(0, carriedErrorMillis + amountMillis);
+      suspectedErrorMillis = Math.max(0, suspectedErrorMillis - confirmedMillis);
     }
     isAfterLargeBackwardStep |= amountMillis < -MAX_SKEW_MILLIS;
     if (previousWallMillis != NO_TIME) {
@@ -164,6 +188,7 @@ public final class ClockHistory {
           Long.MAX_VALUE);
       if (regressionMillis > MAX_SKEW_MILLIS) {
         carriedErrorMillis = 0;
+        suspectedErrorMillis = 0;
       }
     }
     previousWallMillis = wallMillis;
@@ -196,6 +221,7 @@ public final class ClockHistory {
         new Boundary(
             event,
             carriedErrorMillis,
+            suspectedErrorMillis,
             floorMillis,
             maxEditMillis,
             ceilingMillis,

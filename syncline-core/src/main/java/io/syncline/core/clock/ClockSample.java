@@ -2,15 +2,24 @@ package io.syncline.core.clock;
 
 import io.syncline.core.Clock;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
-/** A simultaneous reading of both clocks. Samples are comparable within one process only. */
-public record ClockSample(long wallMillis, long monotonicNanos) {
+/**
+ * A simultaneous reading of both clocks. Samples are comparable within one process only.
+ *
+ * @param isSleepIncluded whether {@code monotonicNanos} advances while the machine sleeps
+ */
+public record ClockSample(long wallMillis, long monotonicNanos, boolean isSleepIncluded) {
   /** Smaller differences between the two clocks are scheduling noise. */
   public static final long MIN_STEP_MILLIS = 1_000;
 
   public static ClockSample read(Clock clock) {
-    return new ClockSample(clock.getEpochMillis(), clock.getMonotonicNanos());
+    OptionalLong uptimeNanos = clock.findUptimeNanos();
+    return new ClockSample(
+        clock.getEpochMillis(),
+        uptimeNanos.orElseGet(clock::getMonotonicNanos),
+        uptimeNanos.isPresent());
   }
 
   /** Returns the monotonic time from this sample to {@code later}. */

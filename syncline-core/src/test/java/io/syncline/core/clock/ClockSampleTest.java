@@ -34,6 +34,6 @@ class ClockSampleTest {
   }
 
   private static ClockSample createSample(long wallMillis, long monotonicMillis) {
-    return new ClockSample(wallMillis, monotonicMillis * 1_000_000);
+    return new ClockSample(wallMillis, monotonicMillis * 1_000_000, false);
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.storage.capture;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.core.sql.SqlText.quoteString;
 
+import io.syncline.storage.sqlite.Database;
 import java.util.List;
 
 /**
@@ -33,6 +34,9 @@ final class AssignedKeys {
   private static final long MIN_SECOND = 1L << 27;
 
   private static final long MAX_SECOND = 3L << 30;
+
+  /** The first key of the last second. An assignment can fail only above such a key. */
+  static final long MIN_EXHAUSTING_KEY = Long.MAX_VALUE - SITE_AND_FRACTION_MASK;
 
   private final CapturedTable table;
   private final String keyName;
@@ -104,6 +108,28 @@ final class AssignedKeys {
                     .formatted(stateTable, keyName))));
   }
 
+  /**
+   * If no row has an exhausting key any more, lowers the counter to the end of this site's latest
+   * run of assigned keys, so that those of deleted rows are not assigned again.
+   */
+  void resetCounter(Database database) {
+    if (database.queryLong("SELECT " + getMaxKey()) >= MIN_EXHAUSTING_KEY) {
+      return;
+    }
+    database.runInTransaction(
+        () -> {
+          database.execute(
+              "UPDATE %s SET last_key = CASE WHEN next_key < ? THEN next_key | ? ELSE 0 END"
+                  .formatted(stateTable),
+              MIN_EXHAUSTING_KEY,
+              FRACTION_MASK);
+          database.execute(
+              "UPDATE sqlite_sequence SET seq = (SELECT last_key FROM %s) WHERE name = ?"
+                  .formatted(stateTable),
+              table.table().getName());
+        });
+  }
+
   private List<String> createAdvanceStatements(int siteId) {
     long siteBase = (long) siteId << FRACTION_BITS;
     String setNextKey = "UPDATE " + stateTable + " SET next_key = ";
@@ -123,7 +149,7 @@ final class AssignedKeys {
         setNextKey
             + "max(%s, %s) + 2 + (random() & %d)"
                 .formatted(clockPosition, usedPosition, RANDOM_STEP_MASK),
-        raiseError("no 63-bit key is left above the table's largest; give the key explicitly")
+        raiseError("no 63-bit key is left; give the key, or delete the rows near 2^63 and sync")
             + " FROM %s WHERE next_key > %d".formatted(stateTable, MAX_POSITION),
         setNextKey
             + "(next_key >> %d << %d) + %d + (next_key & %d)"

@@ -25,6 +25,9 @@ final class ClockEvidence {
   private @Nullable ClockSample lastSample;
   private long lastSampleSequence;
 
+  /** The steps that this instance has seen since its last check. */
+  private final List<ClockEvent> observedSteps = new ArrayList<>();
+
   ClockEvidence(Database database, Clock clock) {
     this.database = database;
     this.clock = clock;
@@ -62,6 +65,14 @@ final class ClockEvidence {
 
   void recordCheck(Kind kind, long offsetMillis) {
     recordSample();
+    // This instance has sampled ever since, so it would have seen each of its steps undone.
+    for (ClockEvent step : observedSteps) {
+      database.execute(
+          "UPDATE _syncline_clock_event SET amount_millis = 0 WHERE kind = ? AND wall_millis = ?",
+          Kind.READING.name(),
+          step.wallMillis());
+    }
+    observedSteps.clear();
     long sequence = getLastSequence();
     // Retries without an edit in between add nothing to the previous check.
     database.execute(
@@ -131,35 +142,47 @@ final class ClockEvidence {
   private void recordStep(ClockSample previous) {
     ClockSample sample = ClockSample.read(clock);
     long stepMillis = previous.measureStep(sample);
-    if (stepMillis != 0 && !isStepRecorded(previous, sample)) {
-      List<Long> sequences = new ArrayList<>();
-      List<Long> editMillis = new ArrayList<>();
-      database.forEachRow(
-          SELECT_TIMES_SQL,
-          row -> {
-            sequences.add(row.getLong(0) - 1);
-            editMillis.add(row.getLong(1));
-          },
-          lastSampleSequence);
-      sequences.add(getLastSequence());
-      long sequence = sequences.get(previous.countEditsBeforeStep(sample, editMillis));
-      insertEvent(new ClockEvent(sequence, Kind.STEP, sample.wallMillis(), stepMillis));
+    if (stepMillis != 0) {
+      observedSteps.add(
+          findRecordedStep(previous, sample).orElseGet(() -> insertStep(previous, sample)));
     }
     lastSample = sample;
     lastSampleSequence = getLastSequence();
   }
 
+  private ClockEvent insertStep(ClockSample previous, ClockSample sample) {
+    List<Long> sequences = new ArrayList<>();
+    List<Long> editMillis = new ArrayList<>();
+    database.forEachRow(
+        SELECT_TIMES_SQL,
+        row -> {
+          sequences.add(row.getLong(0) - 1);
+          editMillis.add(row.getLong(1));
+        },
+        lastSampleSequence);
+    sequences.add(getLastSequence());
+    long sequence = sequences.get(previous.countEditsBeforeStep(sample, editMillis));
+    long stepMillis = previous.measureStep(sample);
+    ClockEvent step = new ClockEvent(sequence, Kind.STEP, sample.wallMillis(), stepMillis);
+    insertEvent(step);
+    if (sample.isSleepIncluded() && stepMillis > Clock.MAX_SKEW_MILLIS) {
+      insertEvent(new ClockEvent(getLastSequence(), Kind.READING, sample.wallMillis(), stepMillis));
+    }
+    return step;
+  }
+
   /** Every process that samples the clock sees the same step. */
-  private boolean isStepRecorded(ClockSample previous, ClockSample sample) {
+  private Optional<ClockEvent> findRecordedStep(ClockSample previous, ClockSample sample) {
     long earliestMillis = sample.wallMillis() - previous.getElapsedMillis(sample);
     return readEvents().stream()
-        .anyMatch(
+        .filter(
             event ->
                 event.kind() == Kind.STEP
                     && event.wallMillis() >= earliestMillis - ClockSample.MIN_STEP_MILLIS
                     && event.wallMillis() <= sample.wallMillis()
                     && Math.abs(event.amountMillis() - previous.measureStep(sample))
-                        < ClockSample.MIN_STEP_MILLIS);
+                        < ClockSample.MIN_STEP_MILLIS)
+        .findFirst();
   }
 
   private List<ClockEvent> readEvents() {

@@ -5,7 +5,11 @@ import io.syncline.core.batch.Section;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Finds the states of one row in a sequence of chunks, decoding a bounded group on all cores. */
 final class RowSearch {
@@ -15,10 +19,12 @@ final class RowSearch {
   private final int tableId;
   private final RowKey key;
   private final List<Chunk> group = new ArrayList<>();
-  private final List<RowState> matches = new ArrayList<>();
+  private final Consumer<RowState> consumer;
   private long groupBytes;
 
-  RowSearch(int tableId, RowKey key) {
+  /** {@code consumer} gets the matches in the order of their chunks, on the calling thread. */
+  RowSearch(int tableId, RowKey key, Consumer<RowState> consumer) {
+    this.consumer = consumer;
     this.tableId = tableId;
     this.key = key;
   }
@@ -31,30 +37,30 @@ final class RowSearch {
     }
   }
 
-  /** Returns the matches in the order of their chunks. */
-  List<RowState> finishSearch() {
+  void finishSearch() {
     searchGroup();
-    return matches;
   }
 
   private void searchGroup() {
-    group.parallelStream().map(this::searchChunk).toList().forEach(matches::addAll);
+    group.parallelStream().flatMap(this::searchChunk).toList().forEach(consumer);
     group.clear();
     groupBytes = 0;
   }
 
-  private List<RowState> searchChunk(Chunk chunk) {
-    List<RowState> found = new ArrayList<>(1);
-    for (Section section : chunk.decodeSections()) {
-      if (section.getTableId() == tableId) {
-        section.forEachRow(
-            row -> {
-              if (row.key().equals(key)) {
-                found.add(row);
-              }
-            });
+  private Stream<RowState> searchChunk(Chunk chunk) {
+    return chunk.decodeSections().stream()
+        .filter(section -> section.getTableId() == tableId)
+        .flatMap(section -> findRow(section).stream());
+  }
+
+  /** The keys of a section ascend, so the search ends at the first one that is not smaller. */
+  private Optional<RowState> findRow(Section section) {
+    for (Iterator<RowState> rows = section.readRows(); rows.hasNext(); ) {
+      RowState row = rows.next();
+      if (row.key().compareTo(key) >= 0) {
+        return row.key().equals(key) ? Optional.of(row) : Optional.empty();
       }
     }
-    return found;
+    return Optional.empty();
   }
 }

@@ -14,14 +14,14 @@ import io.syncline.storage.batch.Edit;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Explains what became of the writes in retained batches. Call it on one read snapshot. */
+/**
+ * Explains what became of the writes in retained batches. Call it on one read snapshot. A returned
+ * list is not held in memory, and is valid until the next call on the same connection.
+ */
 public final class WriteHistory {
   private final Database database;
   private final Catalog catalog;
@@ -64,22 +64,30 @@ public final class WriteHistory {
 
   /** Returns the writes to one row, oldest first. {@code batches} passes each retained batch. */
   public List<Write> listRowWrites(Table table, RowKey key, Consumer<Consumer<Batch>> batches) {
-    RowSearch search = new RowSearch(table.getId(), key);
-    batches.accept(batch -> batch.forEachChunk(search::addChunk));
     RowState current = table.isDropped() ? null : readCurrentRow(table, key);
-    Set<Write> writes = new LinkedHashSet<>();
-    search.finishSearch().forEach(row -> explainRow(table, row, current, writes::add));
-    return sortByTime(writes);
+    return SortedWrites.collectWrites(
+        database,
+        consumer -> {
+          RowSearch search =
+              new RowSearch(table.getId(), key, row -> explainRow(table, row, current, consumer));
+          batches.accept(batch -> batch.forEachChunk(search::addChunk));
+          search.finishSearch();
+        });
   }
 
   /** Returns a site's writes that another site's edit, or a drop, has replaced, oldest first. */
   public List<Write> listLostWrites(int siteId, Consumer<Consumer<Batch>> batches) {
-    Set<Write> writes = new LinkedHashSet<>();
+    return SortedWrites.collectWrites(
+        database, consumer -> forEachLostWrite(siteId, batches, consumer));
+  }
+
+  private void forEachLostWrite(
+      int siteId, Consumer<Consumer<Batch>> batches, Consumer<Write> consumer) {
     Consumer<Write> collector =
         write -> {
           Timestamp winner = write.winnerTimestamp();
           if (write.outcome() == Outcome.DROPPED || (winner != null && winner.siteId() != siteId)) {
-            writes.add(write);
+            consumer.accept(write);
           }
         };
     batches.accept(
@@ -91,11 +99,6 @@ public final class WriteHistory {
                     chunk.decodeSections().forEach(section -> explainSection(section, collector)));
           }
         });
-    return sortByTime(writes);
-  }
-
-  private static List<Write> sortByTime(Set<Write> writes) {
-    return writes.stream().sorted(Comparator.comparing(Write::timestamp)).toList();
   }
 
   /** The keys of a section ascend, so one statement and one clock cursor serve all its rows. */

@@ -5,6 +5,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
@@ -98,6 +99,7 @@ public final class ReplicaSchema {
     if (needsTriggerReordering()) {
       database.runInTransaction(this::reorderTriggers);
     }
+    KeyCounters.resetExhaustedCounters(database, this::getCatalog);
     return getVersion() - startVersion;
   }
 

@@ -369,6 +369,121 @@ class RestampingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, 2 * HOUR, 2 * HOUR + MINUTE, DAY})
+  void movesEditsWhoseErrorIsCorrectedDuringSleep(long sleepMillis) {
+    clock.enableUptime();
+    outbox.recordClockSample();
+    commitEdit();
+    setErrorAndSample(2 * HOUR);
+    commitEdit();
+    outbox.recordClockSample();
+    clock.suspendMachine(sleepMillis);
+    setErrorAndSample(0);
+    commitEdit();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void movesEditsWhoseUndatedErrorIsCorrectedDuringSleep() {
+    clock.enableUptime();
+    clock.setError(2 * HOUR);
+    commitEdit();
+    outbox.recordClockSample();
+    clock.suspendMachine(2 * HOUR);
+    clock.setError(0);
+
+    assertNoEditIsLate(sealEdits(), "error before the first sample");
+  }
+
+  @Test
+  void movesEditsAfterForwardStepThatIsUndoneWhileNoProcessRuns() {
+    clock.enableUptime();
+    outbox.recordClockSample();
+    commitEdit();
+    setErrorAndSample(2 * HOUR);
+    commitEdit();
+    restartProcess();
+    clock.setError(0);
+    clock.advanceTime(DAY);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void keepsEditsAfterForwardStepIfSamplesContinueUntilCheck() {
+    clock.enableUptime();
+    Outbox otherProcess = new Outbox(site.database, CapturedSite.SITE_ID, clock);
+    clock.setError(-HOUR);
+    outbox.recordClockSample();
+    otherProcess.recordClockSample();
+    clock.setError(0);
+    otherProcess.recordClockSample();
+    commitEdit();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsEditsAfterForwardStepThatEndsObservedSlowPeriod(boolean isRefused) {
+    clock.enableUptime();
+    if (isRefused) {
+      clock.setError(-HOUR);
+      outbox.recordClockRefusal(-HOUR, true);
+    } else {
+      outbox.recordClockSample();
+      setErrorAndSample(-HOUR);
+    }
+    setErrorAndSample(0);
+    commitEdit();
+    restartProcess();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void keepsEditsAfterSleepThatUptimeIncludes() {
+    clock.enableUptime();
+    outbox.recordClockSample();
+    clock.suspendMachine(8 * HOUR);
+    outbox.recordClockSample();
+    commitEdit();
+    restartProcess();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  /** Every error begins between two samples; the last one ends while no process runs. */
+  @Test
+  void neverStampsEditAfterItsTrueTimeWhenErrorsChangeDuringSleep() {
+    clock.enableUptime();
+    for (int seed = 0; seed < 150; seed++) {
+      Random random = new Random(seed);
+      trueMillis.clear();
+      for (int step = 0; step < 8; step++) {
+        clock.suspendMachine(random.nextLong(DAY));
+        if (random.nextInt(3) == 0) {
+          outbox.recordClockSample();
+          clock.suspendMachine(random.nextBoolean() ? clock.getError() : random.nextLong(DAY));
+          setErrorAndSample(random.nextBoolean() ? 0 : HOUR * (1 + random.nextInt(4)));
+        } else {
+          commitEdit();
+        }
+      }
+      restartProcess();
+      clock.setError(0);
+      clock.advanceTime(random.nextLong(8 * HOUR));
+      assertNoEditIsLate(sealEdits(), "seed=" + seed);
+    }
+  }
+
+  private void setErrorAndSample(long errorMillis) {
+    clock.setError(errorMillis);
+    outbox.recordClockSample();
+  }
+
   private void assertNoEditIsLate(List<Long> stampedMillis, String description) {
     assertThat(stampedMillis).hasSameSizeAs(trueMillis);
     for (int index = 0; index < stampedMillis.size(); index++) {

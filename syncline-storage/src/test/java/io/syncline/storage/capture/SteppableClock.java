@@ -1,6 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.Clock;
+import java.util.OptionalLong;
 
 /** A clock with a true time and an adjustable wall-clock error. */
 final class SteppableClock implements Clock {
@@ -9,6 +10,12 @@ final class SteppableClock implements Clock {
   private long trueMillis = START_MILLIS;
   private long monotonicMillis;
   private long errorMillis;
+  private boolean hasUptime;
+
+  /** Models a platform that has a monotonic time that includes sleep. */
+  void enableUptime() {
+    hasUptime = true;
+  }
 
   void advanceTime(long millis) {
     trueMillis += millis;
@@ -40,5 +47,12 @@ final class SteppableClock implements Clock {
   @Override
   public long getMonotonicNanos() {
     return monotonicMillis * 1_000_000;
+  }
+
+  @Override
+  public OptionalLong findUptimeNanos() {
+    return hasUptime
+        ? OptionalLong.of((trueMillis - START_MILLIS) * 1_000_000)
+        : OptionalLong.empty();
   }
 }
