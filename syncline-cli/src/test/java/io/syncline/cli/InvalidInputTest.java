@@ -72,12 +72,12 @@ class InvalidInputTest {
         "ALTER TABLE job ADD note TEXT | migrat",
         "DROP TABLE job | migrat"
       })
-  void invalidSql(String sql, String expectedMessage) {
+  void refusesInvalidSql(String sql, String expectedMessage) {
     assertFailure(fleet.tryCommand("sql", "ana", sql), expectedMessage);
   }
 
   @Test
-  void invalidOrUnconfirmedMigration() throws IOException {
+  void refusesInvalidOrUnconfirmedMigration() throws IOException {
     Path directory = root.resolve("migrations");
     Files.writeString(directory.resolve("V2__valid.sql"), "ALTER TABLE job ADD note TEXT;");
     assertFailure(fleet.tryCommand("migrate", HEADQUARTERS, directory.toString()), "--yes");
@@ -90,7 +90,7 @@ class InvalidInputTest {
   }
 
   @Test
-  void certificateOfAnotherFleet() {
+  void refusesCertificateOfAnotherFleet() {
     String depot = "--depot=" + fleet.getCluster().getAddress(HEADQUARTERS);
     Path file = root.resolve("foreign.credentials");
     fleet.runCommand("init", "foreign-headquarters");
@@ -100,7 +100,7 @@ class InvalidInputTest {
   }
 
   @Test
-  void secondServerOnOneDirectory() {
+  void refusesSecondServerOnOneDirectory() {
     assertFailure(
         fleet.getCluster().tryCommand(List.of(), "serve", HEADQUARTERS, "--listen=127.0.0.1:0"),
         "another process serves");
@@ -119,7 +119,8 @@ class InvalidInputTest {
   /** Sends a frame whose declared length exceeds the bytes that follow, with valid credentials. */
   @ParameterizedTest
   @CsvSource({"1000, truncated", "2147483647, oversized"})
-  void truncatedOrOversizedFrame(int declaredLength, String expectedMessage) throws Exception {
+  void refusesTruncatedOrOversizedFrame(int declaredLength, String expectedMessage)
+      throws Exception {
     try (Socket socket = connectAsDevice()) {
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       output.writeInt(declaredLength);

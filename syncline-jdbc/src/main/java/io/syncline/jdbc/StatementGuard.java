@@ -34,7 +34,7 @@ final class StatementGuard {
     }
     try {
       List<CheckedSql> statements = new ArrayList<>();
-      for (SqlStatement statement : SqlScript.split(sql)) {
+      for (SqlStatement statement : SqlScript.splitStatements(sql)) {
         statements.add(checkStatement(statement));
       }
       if (statements.isEmpty()) {

@@ -41,7 +41,8 @@ final class TestFleet implements AutoCloseable {
 
   TestFleet(Path root) {
     this.root = root;
-    site = Headquarters.init(root.resolve("hq"), "hq", null, Clock.SYSTEM, new SecureRandom());
+    site =
+        Headquarters.createFleet(root.resolve("hq"), "hq", null, Clock.SYSTEM, new SecureRandom());
     publishMigration(SCHEMA);
   }
 
@@ -71,7 +72,7 @@ final class TestFleet implements AutoCloseable {
     List<CredentialsFile> credentials =
         Futures.awaitResult(
             new Headquarters(createEnvironment(), site)
-                .enroll(
+                .enrollSites(
                     List.of(new EnrolmentRequest(name, Role.DEVICE)), List.of(depot.getAddress())));
     Path directory = root.resolve(name);
     Futures.awaitResult(

@@ -19,7 +19,7 @@ final class BackupCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) throws IOException {
-    Backup.create(site, file);
+    Backup.createBackup(site, file);
     reportOption.printWrittenFile(getContext(), file);
     return ExitCode.DONE;
   }

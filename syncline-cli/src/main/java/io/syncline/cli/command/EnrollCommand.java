@@ -109,7 +109,7 @@ final class EnrollCommand extends SiteCommand {
         rows.stream().map(row -> new EnrolmentRequest(row.name(), row.role())).toList();
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
-      return Futures.awaitResult(headquarters.enroll(requests, rows.get(0).depots()));
+      return Futures.awaitResult(headquarters.enrollSites(requests, rows.get(0).depots()));
     }
   }
 

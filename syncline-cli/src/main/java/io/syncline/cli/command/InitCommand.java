@@ -59,7 +59,7 @@ final class InitCommand extends BaseCommand {
       return listObstacles(adoptedFile);
     }
     try (Site site =
-        Headquarters.init(
+        Headquarters.createFleet(
             directory,
             LocalCluster.HEADQUARTERS,
             adoptedFile,

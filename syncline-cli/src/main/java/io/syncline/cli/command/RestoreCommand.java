@@ -24,7 +24,7 @@ final class RestoreCommand extends BaseCommand {
 
   @Override
   public Integer call() {
-    Backup.restore(directory, file, getContext().clock());
+    Backup.restoreBackup(directory, file, getContext().clock());
     try (Site site = Site.open(directory, getContext().clock())) {
       reportOption.printCreatedSite(getContext(), site);
     }

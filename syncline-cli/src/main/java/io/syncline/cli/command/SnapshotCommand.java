@@ -23,7 +23,7 @@ final class SnapshotCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) throws IOException {
-    SnapshotFile.export(site, file, () -> downloadSnapshot(getContext(), site));
+    SnapshotFile.exportSnapshot(site, file, () -> downloadSnapshot(getContext(), site));
     reportOption.printWrittenFile(getContext(), file);
     return ExitCode.DONE;
   }

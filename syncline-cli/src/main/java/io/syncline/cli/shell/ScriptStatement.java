@@ -65,7 +65,7 @@ record ScriptStatement(String sql, int line, StatementKind kind) {
 
   private static void addStatements(
       List<ScriptStatement> statements, String part, int precedingLineCount) {
-    for (SqlStatement statement : SqlScript.split(part)) {
+    for (SqlStatement statement : SqlScript.splitStatements(part)) {
       int line = precedingLineCount + statement.getLine();
       statements.add(new ScriptStatement(statement.getSql(), line, statement.getKind()));
     }

@@ -80,7 +80,8 @@ class AdminPageBrowserTest {
 
   @Test
   void showsARealDepot(@TempDir Path directory) {
-    try (Site site = Headquarters.init(directory, "north", null, Clock.SYSTEM, new SecureRandom());
+    try (Site site =
+            Headquarters.createFleet(directory, "north", null, Clock.SYSTEM, new SecureRandom());
         NettyRuntime runtime = new NettyRuntime(1);
         DepotNode depot =
             Futures.awaitResult(

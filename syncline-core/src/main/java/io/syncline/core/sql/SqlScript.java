@@ -12,7 +12,7 @@ public final class SqlScript {
    *
    * @throws SqlSyntaxException if a quote is not closed, or the text contains NUL
    */
-  public static List<SqlStatement> split(String text) {
+  public static List<SqlStatement> splitStatements(String text) {
     List<Token> tokens = Tokenizer.tokenize(text);
     List<SqlStatement> statements = new ArrayList<>();
     for (int start = 0; start < tokens.size(); ) {

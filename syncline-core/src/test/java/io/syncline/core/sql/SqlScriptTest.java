@@ -16,7 +16,7 @@ class SqlScriptTest {
   @Test
   void splitsOnlyAtSemicolonsThatEndStatements() {
     List<SqlStatement> statements =
-        SqlScript.split(
+        SqlScript.splitStatements(
             "SELECT ';''', \";\", [;], `;` -- ;\n;;/* ;\n */ " + TRIGGER + ";\nEND -- x");
     assertThat(statements)
         .extracting(SqlStatement::getSql)
@@ -90,7 +90,7 @@ class SqlScriptTest {
 
   @Test
   void refusesNulCharacter() {
-    assertThatThrownBy(() -> SqlScript.split("SELECT 1;\nDELETE FROM t\0 WHERE 0"))
+    assertThatThrownBy(() -> SqlScript.splitStatements("SELECT 1;\nDELETE FROM t\0 WHERE 0"))
         .hasMessageContaining("line 2: NUL");
   }
 }

@@ -62,7 +62,8 @@ public final class FleetBuilder implements AutoCloseable {
 
   /** Creates headquarters with the schema and the rows of {@code baseFile} as version 1. */
   public static void adoptDatabase(Path directory, Path baseFile, Clock clock) {
-    Headquarters.init(directory, "headquarters", baseFile, clock, new SecureRandom()).close();
+    Headquarters.createFleet(directory, "headquarters", baseFile, clock, new SecureRandom())
+        .close();
   }
 
   public static Path getDatabaseFile(Path siteDirectory) {
@@ -95,7 +96,7 @@ public final class FleetBuilder implements AutoCloseable {
             .mapToObj(index -> new EnrolmentRequest(namePrefix + index, role))
             .toList();
 
-    return Futures.awaitResult(createHeadquarters().enroll(requests, List.of(depot)));
+    return Futures.awaitResult(createHeadquarters().enrollSites(requests, List.of(depot)));
   }
 
   public static List<Integer> listSiteIds(List<CredentialsFile> credentials) {

@@ -89,7 +89,7 @@ final class PlanCommand implements Callable<Integer> {
       if (address != null) {
         fleet.announceAddress(address);
       }
-      SnapshotFile.export(fleet.getSite(), bundle.getSnapshotFile());
+      SnapshotFile.exportSnapshot(fleet.getSite(), bundle.getSnapshotFile());
       return plan;
     }
   }

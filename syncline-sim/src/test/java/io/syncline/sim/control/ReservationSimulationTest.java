@@ -101,16 +101,16 @@ class ReservationSimulationTest {
     network = new SimulatedNetwork(scheduler);
     random = scheduler.createRandom();
     Node first = joinDepots(3);
-    Backup.create(first.site, root.resolve("backup"));
+    Backup.createBackup(first.site, root.resolve("backup"));
     try (Site depot = Site.open(depots.get(0).directory, depots.get(0).host)) {
-      Backup.create(depot, root.resolve("depot-backup"));
+      Backup.createBackup(depot, root.resolve("depot-backup"));
     }
     startDepots(first);
     Node staleDepot = new Node("stale");
-    Backup.restore(staleDepot.directory, root.resolve("depot-backup"), staleDepot.host);
+    Backup.restoreBackup(staleDepot.directory, root.resolve("depot-backup"), staleDepot.host);
     depots.add(staleDepot.start());
     Node copy = new Node("restored");
-    Backup.restore(copy.directory, root.resolve("backup"), copy.host);
+    Backup.restoreBackup(copy.directory, root.resolve("backup"), copy.host);
     copies.add(copy.start());
 
     staleDepot.connectTo(copy);
@@ -124,16 +124,16 @@ class ReservationSimulationTest {
   private void createFleet(int depotCount) {
     Node first = joinDepots(depotCount);
     startDepots(first);
-    Backup.create(first.site, root.resolve("backup"));
+    Backup.createBackup(first.site, root.resolve("backup"));
     restoreCopy();
   }
 
   private Node joinDepots(int depotCount) {
     Node first = new Node("hq");
-    Headquarters.init(first.directory, "hq", null, first.host, random).close();
+    Headquarters.createFleet(first.directory, "hq", null, first.host, random).close();
     copies.add(first.start());
     Path snapshot = root.resolve("snapshot");
-    SnapshotFile.export(first.site, snapshot);
+    SnapshotFile.exportSnapshot(first.site, snapshot);
     for (int index = 0; index < depotCount; index++) {
       Node depot = new Node("depot" + index);
       CredentialsFile credentials = awaitResult(enrollSite(first, Role.DEPOT)).get(0);
@@ -191,10 +191,10 @@ class ReservationSimulationTest {
   private void restoreCopy() {
     if (copies.size() < MAX_COPY_COUNT) {
       Node copy = new Node("copy" + copies.size());
-      Backup.restore(copy.directory, root.resolve("backup"), copy.host);
+      Backup.restoreBackup(copy.directory, root.resolve("backup"), copy.host);
       copies.add(copy.start());
     }
-    Backup.create(chooseNode(copies).site, root.resolve("backup"));
+    Backup.createBackup(chooseNode(copies).site, root.resolve("backup"));
   }
 
   private CompletableFuture<Void> publishMigration(Node copy) {
@@ -208,7 +208,7 @@ class ReservationSimulationTest {
 
   private CompletableFuture<List<CredentialsFile>> enrollSite(Node copy, Role role) {
     return copy.getHeadquarters()
-        .enroll(List.of(new EnrolmentRequest("site" + nameCount++, role)), List.of())
+        .enrollSites(List.of(new EnrolmentRequest("site" + nameCount++, role)), List.of())
         .thenApply(
             files -> {
               issuedSiteIds.add(files.get(0).getIdentity().siteId());

@@ -46,12 +46,12 @@ class RestoredSiteTest extends SimulatedFleetTestBase {
     SimulatedSite otherLaptop = addDevice("other");
     syncDevice(laptop);
     Path backup = directory.resolve("backup");
-    Backup.create(depot.findSite().orElseThrow(), backup);
+    Backup.createBackup(depot.findSite().orElseThrow(), backup);
     insertJob(laptop, "b");
     syncDevice(laptop);
 
     fleet.stopSite(depot);
-    Backup.restore(depot.getDirectory(), backup, depot.getHost());
+    Backup.restoreBackup(depot.getDirectory(), backup, depot.getHost());
     fleet.startSite(depot);
     insertJob(depot, "c");
     insertJob(otherLaptop, "d");

@@ -41,7 +41,7 @@ final class ThreadedFleet implements AutoCloseable {
     this.directory = directory;
     headquarters =
         track(
-            Headquarters.init(
+            Headquarters.createFleet(
                 directory.resolve("depot"), "depot", null, Clock.SYSTEM, new SplittableRandom(1)));
     publishMigration(schemaSql);
     depot =
@@ -70,7 +70,7 @@ final class ThreadedFleet implements AutoCloseable {
     List<CredentialsFile> credentials =
         Futures.awaitResult(
             new Headquarters(environment, headquarters)
-                .enroll(
+                .enrollSites(
                     List.of(new EnrolmentRequest(name, Role.DEVICE)), List.of(depot.getAddress())));
     return track(
         Futures.awaitResult(

@@ -167,7 +167,7 @@ public final class Adoption {
   private boolean adoptObject(SchemaObject object) {
     boolean isCreated = draft.applyStatement(object.parseSql());
     if (isCreated && object.isTable()) {
-      checkNullKeys(TableInfo.read(source, object.name()));
+      checkNullKeys(TableInfo.readTable(source, object.name()));
     }
     return isCreated;
   }

@@ -20,7 +20,7 @@ record DataDependencies(Set<Reference> references, Set<String> objectKeys) {
   /** A table (columnId 0) or a column, with the name that it has when the statement runs. */
   record Reference(int tableId, int columnId, String name) {}
 
-  static DataDependencies find(
+  static DataDependencies findDependencies(
       SqlStatement statement, List<Table> tables, List<SchemaObject> objects) {
     Set<String> objectKeys = new LinkedHashSet<>();
     List<SqlStatement> sources = new ArrayList<>(List.of(statement));

@@ -106,7 +106,7 @@ final class DataSchedule {
   }
 
   private DataDependencies findDependencies(SqlStatement statement) {
-    return DataDependencies.find(
+    return DataDependencies.findDependencies(
         statement, draft.getLiveTables(), SchemaObject.readApplicationObjects(database));
   }
 

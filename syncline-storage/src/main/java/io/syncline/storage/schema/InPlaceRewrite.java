@@ -60,7 +60,7 @@ final class InPlaceRewrite {
     List<String> names = TableInfo.readIndexNames(database, tableName, "u");
     // In a WITHOUT ROWID table, an automatic index ignores DESC in the key that it appends.
     boolean isOrderDifferent =
-        TableInfo.read(database, tableName).key().stream().anyMatch(IndexColumn::isDescending);
+        TableInfo.readTable(database, tableName).key().stream().anyMatch(IndexColumn::isDescending);
     for (int index = 0; index < names.size(); index++) {
       SchemaObject replacement = replacements.get(index);
       addUpdate("index", names.get(index), replacement.name(), replacement.sql());

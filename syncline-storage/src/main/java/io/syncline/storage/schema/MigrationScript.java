@@ -26,7 +26,7 @@ final class MigrationScript {
   private final List<SqlStatement> statements;
 
   MigrationScript(String sql) {
-    statements = SqlScript.split(sql);
+    statements = SqlScript.splitStatements(sql);
   }
 
   boolean isEmpty() {

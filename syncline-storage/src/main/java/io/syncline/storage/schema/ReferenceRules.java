@@ -131,7 +131,7 @@ final class ReferenceRules {
           : "INSERT INTO " + target + " DEFAULT VALUES";
     }
     try {
-      return TableInfo.read(database, object.tableName()).getStoredColumns().stream()
+      return TableInfo.readTable(database, object.tableName()).getStoredColumns().stream()
           .map(column -> quoteIdentifier(column.name()) + " = NULL")
           .collect(Collectors.joining(", ", "UPDATE " + target + " SET ", ""));
     } catch (StorageException brokenView) {
@@ -158,7 +158,8 @@ final class ReferenceRules {
                 "a foreign key references %s, which is not a replicated table"
                     .formatted(foreignKey.parentName()),
                 "create or keep that table, or drop the referencing column first"));
-      } else if (!foreignKey.referencesKey(TableInfo.read(database, foreignKey.parentName()))) {
+      } else if (!foreignKey.referencesKey(
+          TableInfo.readTable(database, foreignKey.parentName()))) {
         obstacles.add(
             new Obstacle(
                 "table " + name,

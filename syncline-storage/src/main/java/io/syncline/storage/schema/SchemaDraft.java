@@ -115,7 +115,7 @@ final class SchemaDraft {
     if (declared == null) {
       return;
     }
-    TableInfo table = TableInfo.read(database, declared.name());
+    TableInfo table = TableInfo.readTable(database, declared.name());
     TableRules rules = new TableRules(database, table, findings);
     rules.checkNewTable();
     if (table.key().isEmpty()) {
@@ -146,7 +146,7 @@ final class SchemaDraft {
     if (index == null) {
       return;
     }
-    TableInfo table = TableInfo.read(database, index.tableName());
+    TableInfo table = TableInfo.readTable(database, index.tableName());
     IndexDefinition definition = IndexDefinition.parse(index.parseSql());
     new TableRules(database, table, findings).checkIndex(definition, hasOlderRows(table.name()));
     if (!definition.isUnique()
@@ -194,7 +194,7 @@ final class SchemaDraft {
 
   private void alterTable(SqlStatement statement) {
     Table table = catalog.findLiveTable(statement.getObjectName()).orElse(null);
-    TableInfo before = TableInfo.read(database, statement.getObjectName());
+    TableInfo before = TableInfo.readTable(database, statement.getObjectName());
     database.executeScript(statement.getSql());
     statements.add(statement.getSql());
     if (table == null) {
@@ -206,7 +206,7 @@ final class SchemaDraft {
       recordRename("table", table.getName(), newName.get());
       return;
     }
-    TableInfo after = TableInfo.read(database, table.getName());
+    TableInfo after = TableInfo.readTable(database, table.getName());
     Optional<ColumnInfo> removed = findColumnMissingFrom(before, after);
     Optional<ColumnInfo> added = findColumnMissingFrom(after, before);
     if (removed.isPresent() && added.isPresent()) {

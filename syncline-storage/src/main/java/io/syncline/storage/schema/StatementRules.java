@@ -33,17 +33,18 @@ final class StatementRules {
   private boolean checkNames(SqlStatement statement) {
     String name = statement.getObjectName();
     if (statement.isOutsideMainDatabase()) {
-      return refuse("%s is not in the main database".formatted(name), "remove TEMP or the prefix");
+      return refuseStatement(
+          "%s is not in the main database".formatted(name), "remove TEMP or the prefix");
     }
     for (String usedName :
         List.of(name, statement.getTableName(), statement.findNewTableName().orElse(name))) {
       if (SqlText.isReservedName(usedName)) {
-        return refuse(
+        return refuseStatement(
             "the name %s is reserved".formatted(usedName),
             "use a name that does not start with _syncline_, syncline_ or sqlite_");
       }
       if (SqlText.isLocalName(usedName)) {
-        return refuse(
+        return refuseStatement(
             "%s belongs to one site and cannot be part of a migration".formatted(usedName),
             "run the statement on each site that needs it, or remove the local_ prefix");
       }
@@ -53,17 +54,17 @@ final class StatementRules {
 
   private boolean checkForm(SqlStatement statement) {
     if (statement.getTokens().stream().anyMatch(token -> token.type() == Token.Type.PARAMETER)) {
-      return refuse("the statement has a parameter", "replace it with a literal");
+      return refuseStatement("the statement has a parameter", "replace it with a literal");
     }
     if (statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE) {
-      return refuse(
+      return refuseStatement(
           "a virtual table cannot have the triggers that capture edits",
           "name it local_%s and fill it with local_* triggers on a replicated table"
               .formatted(statement.getObjectName()));
     }
     if (statement.getKind() == StatementKind.CREATE_TABLE
         && statement.skipObjectName().isAt("AS")) {
-      return refuse(
+      return refuseStatement(
           "CREATE TABLE AS has no primary key and copies different rows on each site",
           "declare the columns and a key, then fill the table with INSERT ... SELECT");
     }
@@ -73,13 +74,13 @@ final class StatementRules {
   private boolean checkAlterTable(SqlStatement statement) {
     TokenCursor action = statement.skipObjectName();
     if (action.isAt("ALTER") || action.isAt("DROP", "CONSTRAINT")) {
-      return refuse(
+      return refuseStatement(
           "sites on different versions would disagree on which values are valid",
           "add a column with the new definition, and drop the old one in a later migration;"
               + " remove a UNIQUE constraint with DROP INDEX");
     }
     if (action.isAt("ADD", "CONSTRAINT") || action.isAt("ADD", "CHECK")) {
-      return refuse(
+      return refuseStatement(
           "an added constraint holds or fails depending on a site's rows",
           "use CREATE UNIQUE INDEX, or validate in a BEFORE trigger");
     }
@@ -99,7 +100,7 @@ final class StatementRules {
             != 0;
   }
 
-  private boolean refuse(String problem, String fix) {
+  private boolean refuseStatement(String problem, String fix) {
     findings.addObstacle(problem, fix);
     return false;
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record TableInfo(
     String name, List<ColumnInfo> columns, List<IndexColumn> key, boolean hasRowidAlias) {
-  static TableInfo read(Database database, String name) {
+  static TableInfo readTable(Database database, String name) {
     boolean isStrict =
         database.queryLong("SELECT strict FROM pragma_table_list(?) WHERE schema = 'main'", name)
             != 0;

@@ -31,7 +31,7 @@ final class TableRestoration {
     this.table = table;
     this.report = report;
     definition = SchemaObject.find(emptyCopy, "table", table.getName()).orElseThrow();
-    expected = TableInfo.read(emptyCopy, table.getName());
+    expected = TableInfo.readTable(emptyCopy, table.getName());
   }
 
   /**
@@ -39,7 +39,7 @@ final class TableRestoration {
    * column's position, and it cannot drop a column that capture reads.
    */
   void undoColumnRenames() {
-    List<ColumnInfo> present = TableInfo.read(database, table.getName()).columns();
+    List<ColumnInfo> present = TableInfo.readTable(database, table.getName()).columns();
     List<Integer> positions =
         IntStream.range(0, Math.min(present.size(), expected.columns().size()))
             .filter(
@@ -58,7 +58,7 @@ final class TableRestoration {
 
   /** Recreates the table. It must have no trigger, and no index other than automatic ones. */
   Loss rebuildTable() {
-    TableInfo present = TableInfo.read(database, table.getName());
+    TableInfo present = TableInfo.readTable(database, table.getName());
     if (present.columns().isEmpty()) {
       database.executeScript(definition.sql());
       report.add("restored table " + table.getName() + " from the reference");

@@ -76,7 +76,7 @@ class MigrationFuzzTest {
   private static void parseStatements(String sql) {
     try {
       SqlScript.isComplete(sql);
-      for (SqlStatement statement : SqlScript.split(sql)) {
+      for (SqlStatement statement : SqlScript.splitStatements(sql)) {
         statement.changesReplicatedSchema();
         statement.findWrittenTables();
         if (statement.getKind() == StatementKind.CREATE_TABLE) {

@@ -16,7 +16,7 @@ final class SqlMutator {
       """;
 
   private static final List<List<String>> SAMPLES =
-      SqlScript.split(
+      SqlScript.splitStatements(
               """
               CREATE TABLE t(id INTEGER PRIMARY KEY ASC ON CONFLICT ABORT, a TEXT COLLATE NOCASE UNIQUE);
               CREATE TABLE IF NOT EXISTS main.[t]('id' TEXT, "a" INT NOT NULL DEFAULT -1, `b` AS (a + 1) STORED,

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * How a site joins.
  *
  * @param pin the schema version that the site must not pass; at least the snapshot's
- * @param snapshotFile a file from {@link SnapshotFile#export} to use instead of a depot
+ * @param snapshotFile a file from {@link SnapshotFile#exportSnapshot} to use instead of a depot
  */
 public record JoinOptions(
     @Nullable Integer pin, @Nullable Path snapshotFile, TransferProgress progress) {

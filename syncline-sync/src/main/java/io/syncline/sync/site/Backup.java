@@ -27,7 +27,7 @@ public final class Backup {
    * Backs up a site, which may be running. The databases are copied one after the other, {@code
    * data.db} first, so the log and the records cover everything that it has applied.
    */
-  public static void create(Site site, Path file) {
+  public static void createBackup(Site site, Path file) {
     SiteLayout layout = site.getLayout();
     site.openReplica().close(); // A backup without data.db must not look like a success.
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
@@ -55,7 +55,7 @@ public final class Backup {
    * that case the old files move to a subdirectory {@code replaced-N}, with any edits that only
    * they hold.
    */
-  public static void restore(Path directory, Path file, Clock clock) {
+  public static void restoreBackup(Path directory, Path file, Clock clock) {
     SiteLayout layout = new SiteLayout(directory);
     if (!Files.exists(layout.getIdentityFile())) {
       extractSite(directory, file, clock);

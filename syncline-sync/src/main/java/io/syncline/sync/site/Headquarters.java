@@ -33,17 +33,17 @@ public final class Headquarters {
   }
 
   /** Creates a fleet at version 0, or at version 1 with the content of {@code adoptedFile}. */
-  public static Site init(
+  public static Site createFleet(
       Path directory,
       String name,
       @Nullable Path adoptedFile,
       Clock clock,
       RandomGenerator random) {
-    return init(directory, name, adoptedFile, 1, clock, random);
+    return createFleet(directory, name, adoptedFile, 1, clock, random);
   }
 
   /** Creates a fleet in which {@code adoptedFile} counts as {@code baselineVersion}. */
-  public static Site init(
+  public static Site createFleet(
       Path directory,
       String name,
       @Nullable Path adoptedFile,
@@ -70,7 +70,7 @@ public final class Headquarters {
   }
 
   /** Enrols all of {@code requests} or none, and returns their credentials in the same order. */
-  public CompletableFuture<List<CredentialsFile>> enroll(
+  public CompletableFuture<List<CredentialsFile>> enrollSites(
       List<EnrolmentRequest> requests, List<Address> depotAddresses) {
     return operations.enrollSites(requests, depotAddresses);
   }

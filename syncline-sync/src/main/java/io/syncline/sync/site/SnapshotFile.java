@@ -20,8 +20,8 @@ public final class SnapshotFile {
   private SnapshotFile() {}
 
   /** Exports a snapshot of a depot whose own edits are all in its log. Blocks. */
-  public static void export(Site site, Path file) {
-    export(
+  public static void exportSnapshot(Site site, Path file) {
+    exportSnapshot(
         site,
         file,
         () -> {
@@ -37,7 +37,7 @@ public final class SnapshotFile {
    * @param download returns a serving depot's snapshot, which this call consumes. It is used if
    *     {@code site} has edits that are not in its log, which only its server can put there.
    */
-  public static void export(Site site, Path file, Supplier<Path> download) {
+  public static void exportSnapshot(Site site, Path file, Supplier<Path> download) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
       ArchiveWriter.writeArchive(

@@ -113,7 +113,8 @@ class EnrolmentTest extends ControlFleetTestBase {
         IntStream.range(0, count)
             .mapToObj(index -> new EnrolmentRequest(prefix + index, Role.DEVICE))
             .toList();
-    return ControlFleet.awaitResult(node.getHeadquarters().enroll(requests, List.of())).stream()
+    return ControlFleet.awaitResult(node.getHeadquarters().enrollSites(requests, List.of()))
+        .stream()
         .map(file -> file.getIdentity().siteId())
         .toList();
   }

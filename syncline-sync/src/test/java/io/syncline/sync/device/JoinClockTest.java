@@ -43,7 +43,7 @@ class JoinClockTest {
       CredentialsFile credentials =
           Futures.awaitResult(
                   new Headquarters(fleet.createEnvironment(), fleet.getHeadquarters())
-                      .enroll(
+                      .enrollSites(
                           List.of(new EnrolmentRequest("laptop", Role.DEVICE)),
                           List.of(fleet.getHeadquartersNode().getAddress())))
               .get(0);

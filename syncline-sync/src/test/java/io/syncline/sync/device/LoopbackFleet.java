@@ -41,7 +41,7 @@ public final class LoopbackFleet implements AutoCloseable {
     this.settings = settings;
     headquarters =
         track(
-            Headquarters.init(
+            Headquarters.createFleet(
                 directory.resolve("hq"), "hq", null, Clock.SYSTEM, new SplittableRandom(1)));
     Migration migration = MigrationPlanner.planNext(List.of(), SCHEMA, Clock.SYSTEM).migration();
     Futures.awaitResult(
@@ -70,7 +70,7 @@ public final class LoopbackFleet implements AutoCloseable {
     CredentialsFile credentials =
         Futures.awaitResult(
                 new Headquarters(environment, headquarters)
-                    .enroll(
+                    .enrollSites(
                         List.of(new EnrolmentRequest(name, role)),
                         List.of(headquartersNode.getAddress())))
             .get(0);

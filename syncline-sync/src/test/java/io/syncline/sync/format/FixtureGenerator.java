@@ -35,7 +35,7 @@ final class FixtureGenerator {
   private FixtureGenerator(FixtureFleet fleet, Path fleetDirectory) {
     this.fleet = fleet;
     this.fleetDirectory = fleetDirectory;
-    Headquarters.init(
+    Headquarters.createFleet(
             fleetDirectory.resolve("hq"), "hq", null, fleet.getClock(), new SecureRandom())
         .close();
     headquarters = new Headquarters(fleet.createEnvironment(), fleet.getSite("hq"));
@@ -105,8 +105,8 @@ final class FixtureGenerator {
   }
 
   private void exportFiles(Path directory) throws IOException {
-    SnapshotFile.export(fleet.getSite("hq"), directory.resolve("fleet.snapshot"));
-    Backup.create(fleet.getSite("laptop"), directory.resolve("laptop.backup"));
+    SnapshotFile.exportSnapshot(fleet.getSite("hq"), directory.resolve("fleet.snapshot"));
+    Backup.createBackup(fleet.getSite("laptop"), directory.resolve("laptop.backup"));
     Files.write(
         directory.resolve("first.batch"),
         fleet
@@ -167,7 +167,7 @@ final class FixtureGenerator {
 
   private CredentialsFile enrollSite(String name, Role role) {
     return Futures.awaitResult(
-            headquarters.enroll(
+            headquarters.enrollSites(
                 List.of(new EnrolmentRequest(name, role)),
                 List.of(FixtureFleet.HEADQUARTERS_ADDRESS)))
         .get(0);

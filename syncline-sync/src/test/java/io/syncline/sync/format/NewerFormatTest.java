@@ -55,7 +55,7 @@ class NewerFormatTest extends FixtureTestBase {
   @Test
   void refusesBackup() throws IOException {
     Path file = raiseVersionInFirstLine("laptop.backup");
-    assertRefused(() -> Backup.restore(root.resolve("restored"), file, fleet.getClock()));
+    assertRefused(() -> Backup.restoreBackup(root.resolve("restored"), file, fleet.getClock()));
   }
 
   @Test

@@ -50,7 +50,7 @@ class StoredFormatTest extends FixtureTestBase {
 
   @Test
   void restoresBackup() {
-    Backup.restore(root.resolve("restored"), root.resolve("laptop.backup"), fleet.getClock());
+    Backup.restoreBackup(root.resolve("restored"), root.resolve("laptop.backup"), fleet.getClock());
     assertLaptopContents("restored");
   }
 

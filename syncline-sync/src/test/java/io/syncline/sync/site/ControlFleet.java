@@ -32,7 +32,8 @@ public final class ControlFleet implements AutoCloseable {
   public ControlFleet(Path root) {
     this.root = root;
     Environment environment = createEnvironment(clock);
-    Headquarters.init(root.resolve("hq"), "hq", null, clock, environment.getRandom()).close();
+    Headquarters.createFleet(root.resolve("hq"), "hq", null, clock, environment.getRandom())
+        .close();
     headquarters = openNode(root.resolve("hq"), clock);
   }
 
@@ -59,7 +60,8 @@ public final class ControlFleet implements AutoCloseable {
 
   public CredentialsFile enrollSite(String name, Role role, Address... addresses) {
     List<EnrolmentRequest> requests = List.of(new EnrolmentRequest(name, role));
-    return awaitResult(headquarters.getHeadquarters().enroll(requests, List.of(addresses))).get(0);
+    return awaitResult(headquarters.getHeadquarters().enrollSites(requests, List.of(addresses)))
+        .get(0);
   }
 
   public ControlNode joinSite(CredentialsFile credentials, JoinOptions options) {
@@ -83,12 +85,12 @@ public final class ControlFleet implements AutoCloseable {
   }
 
   public Path createBackup(ControlNode node, String fileName) {
-    Backup.create(node.site, root.resolve(fileName));
+    Backup.createBackup(node.site, root.resolve(fileName));
     return root.resolve(fileName);
   }
 
   public ControlNode restoreNode(Path backupFile, String directoryName) {
-    Backup.restore(root.resolve(directoryName), backupFile, clock);
+    Backup.restoreBackup(root.resolve(directoryName), backupFile, clock);
     return openNode(root.resolve(directoryName), clock);
   }
 

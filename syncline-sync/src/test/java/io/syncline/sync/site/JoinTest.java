@@ -146,10 +146,10 @@ class JoinTest extends ControlFleetTestBase {
   @Test
   void refusesToExportEditsThatAreInNoStream() {
     Path file = root.resolve("image.snapshot");
-    assertThatThrownBy(() -> SnapshotFile.export(headquarters.site, file))
+    assertThatThrownBy(() -> SnapshotFile.exportSnapshot(headquarters.site, file))
         .hasMessageContaining("not in its log");
     assertThatThrownBy(
-            () -> SnapshotFile.export(fleet.addDevice("laptop", headquarters).site, file))
+            () -> SnapshotFile.exportSnapshot(fleet.addDevice("laptop", headquarters).site, file))
         .hasMessageContaining("directory of a depot");
     assertThat(file).doesNotExist();
   }
@@ -210,7 +210,7 @@ class JoinTest extends ControlFleetTestBase {
   }
 
   private JoinOptions exportSnapshot() {
-    SnapshotFile.export(fleet.addVoter("depot").site, root.resolve("image.snapshot"));
+    SnapshotFile.exportSnapshot(fleet.addVoter("depot").site, root.resolve("image.snapshot"));
     return new JoinOptions(null, root.resolve("image.snapshot"), TransferProgress.NONE);
   }
 }

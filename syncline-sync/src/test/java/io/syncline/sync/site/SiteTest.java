@@ -107,7 +107,8 @@ class SiteTest extends ControlFleetTestBase {
   }
 
   private Site initSite(Path directory, Path adoptedFile) {
-    return Headquarters.init(directory, "hq", adoptedFile, fleet.clock, new SplittableRandom(1));
+    return Headquarters.createFleet(
+        directory, "hq", adoptedFile, fleet.clock, new SplittableRandom(1));
   }
 
   private Path createDatabase(String sql) {

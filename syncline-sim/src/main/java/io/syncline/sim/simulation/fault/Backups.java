@@ -48,7 +48,7 @@ final class Backups {
             hadClockFault);
     if (openSite.isPresent()) {
       try (Site secondProcess = Site.open(site.getDirectory(), site.getHost())) {
-        Backup.create(secondProcess, path);
+        Backup.createBackup(secondProcess, path);
       }
     } else {
       site.writeImage(path);
@@ -64,7 +64,7 @@ final class Backups {
     if (copy.isArchive()) {
       DurableFiles.deleteRecursively(target.getDirectory());
       target.clearUnsyncedWrites();
-      Backup.restore(target.getDirectory(), copy.path(), target.getHost());
+      Backup.restoreBackup(target.getDirectory(), copy.path(), target.getHost());
     } else {
       target.restoreImage(copy.path());
     }

@@ -96,7 +96,7 @@ public final class SimulatedFleet implements AutoCloseable {
   /** Creates and starts headquarters, and publishes {@code schemaSql} as version 1. */
   public SimulatedSite createHeadquarters(String schemaSql) {
     Path directory = rootDirectory.resolve(HEADQUARTERS_NAME);
-    Headquarters.init(
+    Headquarters.createFleet(
             directory,
             HEADQUARTERS_NAME,
             null,
@@ -159,7 +159,7 @@ public final class SimulatedFleet implements AutoCloseable {
         .callSite(
             (environment, site) ->
                 new Headquarters(environment, site)
-                    .enroll(List.of(new EnrolmentRequest(name, role)), addresses)
+                    .enrollSites(List.of(new EnrolmentRequest(name, role)), addresses)
                     .thenApply(files -> files.get(0)));
   }
 

@@ -55,7 +55,7 @@ final class FleetProvisioner {
             headquarters.callSite(
                 (environment, site) ->
                     new Headquarters(environment, site)
-                        .enroll(requests, List.of(headquarters.getAddress()))));
+                        .enrollSites(requests, List.of(headquarters.getAddress()))));
   }
 
   /** Adds the depots, which are down, and gives every site the addresses of all of them. */
