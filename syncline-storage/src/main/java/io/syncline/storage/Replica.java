@@ -284,6 +284,16 @@ public final class Replica implements AutoCloseable {
     return getMerger().mergeSnapshot(snapshotFile);
   }
 
+  /**
+   * Seals, then makes the tables equal to a snapshot of this schema version plus the site's own
+   * batches. Own batches that the snapshot lacks lose their receipts. Local objects stay.
+   *
+   * @param clockCheck as in {@link #seal(Runnable)}
+   */
+  public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable clockCheck) {
+    return getMerger().rebuildFromSnapshot(snapshotFile, () -> seal(clockCheck));
+  }
+
   /** Returns a row's merged and sealed timestamps with the values that the table holds. */
   public RowState readRowState(int tableId, RowKey key) {
     return getWriteHistory().readCurrentRow(schema.getCatalog().getTable(tableId), key);

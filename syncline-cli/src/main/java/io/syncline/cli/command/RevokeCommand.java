@@ -7,6 +7,7 @@ import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -16,14 +17,24 @@ final class RevokeCommand extends SiteCommand {
   @Parameters(index = "1", paramLabel = "NAME", description = "The site to revoke, permanently.")
   String name;
 
+  @Option(
+      names = "--key-destroyed",
+      description =
+          "For a depot whose disk and backups nobody else can have: accept the edits that only devices got from it, and do not rebuild those devices.")
+  boolean isKeyDestroyed;
+
   @Mixin ReportOption reportOption;
 
   @Override
   int runOnSite(Site site) {
     int depotCount;
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
+      Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
       depotCount =
-          Futures.awaitResult(new Headquarters(runtime.getEnvironment(), site).revokeSite(name));
+          Futures.awaitResult(
+              isKeyDestroyed
+                  ? headquarters.revokeDestroyedSite(name)
+                  : headquarters.revokeSite(name));
     }
     reportOption.printOutcome(
         getContext(),

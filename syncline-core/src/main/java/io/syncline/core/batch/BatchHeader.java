@@ -39,6 +39,11 @@ public record BatchHeader(
     return Timestamp.toEpochMillis(maxClock);
   }
 
+  /** Returns the end of the author's chain before this batch. */
+  public ChainHead getPredecessorHead() {
+    return new ChainHead(sequence - 1, predecessor, predecessorClock);
+  }
+
   public byte[] encode() {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);

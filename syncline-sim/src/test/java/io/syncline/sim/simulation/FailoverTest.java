@@ -88,7 +88,8 @@ class FailoverTest extends SimulatedFleetTestBase {
     fleet.getScheduler().runFor(30_000);
     fleet.awaitResult(
         headquarters.callSite(
-            (environment, site) -> new Headquarters(environment, site).revokeSite("depot")));
+            (environment, site) ->
+                new Headquarters(environment, site).revokeDestroyedSite("depot")));
 
     assertThat(syncDevice(reader, headquarters).pushedEditCount()).isZero();
 

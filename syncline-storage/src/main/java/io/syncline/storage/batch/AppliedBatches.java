@@ -2,6 +2,7 @@ package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.sqlite.Database;
@@ -54,15 +55,26 @@ public final class AppliedBatches {
 
   /** Returns whether the predecessor is applied, pruned, skipped or does not exist. */
   public boolean isPredecessorApplied(BatchHeader header) {
-    return header.sequence() == 1
-        || contains(header.siteId(), header.predecessorClock(), header.predecessor())
-        || readFingerprints(header.siteId(), header.predecessorClock() >> PERIOD_BITS)
-            .contains((int) header.predecessor().low())
+    return isChainApplied(header.siteId(), header.getPredecessorHead());
+  }
+
+  /** Returns whether the batch at {@code head} is applied, pruned, skipped or does not exist. */
+  public boolean isChainApplied(int siteId, ChainHead head) {
+    return head.sequence() == 0
+        || contains(siteId, head.maxClock(), head.hash())
+        || readFingerprints(siteId, head.maxClock() >> PERIOD_BITS)
+            .contains((int) head.hash().low())
         || database.queryLong(
                 "SELECT 1 FROM _syncline_skipped WHERE site_id = ? AND hash = ?",
-                header.siteId(),
-                header.predecessor())
+                siteId,
+                head.hash())
             != 0;
+  }
+
+  /** Deletes the vector and the records of applied batches. Skip records stay. */
+  public void clear() {
+    database.executeScript(
+        "DELETE FROM _syncline_applied; DELETE FROM _syncline_pruned; DELETE FROM _syncline_vector");
   }
 
   public void recordApplied(Batch batch) {

@@ -97,6 +97,11 @@ public final class SealedBatches {
                 lastSequence));
   }
 
+  /** Makes a batch count as unsent, so that it is pushed again. */
+  public void clearReceipt(long sequence) {
+    acknowledge(sequence, sequence, 0, NO_RECEIPT);
+  }
+
   /** Deletes the batches sealed before a time whose receipt {@code replicatedVector} covers. */
   public void deleteReplicated(Map<Long, Long> replicatedVector, long sealedBeforeMillis) {
     for (long streamId : listReceiptStreams()) {

@@ -5,9 +5,11 @@ import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Reads ranges. No read snapshot outlives a call, so a slow consumer cannot hold back the WAL. */
 public final class LogReader {
+  private static final int SCAN_BYTES = 256 << 10;
   private static final String NEXT_RECORDS =
       " FROM stream_range WHERE stream_id = ? AND end_offset > ? ORDER BY end_offset";
 
@@ -81,6 +83,14 @@ public final class LogReader {
       }
     }
     return start;
+  }
+
+  boolean matchesAllRanges(Interval interval, Predicate<Range> predicate) {
+    Optional<Range> range = readRange(interval, SCAN_BYTES);
+    while (range.isPresent() && predicate.test(range.get())) {
+      range = readRange(interval.skipTo(range.get().getEndOffset()), SCAN_BYTES);
+    }
+    return range.isEmpty();
   }
 
   boolean isReadable(long streamId, long offset) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -196,6 +197,27 @@ public final class StreamLog implements AutoCloseable {
               return;
             }
             floorOffset = startOffset;
+          }
+        });
+  }
+
+  /**
+   * Empties every stream that has a range which {@code isTrusted} rejects, and deletes the records
+   * outside each stream's floor and head, which it does not see.
+   */
+  public void retainStreams(Predicate<Range> isTrusted) {
+    database.runInTransaction(
+        () -> {
+          database.execute(
+              """
+              DELETE FROM stream_range WHERE NOT EXISTS (SELECT 1 FROM stream
+                WHERE stream.stream_id = stream_range.stream_id
+                  AND end_offset > floor_offset AND end_offset <= head_offset)""");
+          for (Interval retained : getFloors().listMissing(getHeads())) {
+            if (!getReader().matchesAllRanges(retained, isTrusted)) {
+              database.execute("DELETE FROM stream_range WHERE stream_id = ?", retained.streamId());
+              restartStream(retained.streamId(), 0);
+            }
           }
         });
   }

@@ -64,7 +64,7 @@ public final class MergeResult {
     }
   }
 
-  private void addChangedKeys(String tableName, Stream<RowKey> newKeys) {
+  void addChangedKeys(String tableName, Stream<RowKey> newKeys) {
     List<RowKey> keys = changedKeys.computeIfAbsent(tableName, name -> new ArrayList<>());
     newKeys.limit(MAX_KEY_COUNT + 1L - keys.size()).forEach(keys::add);
   }

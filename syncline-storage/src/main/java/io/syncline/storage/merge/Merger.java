@@ -91,6 +91,10 @@ public final class Merger implements AutoCloseable {
     return new SnapshotMerger(stores).mergeSnapshot(snapshotFile);
   }
 
+  public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable sealEdits) {
+    return new ReplicaRebuilder(stores).rebuildReplica(snapshotFile, sealEdits);
+  }
+
   private MergeBudget getBudget(boolean isReplay) {
     pacer.recordLocalEdit(stores.outbox.getLastEditMillis());
     return pacer.getBudget(isReplay);

@@ -48,12 +48,7 @@ final class SnapshotMerger {
           "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; unpin the site or fix its failed migration"
               .formatted(version, catalog.getVersion()));
     }
-    if (version > 0
-        && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {
-      throw new SynclineException(
-          "the snapshot has another definition of schemaVersion=%d; it belongs to another fleet"
-              .formatted(version));
-    }
+    checkSchemaHash(snapshotSchema);
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       writer.prepareMerge();
       for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
@@ -61,11 +56,26 @@ final class SnapshotMerger {
       }
       writer.flush();
     }
+    mergeBatchRecords(snapshot);
+    return result;
+  }
+
+  void checkSchemaHash(ReplicaSchema snapshotSchema) {
+    int version = snapshotSchema.getVersion();
+    if (version > 0
+        && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {
+      throw new SynclineException(
+          "the snapshot has another definition of schemaVersion=%d; it belongs to another fleet"
+              .formatted(version));
+    }
+  }
+
+  /** Adds what {@code snapshot} has applied, dropped and held. */
+  void mergeBatchRecords(Database snapshot) {
     stores.applied.copyFrom(snapshot);
     stores.dropped.copyFrom(snapshot);
     stores.advanceClock(Merger.readMaxClock(snapshot));
     mergeQuarantines(snapshot);
-    return result;
   }
 
   private void mergeTable(

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Signs and stores the records that only headquarters may issue. Every method blocks. */
@@ -168,16 +169,27 @@ public final class Authority {
         });
   }
 
-  /** Revokes the sites named {@code name}. Revoking a site again changes nothing. */
-  SiteIdentity revokeSite(String name) {
+  /**
+   * Revokes the sites named {@code name}. Revoking a site again changes nothing, except that it can
+   * withdraw {@code isKeyDestroyed}.
+   */
+  SiteIdentity revokeSite(String name, boolean isKeyDestroyed) {
     SiteIdentity identity = findRequiredSite(name);
     if (identity.role() == Role.HEADQUARTERS) {
       throw new SynclineException("cannot revoke '" + name + "': it is headquarters");
     }
     return store.callInTransaction(
         view -> {
-          for (int siteId : findActiveSites(name, view)) {
-            store.appendOwnRecord(signRecord(RecordBody.newBuilder().setRevokedSiteId(siteId)));
+          List<Integer> siteIds = findActiveSites(name, view);
+          if (siteIds.isEmpty() && !isKeyDestroyed) {
+            siteIds = findSites(name, siteId -> !view.isDistrusted(siteId));
+          }
+          for (int siteId : siteIds) {
+            store.appendOwnRecord(
+                signRecord(
+                    RecordBody.newBuilder()
+                        .setRevokedSiteId(siteId)
+                        .setIsKeyDestroyed(isKeyDestroyed)));
           }
           return identity;
         });
@@ -227,9 +239,13 @@ public final class Authority {
   }
 
   private List<Integer> findActiveSites(String name, FleetView view) {
+    return findSites(name, siteId -> !view.isRevoked(siteId));
+  }
+
+  private List<Integer> findSites(String name, Predicate<Integer> filter) {
     return store.callWithTable(table -> table.findCertificates(name)).stream()
         .map(certificate -> certificate.identity().siteId())
-        .filter(siteId -> !view.isRevoked(siteId))
+        .filter(filter)
         .toList();
   }
 

@@ -75,8 +75,8 @@ public final class AuthorityOperations {
   }
 
   /** Revokes a site. Completes with the number of serving sites that have stored the record. */
-  public CompletableFuture<Integer> revokeSite(String name) {
-    return storeAndSpread(() -> authority.revokeSite(name));
+  public CompletableFuture<Integer> revokeSite(String name, boolean isKeyDestroyed) {
+    return storeAndSpread(() -> authority.revokeSite(name, isKeyDestroyed));
   }
 
   /** Declares a batch lost. Completes like {@link #revokeSite}. */

@@ -126,6 +126,7 @@ final class ControlChannel implements Connection, ConnectionHandler {
     }
     if (view.isRevoked(getPeer().siteId())) {
       abortChannel(createRefusal(PeerAuthorizer.describeRevocation(getPeer())));
+      service.recordRevokedContact(getPeer().siteId());
     } else {
       exchange.forwardRecords(view);
     }

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +62,11 @@ public final class ControlService implements AutoCloseable {
 
   public FleetView getView() {
     return view;
+  }
+
+  /** Adopts the records that other processes have stored. A listening service does so by itself. */
+  public CompletableFuture<FleetView> refreshView() {
+    return submitTask(store::refreshView);
   }
 
   /** Calls {@code listener} after each change of {@link #getView}. */
@@ -118,6 +124,21 @@ public final class ControlService implements AutoCloseable {
     return channel.getExchange().getCompletion().thenApply(unused -> channel);
   }
 
+  /** Completes with the depots from which this device may have received data directly. */
+  public CompletableFuture<Set<Integer>> readContactedDepotIds() {
+    return submitTask(
+        () -> store.getContactedDepots().readIds().stream().boxed().collect(Collectors.toSet()));
+  }
+
+  /** Records that the replica no longer has data that came directly from {@code depotIds}. */
+  public CompletableFuture<Boolean> removeContactedDepotIds(Set<Integer> depotIds) {
+    return submitTask(
+        () -> {
+          store.getContactedDepots().updateIds(siteIds -> depotIds.forEach(siteIds::clear));
+          return true;
+        });
+  }
+
   /** Closes the listeners and the connections. The store stays open. */
   @Override
   public void close() {
@@ -140,6 +161,14 @@ public final class ControlService implements AutoCloseable {
     channel.attachConnection(
         environment.getTransport().connect(view.getCredentials(), address, channel));
     return channel;
+  }
+
+  /** Another process may have rebuilt the replica while a connection to the depot was open. */
+  void recordRevokedContact(int siteId) {
+    Futures.handleOutcome(
+        worker.submitAction(() -> store.recordDepotContact(siteId)),
+        unused -> {},
+        failure -> logFailure("record a contact with a revoked depot", failure));
   }
 
   void removeChannel(ControlChannel channel) {
@@ -230,7 +259,7 @@ public final class ControlService implements AutoCloseable {
 
   private void pollStore() {
     Futures.handleOutcome(
-        submitTask(store::refreshView).whenComplete((result, failure) -> schedulePoll()),
+        refreshView().whenComplete((result, failure) -> schedulePoll()),
         latest -> announceIfChanged(),
         failure -> logFailure("read the control records", failure));
   }

@@ -188,6 +188,18 @@ public final class ControlStore implements AutoCloseable {
     database.execute("INSERT OR REPLACE INTO local_state VALUES (?, ?)", name, value);
   }
 
+  /** On a device: the depots that it has connected to, except those that a rebuild has undone. */
+  SiteIdSet getContactedDepots() {
+    return new SiteIdSet(this, "contacted_depot_ids");
+  }
+
+  /** Does nothing on a depot. */
+  void recordDepotContact(int depotId) {
+    if (!getIdentity().role().isDepot()) {
+      getContactedDepots().addId(depotId);
+    }
+  }
+
   Path getDirectory() {
     return DurableFiles.getParentDirectory(database.getFile());
   }

@@ -26,6 +26,7 @@ public final class FleetView {
   private final SortedMap<Integer, SiteCertificate> depotCertificates = new TreeMap<>();
   private final Map<Integer, ControlRecord> addressRecords = new HashMap<>();
   private final Set<Integer> revokedSiteIds = new HashSet<>();
+  private final Set<Integer> distrustedSiteIds = new HashSet<>();
   private final List<SkippedPredecessor> skippedPredecessors = new ArrayList<>();
   private final List<DepotInfo> depots = new ArrayList<>();
   private final StorePosition position;
@@ -47,6 +48,7 @@ public final class FleetView {
     depotCertificates.putAll(previous.depotCertificates);
     addressRecords.putAll(previous.addressRecords);
     revokedSiteIds.addAll(previous.revokedSiteIds);
+    distrustedSiteIds.addAll(previous.distrustedSiteIds);
     skippedPredecessors.addAll(previous.skippedPredecessors);
     for (ControlRecord record : records) {
       applyRecord(record);
@@ -73,6 +75,18 @@ public final class FleetView {
 
   public boolean isRevoked(int siteId) {
     return revokedSiteIds.contains(siteId);
+  }
+
+  /**
+   * Returns whether the site is revoked and its keys may be stolen. If it is a depot, its signature
+   * then proves nothing, and only an unrevoked depot can vouch for its ranges.
+   */
+  public boolean isDistrusted(int siteId) {
+    return distrustedSiteIds.contains(siteId);
+  }
+
+  public long countDistrustedDepots() {
+    return depotCertificates.keySet().stream().filter(this::isDistrusted).count();
   }
 
   /** Returns the latest published schema version that this site knows. */
@@ -132,12 +146,19 @@ public final class FleetView {
         depotCertificates.putIfAbsent(record.getSubject(), certificate);
         applyOwnRenewal(certificate);
       }
-      case REVOCATION -> revokedSiteIds.add(record.getSubject());
+      case REVOCATION -> applyRevocation(record);
       case ADDRESS -> applyAddress(record);
       case SKIP -> {
         Hash batchHash = Hash.fromBytes(record.body().getSkip().getBatchHash().toByteArray());
         skippedPredecessors.add(new SkippedPredecessor(record.getSubject(), batchHash));
       }
+    }
+  }
+
+  private void applyRevocation(ControlRecord record) {
+    revokedSiteIds.add(record.getSubject());
+    if (!record.body().getIsKeyDestroyed()) {
+      distrustedSiteIds.add(record.getSubject());
     }
   }
 

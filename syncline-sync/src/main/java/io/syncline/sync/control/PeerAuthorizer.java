@@ -26,6 +26,7 @@ final class PeerAuthorizer {
     if (refusal != null) {
       throw new TransportException(Reason.UNAUTHORIZED, refusal);
     }
+    store.recordDepotContact(peer.siteId()); // Durable before the depot's first frame.
     return peer.role().isDepot() && store.getIdentity().role().isDepot()
         ? new Voter(store).readVote(store.getView())
         : Vote.getDefaultInstance();

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.SynclineException;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
@@ -164,7 +165,7 @@ final class DeviceSession implements Link.Listener {
     link.send(Message.newBuilder().setWelcome(welcome));
   }
 
-  /** A revoked depot's ranges count too: a device may hold the last copy of a destroyed one's. */
+  /** A distrusted depot's ranges count too: the device then removes them instead of relaying. */
   private boolean isRelayNeeded(Interval interval) {
     FleetView view = services.getControl().getView();
     int depotId = StreamIds.getDepotId(interval.streamId());
@@ -192,6 +193,11 @@ final class DeviceSession implements Link.Listener {
   private void receiveRange(Message message) {
     if (!relayedStreamIds.contains(message.getRange().getStreamId())) {
       throw ProtocolException.forUnexpectedMessage(message);
+    }
+    int depotId = StreamIds.getDepotId(message.getRange().getStreamId());
+    if (services.getControl().getView().isDistrusted(depotId) && !link.getPeer().role().isDepot()) {
+      throw new SynclineException(
+          "a device cannot relay ranges of the revoked depot siteId=%d".formatted(depotId));
     }
     link.processMessage(message, services.storeRange(message.getRange()), unused -> {});
   }

@@ -1,7 +1,10 @@
 package io.syncline.sync.device;
 
 import io.syncline.core.SynclineException;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.protocol.Handshakes;
 import io.syncline.sync.protocol.Link;
@@ -19,6 +22,7 @@ import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.PeerText;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final RangeSender relaySender;
   private final StatusReporter reporter;
   private final PartRequester parts;
+  private final long distrustedDepotCount;
   private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
   private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
   private final Deque<Push> unsentPushes = new ArrayDeque<>();
@@ -77,13 +82,15 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     relaySender = new RangeSender(link, services, streamIds -> finishRoundIfDone());
     reporter = new StatusReporter(services, link);
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
+    distrustedDepotCount = services.getControl().getView().countDistrustedDepots();
+    pullProblem = round.getRebuildProblem();
   }
 
   /** Returns the status that the site reported at the end of the round. */
   CompletableFuture<Status> start() {
     link.setListener(this);
     startPush();
-    relaySender.sendIntervals(VectorCodec.decodeFetch(agreement.welcome().getRelay()));
+    relaySender.sendIntervals(listRelayedIntervals());
     if (agreement.welcome().hasSnapshotVersion()) {
       pullState = PullState.MERGING;
       link.continueWith(
@@ -153,6 +160,9 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   @Override
   public void onHeartbeat() {
     agreement.clockSteps().checkNoStep();
+    if (services.getControl().getView().countDistrustedDepots() > distrustedDepotCount) {
+      throw Link.createUnreachableError("a depot was revoked; the next handshake checks its edits");
+    }
     boolean isWaiting =
         pushSender.isAwaitingReceipt()
             || reporter.isAwaitingReply()
@@ -168,6 +178,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
         pushSender.pushAllBatches();
       }
       reporter.reportIfDue();
+      link.continueWith(services.getControl().refreshView(), unused -> {});
     }
     services.getApplier().requestStep();
   }
@@ -199,6 +210,15 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   @Override
   public void onPushFailure(RuntimeException failure) {
     link.fail(failure);
+  }
+
+  /** No depot accepts a distrusted depot's ranges from a device. */
+  private List<Interval> listRelayedIntervals() {
+    boolean isDepot = services.getSite().getIdentity().role().isDepot();
+    FleetView view = services.getControl().getView();
+    return VectorCodec.decodeFetch(agreement.welcome().getRelay()).stream()
+        .filter(gap -> isDepot || !view.isDistrusted(StreamIds.getDepotId(gap.streamId())))
+        .toList();
   }
 
   /** Pushes wait here and not in the connection, where they would delay every other message. */

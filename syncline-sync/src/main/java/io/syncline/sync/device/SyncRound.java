@@ -17,6 +17,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private final NodeServices services;
   private final SyncListener listener;
   private final boolean isWatching;
+  private final ReplicaRebuild rebuild;
   private final long startNanos;
   private final long initialMergedEditCount;
   private final long initialEntryCount;
@@ -33,6 +34,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     this.services = services;
     this.listener = listener;
     this.isWatching = isWatching;
+    rebuild = new ReplicaRebuild(services);
     startNanos = services.getClock().getMonotonicNanos();
     initialMergedEditCount = services.getApplier().getMergedEditCount();
     initialEntryCount = services.getCounters().getReceivedEntryCount();
@@ -51,6 +53,10 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     return listener;
   }
 
+  @Nullable String getRebuildProblem() {
+    return rebuild.getProblem();
+  }
+
   long getElapsedMillis() {
     return TimeUnit.NANOSECONDS.toMillis(services.getClock().getMonotonicNanos() - startNanos);
   }
@@ -61,11 +67,17 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     boolean skipsApplied = !services.getSite().getIdentity().role().isDepot() || snapshotCount > 0;
     return services
         .alignLog(skipsApplied)
-        .thenCombine(services.readStatus(), (unused, status) -> createHello(status));
+        .thenCombine(services.readStatus(), (unused, status) -> createHello(status))
+        .thenCombine(rebuild.readState(), (hello, unused) -> hello);
   }
 
   @Override
   public CompletableFuture<SyncResult> startSession(OutboundHandshake.Agreement agreement) {
+    if (rebuild.isDue(agreement)) {
+      return rebuild
+          .rebuildReplica(agreement, this::reportDownload, listener)
+          .thenCompose(unused -> reconnectAfterRebuild());
+    }
     collectCounts();
     session = new DepotSession(services, this, agreement);
     return session.start().thenApply(status -> createResult(agreement, status));
@@ -98,6 +110,11 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   void reportDownload(long doneCount, long totalCount) {
     snapshotByteCount = Math.max(snapshotByteCount, doneCount);
     listener.onProgress(new SyncProgress(SyncProgress.Phase.SNAPSHOT, doneCount, totalCount));
+  }
+
+  private CompletableFuture<SyncResult> reconnectAfterRebuild() {
+    snapshotCount += rebuild.getProblem() == null ? 1 : 0;
+    return CompletableFuture.failedFuture(new Failover.ReconnectException());
   }
 
   private Hello.Builder createHello(Status status) {

@@ -95,13 +95,24 @@ public final class RangeCodec {
             decodeHash(encoded.getPreviousHash()),
             decodeEntries(encoded.getEntries()),
             encoded.getSignature());
-    byte[] signature = range.signature().toByteArray();
-    if (!depotKey.verifySignature(SIGNATURE_PURPOSE, range.encodeSignedContent(), signature)) {
+    if (!hasValidSignature(range, depotKey)) {
       throw new ProtocolException(
           "the range at stream=%s, startOffset=%d is not signed by its depot"
               .formatted(StreamIds.formatStreamId(range.streamId()), range.startOffset()));
     }
     return range;
+  }
+
+  /** Verifies a stored range, including that its entries produce its end hash. */
+  public static boolean isSignedBy(Range range, VerifyingKey depotKey) {
+    return hasValidSignature(
+        Range.create(
+            range.streamId(),
+            range.startOffset(),
+            range.previousHash(),
+            range.entries(),
+            range.signature()),
+        depotKey);
   }
 
   public static ByteString encodeHash(Hash hash) {
@@ -114,6 +125,11 @@ public final class RangeCodec {
           "a hash has %d bytes, expected %d".formatted(encoded.size(), Hash.BYTE_COUNT));
     }
     return Hash.fromBytes(encoded.toByteArray());
+  }
+
+  private static boolean hasValidSignature(Range range, VerifyingKey depotKey) {
+    return depotKey.verifySignature(
+        SIGNATURE_PURPOSE, range.encodeSignedContent(), range.signature().toByteArray());
   }
 
   private static byte[] decompress(byte[] compressed, int plainCount) {

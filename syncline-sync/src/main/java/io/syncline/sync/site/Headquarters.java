@@ -98,7 +98,15 @@ public final class Headquarters {
 
   /** Revokes a site. Completes with the number of serving sites that have stored the record. */
   public CompletableFuture<Integer> revokeSite(String name) {
-    return operations.revokeSite(name);
+    return operations.revokeSite(name, false);
+  }
+
+  /**
+   * Like {@link #revokeSite}, for a site whose keys nobody has. Devices still relay the ranges of
+   * such a depot, and do not rebuild their replicas.
+   */
+  public CompletableFuture<Integer> revokeDestroyedSite(String name) {
+    return operations.revokeSite(name, true);
   }
 
   /** Declares a batch lost, so that its successors apply. Completes like {@link #revokeSite}. */

@@ -60,7 +60,8 @@ class AuthorizationTest extends ControlFleetTestBase {
   void deliversNoFrameOfRevokedSite() {
     ControlNode secondProcess = fleet.openNode(root.resolve("hq"), fleet.clock);
     new Authority(secondProcess.site.getControlStore(), fleet.clock, new SplittableRandom(1))
-        .revokeSite("laptop");
+        .revokeSite("laptop", false);
+
     assertThat(connectLaptop(headquarters).awaitClose().orElseThrow())
         .hasMessageContaining("has been revoked");
     assertThat(headquarters.hasAcceptedHandler()).isFalse();

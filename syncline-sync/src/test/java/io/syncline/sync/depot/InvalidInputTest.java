@@ -25,6 +25,7 @@ import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -92,29 +93,17 @@ class InvalidInputTest {
 
   @Test
   void refusesARelayedRangeThatItsDepotDidNotSign() {
-    long streamId =
-        StreamIds.createStreamId(
-            SiteIdentity.HEADQUARTERS_SITE_ID, new VersionVector(), new SplittableRandom(1));
-    Range range =
-        Range.create(
-            streamId,
-            0,
-            Hash.ZERO,
-            List.of(Entry.ofWholeBatch(sealBatch(device))),
-            ByteString.EMPTY);
-    Hello hello =
-        createHello()
-            .setVector(VectorCodec.encodeFull(new VersionVector(Map.of(streamId, 1L))))
-            .build();
-    Message relay =
-        Message.newBuilder()
-            .setRange(
-                RangeCodec.encodeRange(
-                    RangeCodec.signRange(range, device.getCredentials().signer())))
-            .build();
-
-    assertThat(exchangeFrames(hello, relay).getRefusal().getDescription())
+    assertThat(relayRange(SiteIdentity.HEADQUARTERS_SITE_ID, device))
         .contains("not signed by its depot");
+  }
+
+  @Test
+  void refusesARelayedRangeThatARevokedDepotSigned() {
+    Site depot = fleet.joinSite("stolen", Role.DEPOT);
+    Futures.awaitResult(
+        new Headquarters(fleet.createEnvironment(), fleet.getHeadquarters()).revokeSite("stolen"));
+
+    assertThat(relayRange(depot.getIdentity().siteId(), depot)).contains("revoked depot");
   }
 
   @Test
@@ -144,6 +133,30 @@ class InvalidInputTest {
 
     assertThat(exchangeFrames(hello, createPush(sealBatch(device))).getRefusal().getReason())
         .isEqualTo(Refusal.Reason.CLOCK_SKEW);
+  }
+
+  /** Relays a range of a new stream of {@code depotId}, and returns the refusal. */
+  private String relayRange(int depotId, Site signingSite) {
+    long streamId = StreamIds.createStreamId(depotId, new VersionVector(), new SplittableRandom(1));
+    Range range =
+        Range.create(
+            streamId,
+            0,
+            Hash.ZERO,
+            List.of(Entry.ofWholeBatch(sealBatch(device))),
+            ByteString.EMPTY);
+    Hello hello =
+        createHello()
+            .setVector(VectorCodec.encodeFull(new VersionVector(Map.of(streamId, 1L))))
+            .build();
+    Message relay =
+        Message.newBuilder()
+            .setRange(
+                RangeCodec.encodeRange(
+                    RangeCodec.signRange(range, signingSite.getCredentials().signer())))
+            .build();
+
+    return exchangeFrames(hello, relay).getRefusal().getDescription();
   }
 
   private static Hello.Builder createHello() {

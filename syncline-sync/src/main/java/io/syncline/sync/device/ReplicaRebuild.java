@@ -1,0 +1,208 @@
+package io.syncline.sync.device;
+
+import io.syncline.core.SynclineException;
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.Range;
+import io.syncline.storage.log.SnapshotRanges;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.protocol.Handshakes;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.RangeCodec;
+import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.site.Backup;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes from a device what the key of a revoked depot may have written. No depot accepts those
+ * entries from a device, so the device replaces everything but its own edits with the snapshot of
+ * an unrevoked depot. One instance serves one round, on the event loop.
+ */
+final class ReplicaRebuild {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRebuild.class);
+
+  private final NodeServices services;
+  private Set<Integer> contactedDepotIds = Set.of();
+  private boolean isAttempted;
+  private @Nullable String problem;
+
+  ReplicaRebuild(NodeServices services) {
+    this.services = services;
+  }
+
+  /** Call before each handshake. */
+  CompletableFuture<Void> readState() {
+    return services
+        .getControl()
+        .readContactedDepotIds()
+        .thenAccept(depotIds -> contactedDepotIds = depotIds);
+  }
+
+  /** Returns why this round could not rebuild the replica, or null. */
+  @Nullable String getProblem() {
+    return problem;
+  }
+
+  /**
+   * A direct contact is enough, because a forked stream, a forged snapshot and a false receipt do
+   * not show in the vector. Without one, only entries that no reachable depot has need a rebuild.
+   */
+  boolean isDue(OutboundHandshake.Agreement agreement) {
+    FleetView view = services.getControl().getView();
+    if (isAttempted || services.getSite().getIdentity().role().isDepot()) {
+      return false;
+    }
+    return contactedDepotIds.stream().anyMatch(view::isDistrusted)
+        || (!agreement.welcome().getIsIsolated()
+            && VectorCodec.decodeFetch(agreement.welcome().getRelay()).stream()
+                .anyMatch(gap -> view.isDistrusted(StreamIds.getDepotId(gap.streamId()))));
+  }
+
+  /**
+   * Takes over the link. It fails only if the connection does; after any other failure the round
+   * goes on to push and pull, and reports {@link #getProblem}.
+   */
+  CompletableFuture<Void> rebuildReplica(
+      OutboundHandshake.Agreement agreement, TransferProgress progress, SyncListener listener) {
+    agreement.link().setListener(new DiscardingListener());
+    Connection connection = agreement.link().getConnection();
+    Path file = services.getSite().getSnapshotDownloadFile();
+    FleetView view = services.getControl().getView();
+    Set<Integer> distrustedIds =
+        contactedDepotIds.stream().filter(view::isDistrusted).collect(Collectors.toSet());
+    return services
+        .getClockRecorder()
+        .recordAcceptance(agreement.offsetMillis(), agreement.clockSteps())
+        .thenCompose(
+            unused -> services.getReplica().execute(replica -> prepareReplica(replica, agreement)))
+        .thenCompose(unused -> services.getControl().downloadSnapshot(connection, file, progress))
+        .thenCompose(
+            unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
+        .thenCompose(unused -> services.getReplica().submit(replica -> createBackup()))
+        .thenCompose(
+            backupFile ->
+                replaceContents(file, agreement)
+                    .whenComplete((result, failure) -> finishBackup(backupFile, failure == null)))
+        .thenAccept(result -> listener.onMerge(result, services.getApplier().getApplied()))
+        .thenCompose(unused -> services.getControl().removeContactedDepotIds(distrustedIds))
+        .handle((unused, failure) -> recordOutcome(failure))
+        .thenAccept(unused -> {});
+  }
+
+  private void prepareReplica(Replica replica, OutboundHandshake.Agreement agreement) {
+    if (!agreement.welcome().getPushRefusal().isEmpty()) {
+      throw new SynclineException("the depot's clock is implausible; sync with another depot");
+    }
+    services.getSite().installMigrations(replica);
+    replica.getSchema().applyPendingMigrations();
+    int version = replica.getSchema().getVersion();
+    if (version < replica.getSchema().getLatestVersion()) {
+      throw new SynclineException(
+          "snapshots have schemaVersion=%d, and this site stays at %d; %s"
+              .formatted(
+                  replica.getSchema().getLatestVersion(),
+                  version,
+                  replica.getSchema().getMigrationFailure().orElse("raise or remove the pin")));
+    }
+  }
+
+  /** Keeps the removed edits recoverable: an honest one among them can have no other copy. */
+  private Path createBackup() {
+    Path backupFile;
+    int number = 1;
+    do {
+      backupFile =
+          services.getSite().getDirectory().resolve("before-rebuild-" + number++ + ".backup");
+    } while (Files.exists(backupFile));
+    Backup.createBackup(services.getSite(), backupFile);
+    return backupFile;
+  }
+
+  /** After a failure {@code data.db} still has every edit, since the log was merged before. */
+  private static void finishBackup(Path backupFile, boolean isRebuilt) {
+    if (isRebuilt) {
+      LOGGER.warn(
+          "rebuilt the replica without the unconfirmed edits of a revoked depot; {} has its earlier state",
+          backupFile);
+    } else {
+      DurableFiles.deleteRecursively(backupFile);
+    }
+  }
+
+  /** The log is cleaned first, so that a crash cannot leave it to merge removed entries again. */
+  private CompletableFuture<MergeResult> replaceContents(
+      Path snapshotFile, OutboundHandshake.Agreement agreement) {
+    FleetView view = services.getControl().getView();
+    return services
+        .getLog()
+        .update(
+            log -> {
+              log.retainStreams(range -> isTrusted(range, view));
+              SnapshotRanges.importRanges(snapshotFile, log);
+            })
+        .thenCompose(
+            unused ->
+                services
+                    .getReplica()
+                    .submit(replica -> loadSnapshot(replica, snapshotFile, agreement)));
+  }
+
+  /** The ranges that came inside a snapshot have not been verified before. */
+  private static boolean isTrusted(Range range, FleetView view) {
+    int depotId = StreamIds.getDepotId(range.streamId());
+    return !view.isDistrusted(depotId)
+        && view.findDepotKey(depotId).filter(key -> RangeCodec.isSignedBy(range, key)).isPresent();
+  }
+
+  private static MergeResult loadSnapshot(
+      Replica replica, Path file, OutboundHandshake.Agreement agreement) {
+    try {
+      return replica.rebuildFromSnapshot(file, agreement.clockSteps()::checkNoStep);
+    } finally {
+      DurableFiles.deleteRecursively(file);
+    }
+  }
+
+  private boolean recordOutcome(@Nullable Throwable failure) {
+    if (failure != null) {
+      RuntimeException cause = Futures.unwrapFailure(failure);
+      if (cause instanceof TransportException || !(cause instanceof SynclineException)) {
+        throw cause;
+      }
+      problem =
+          "this site may show edits that a revoked depot forged, and cannot rebuild its replica: "
+              + cause.getMessage();
+    }
+    isAttempted = true;
+    return true;
+  }
+
+  /** Ignores the backlog, which the depot chose for the vector before the rebuild. */
+  private static final class DiscardingListener implements Link.Listener {
+    @Override
+    public void onMessage(Message message) {
+      if (message.hasRefusal()) {
+        throw Handshakes.toFailure(message.getRefusal());
+      }
+    }
+
+    @Override
+    public void onClose(@Nullable RuntimeException failure) {}
+  }
+}
