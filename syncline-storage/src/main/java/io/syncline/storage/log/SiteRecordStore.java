@@ -31,26 +31,30 @@ public final class SiteRecordStore {
 
   /**
    * Stores a record if it is later than the stored one. A date in the future comes from a wrong
-   * clock: such a record is not stored, and a stored one is replaced by any other.
+   * clock: such a record is not stored, and a stored one is replaced by any other. Call it inside a
+   * transaction.
    *
    * @return whether the record was stored
    */
   public boolean mergeRecord(int kind, int siteId, long epochMillis, int sourceId, byte[] encoded) {
     long maxMillis = clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS;
-    return epochMillis <= maxMillis
-        && database.execute(
-                """
-                INSERT OR REPLACE INTO site_record(kind, site_id, epoch_millis, source_id, record)
-                SELECT ?1, ?2, ?3, ?4, ?5 WHERE NOT EXISTS (SELECT 1 FROM site_record
-                  WHERE kind = ?1 AND site_id = ?2 AND epoch_millis <= ?6
-                    AND (epoch_millis, record) >= (?3, ?5))""",
-                kind,
-                siteId,
-                epochMillis,
-                sourceId,
-                encoded,
-                maxMillis)
-            > 0;
+    // Gossip delivers a record from every neighbour, and a query is much cheaper than a write.
+    String isKnownSql =
+        """
+        SELECT 1 FROM site_record WHERE kind = ? AND site_id = ? AND epoch_millis <= ?
+          AND (epoch_millis, record) >= (?, ?)""";
+    if (epochMillis > maxMillis
+        || database.queryLong(isKnownSql, kind, siteId, maxMillis, epochMillis, encoded) != 0) {
+      return false;
+    }
+    database.execute(
+        "INSERT OR REPLACE INTO site_record VALUES (NULL, ?, ?, ?, ?, ?)",
+        siteId,
+        kind,
+        epochMillis,
+        sourceId,
+        encoded);
+    return true;
   }
 
   public boolean hasRecord(int kind) {

@@ -1,5 +1,8 @@
 package io.syncline.sim.simulation.runtime;
 
+import java.util.List;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -21,6 +24,8 @@ public final class Scheduler {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private final Trace trace;
+  private final ThreadLocal<List<Runnable>> deferredEvents = new ThreadLocal<>();
+  private @Nullable WorkerPool workerPool;
   private long timeMicros;
   private long nextSequence;
   private long executedEventCount;
@@ -42,6 +47,11 @@ public final class Scheduler {
 
   public long getExecutedEventCount() {
     return executedEventCount;
+  }
+
+  /** Moves the workers of processes that start later to {@code pool}. They must not pause. */
+  public void setWorkerPool(WorkerPool pool) {
+    workerPool = pool;
   }
 
   /** Returns a new generator that is derived from the seed. */
@@ -80,6 +90,30 @@ public final class Scheduler {
   }
 
   void scheduleAfterMicros(long delayMicros, Runnable task) {
-    events.add(new Event(timeMicros + Math.max(0, delayMicros), nextSequence++, task));
+    List<Runnable> deferred = deferredEvents.get();
+    if (deferred != null) {
+      deferred.add(() -> scheduleAfterMicros(delayMicros, task));
+    } else {
+      events.add(new Event(timeMicros + Math.max(0, delayMicros), nextSequence++, task));
+    }
+  }
+
+  @Nullable WorkerPool getWorkerPool() {
+    return workerPool;
+  }
+
+  /**
+   * Runs {@code task} on another thread while the scheduler's waits. Returns an action that adds
+   * the events that the task has scheduled.
+   */
+  Runnable deferEvents(Runnable task) {
+    List<Runnable> deferred = new ArrayList<>();
+    deferredEvents.set(deferred);
+    try {
+      task.run();
+      return () -> deferred.forEach(Runnable::run);
+    } finally {
+      deferredEvents.remove();
+    }
   }
 }

@@ -60,7 +60,10 @@ public final class SimulatedEnvironment implements Environment {
 
   @Override
   public Executor createSerialExecutor(String name) {
-    return new SerialExecutor();
+    WorkerPool pool = scheduler.getWorkerPool();
+    return pool == null
+        ? new SerialExecutor()
+        : task -> scheduleTask(0, () -> pool.submitTask(host, name, () -> runIfAlive(task)));
   }
 
   /**

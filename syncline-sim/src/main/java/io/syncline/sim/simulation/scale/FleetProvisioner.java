@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * Enrols a large fleet and creates its sites' directories without joining.
  *
  * <p>A join verifies every control record, which costs time quadratic in the fleet's size. Here the
- * records are verified once, and each site gets a copy of that {@code control.db} and a snapshot of
+ * records are verified once, and each site gets a link to that {@code control.db} and a snapshot of
  * headquarters: the state in which a join leaves it.
  */
 final class FleetProvisioner {
@@ -34,7 +34,6 @@ final class FleetProvisioner {
   private final SimulatedFleet fleet;
   private final Path controlFile;
   private final Path snapshotFile;
-  private int spareControlFileCount;
 
   FleetProvisioner(SimulatedFleet fleet) {
     this.fleet = fleet;
@@ -73,8 +72,7 @@ final class FleetProvisioner {
     }
     refreshSnapshot();
     for (SimulatedSite depot : depots) {
-      copyFile(controlFile, depot.getDirectory().resolve(CONTROL_FILE_NAME));
-      installSnapshot(depot);
+      installFiles(depot);
     }
     fleet.getHeadquarters().getHost().resume();
   }
@@ -85,37 +83,8 @@ final class FleetProvisioner {
     fleet.getHeadquarters().getReplica().writeSnapshot(snapshotFile);
   }
 
-  /** Adds a device that is down. */
-  SimulatedSite addDevice(CredentialsFile credentials) {
-    SimulatedSite device = addHost(credentials);
-
-    if (spareControlFileCount > 0) {
-      moveFile(
-          getSpareControlFile(--spareControlFileCount),
-          device.getDirectory().resolve(CONTROL_FILE_NAME));
-    } else {
-      copyFile(controlFile, device.getDirectory().resolve(CONTROL_FILE_NAME));
-    }
-    installSnapshot(device);
-    return device;
-  }
-
-  /**
-   * Deletes a device. Its {@code control.db} is kept for the next one, which saves a large copy.
-   */
-  void removeDevice(SimulatedSite device) {
-    fleet.stopSite(device);
-    moveFile(
-        device.getDirectory().resolve(CONTROL_FILE_NAME),
-        getSpareControlFile(spareControlFileCount++));
-    fleet.removeSite(device);
-  }
-
-  private Path getSpareControlFile(int index) {
-    return controlFile.resolveSibling("spare-" + index + ".db");
-  }
-
-  private SimulatedSite addHost(CredentialsFile credentials) {
+  /** Adds a site that is down and has only its identity. */
+  SimulatedSite addHost(CredentialsFile credentials) {
     SimulatedSite site = fleet.addHost(credentials.getIdentity().name(), credentials);
     createDirectory(site.getDirectory());
     credentials.write(site.getDirectory().resolve(SimulatedSite.IDENTITY_FILE_NAME));
@@ -138,9 +107,17 @@ final class FleetProvisioner {
     }
   }
 
-  private void installSnapshot(SimulatedSite target) {
+  /** Completes the directory of a site from {@link #addHost}. Thread-safe for different sites. */
+  void installFiles(SimulatedSite target) {
     Path databaseFile = target.getDirectory().resolve(SimulatedSite.DATABASE_FILE_NAME);
-    copyFile(snapshotFile, databaseFile);
+    Path controlLink = target.getDirectory().resolve(CONTROL_FILE_NAME);
+    try {
+      Files.deleteIfExists(controlLink);
+      Files.createSymbolicLink(controlLink, controlFile);
+      Files.copy(snapshotFile, databaseFile);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create files in", target.getDirectory(), e);
+    }
     Replica.createFromSnapshot(
             databaseFile, target.getCredentials().getIdentity().siteId(), target.getHost())
         .close();
@@ -151,22 +128,6 @@ final class FleetProvisioner {
       Files.createDirectories(directory);
     } catch (IOException e) {
       throw FileFailures.describeFailure("create", directory, e);
-    }
-  }
-
-  private static void copyFile(Path source, Path target) {
-    try {
-      Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
-    } catch (IOException e) {
-      throw FileFailures.describeFailure("create", target, e);
-    }
-  }
-
-  private static void moveFile(Path source, Path target) {
-    try {
-      Files.move(source, target);
-    } catch (IOException e) {
-      throw FileFailures.describeFailure("create", target, e);
     }
   }
 }

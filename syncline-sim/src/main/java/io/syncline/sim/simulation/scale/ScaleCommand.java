@@ -16,32 +16,23 @@ import picocli.CommandLine.Spec;
     description = "Measures gossip traffic and vector sizes in a large simulated fleet.",
     footer = {"%nExample:", "  syncline simulate scale --depots 100 --devices 1000"})
 public final class ScaleCommand implements Runnable {
-  @Option(names = "--depots", paramLabel = "N", description = "The number of depots. Default: 10.")
-  int depotCount = 10;
-
-  @Option(
-      names = "--devices",
-      paramLabel = "N",
-      description = "The number of devices. Default: 400.")
-  int deviceCount = 400;
-
-  @Option(names = "--full-mesh", description = "Connect every depot to every other.")
-  boolean isFullMesh;
-
+  @Mixin ScaleOptions options = new ScaleOptions();
   @Mixin ScratchOption scratch = new ScratchOption();
 
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Override
   public void run() {
-    if (depotCount < 2 || deviceCount < 1) {
+    if (options.depotCount < 2
+        || Math.min(options.deviceCount, Math.min(options.groupSize, options.threadCount)) < 1) {
       throw new ParameterException(
-          spec.commandLine(), "--depots must be at least 2, and --devices at least 1");
+          spec.commandLine(),
+          "--depots must be at least 2, and --devices, --group-size and --threads at least 1");
     }
     Path directory = scratch.createDirectory();
     try {
       ScaleResult result =
-          new ScaleRun(depotCount, deviceCount, isFullMesh).measureTraffic(directory);
+          ScaleRun.measureTraffic(options, directory, spec.commandLine().getErr());
       spec.commandLine().getOut().println(result);
       spec.commandLine().getOut().flush();
     } finally {

@@ -1,5 +1,10 @@
 package io.syncline.sim.simulation.scale;
 
+import io.syncline.sim.simulation.runtime.WorkerPool;
+import io.syncline.sim.simulation.runtime.SimulatedHost;
+import java.io.PrintWriter;
+import java.util.Set;
+import java.util.HashSet;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
@@ -31,80 +36,122 @@ final class ScaleRun {
 
   private static final int IDLE_SECONDS = 10;
   private static final int MAX_CHECK_COUNT = 3_000;
-  private static final int FULL_MESH_RING_COUNT = 1 << 20;
+  private static final int PROGRESS_DEVICE_COUNT = 1_000;
+  private static final int MAINTENANCE_DEVICE_COUNT = 4 * DEVICES_PER_SECOND;
 
-  private final int depotCount;
-  private final int deviceCount;
-  private final boolean isFullMesh;
+  /** The virtual time that a storage task waits at most. Longer periods group more work. */
+  private static final long DEVICE_TASK_MILLIS = 20;
 
-  ScaleRun(int depotCount, int deviceCount, boolean isFullMesh) {
-    this.depotCount = depotCount;
-    this.deviceCount = deviceCount;
-    this.isFullMesh = isFullMesh;
+  private static final long DEPOT_TASK_MILLIS = 100;
+  private static final long DEPOT_MERGE_MILLIS = 10_000;
+
+  private final ScaleOptions options;
+  private final SimulatedFleet fleet;
+  private final FleetProvisioner provisioner;
+  private final WorkerPool pool;
+  private final PrintWriter progress;
+  private final Set<SimulatedHost> depotHosts = new HashSet<>();
+  private final Map<SimulatedSite, CompletableFuture<SyncResult>> rounds = new LinkedHashMap<>();
+  private boolean areMergesDelayed;
+
+  private ScaleRun(ScaleOptions options, SimulatedFleet fleet, PrintWriter progress) {
+    this.options = options;
+    this.fleet = fleet;
+    this.progress = progress;
+    provisioner = new FleetProvisioner(fleet);
+    pool = new WorkerPool(fleet.getScheduler(), options.threadCount, this::getTaskPeriodMillis);
   }
 
   /** Fails unless every depot ends with every edit. */
-  ScaleResult measureTraffic(Path directory) {
-    // No depot has a local writer to poll for. One log reader saves six file descriptors each.
-    SyncSettings settings =
-        SyncSettings.DEFAULT.toBuilder()
-            .setLocalPollMillis(Integer.MAX_VALUE)
-            .setLogReaderCount(1)
-            .setRingCount(isFullMesh ? FULL_MESH_RING_COUNT : SyncSettings.DEFAULT.ringCount())
-            .build();
-    try (SimulatedFleet fleet = new SimulatedFleet(directory, 1, settings)) {
+  static ScaleResult measureTraffic(ScaleOptions options, Path directory, PrintWriter progress) {
+    SimulatedFleet fleet = new SimulatedFleet(directory, 1, options.createSettings());
+    ScaleRun run = new ScaleRun(options, fleet, progress);
+    try (WorkerPool pool = run.pool;
+        fleet) {
       fleet.createHeadquarters("CREATE TABLE visit(id INT NOT NULL PRIMARY KEY) WITHOUT ROWID");
-      FleetProvisioner provisioner = new FleetProvisioner(fleet);
-      List<CredentialsFile> devices = provisioner.enrollSites(Role.DEVICE, deviceCount);
-      provisioner.addDepots(provisioner.enrollSites(Role.DEPOT, depotCount - 1));
-      List<SimulatedSite> depots = fleet.getDepots();
-      depots.stream().filter(SimulatedSite::isDown).forEach(SimulatedSite::start);
-      runUntil(
-          fleet,
-          () ->
-              depots.stream()
-                  .allMatch(
-                      depot ->
-                          depot.findDepot().filter(node -> node.getStats().isReady()).isPresent()));
-      fleet.getScheduler().runFor(IDLE_SECONDS * 1000);
-
-      TrafficMeter meter =
-          new TrafficMeter(depots.stream().map(SimulatedSite::getName).collect(Collectors.toSet()));
-      fleet.getNetwork().addObserver(meter);
-      fleet.getScheduler().runFor(IDLE_SECONDS * 1000);
-      double idleBytesPerSecond =
-          (double) meter.countDepotBytes(BodyCase.values()) / IDLE_SECONDS / depotCount;
-      meter.resetCounts();
-
-      long lastRoundEndMillis = syncDevices(fleet, provisioner, devices);
-      long convergenceMillis = awaitConvergence(fleet) - lastRoundEndMillis;
-      return createResult(depots, meter, idleBytesPerSecond, convergenceMillis);
+      List<CredentialsFile> devices = run.provisioner.enrollSites(Role.DEVICE, options.deviceCount);
+      run.provisioner.addDepots(run.provisioner.enrollSites(Role.DEPOT, options.depotCount - 1));
+      fleet.getScheduler().setWorkerPool(pool);
+      return run.measureRounds(run.startDepots(), devices);
     }
   }
 
-  /** Returns when the last round ended. */
-  private long syncDevices(
-      SimulatedFleet fleet, FleetProvisioner provisioner, List<CredentialsFile> devices) {
+  private long getTaskPeriodMillis(SimulatedHost host, String workerName) {
+    if (!depotHosts.contains(host)) {
+      return DEVICE_TASK_MILLIS;
+    }
+    return areMergesDelayed && workerName.equals("replica")
+        ? DEPOT_MERGE_MILLIS
+        : DEPOT_TASK_MILLIS;
+  }
+
+  private List<SimulatedSite> startDepots() {
     List<SimulatedSite> depots = fleet.getDepots();
-    Map<SimulatedSite, CompletableFuture<SyncResult>> rounds = new LinkedHashMap<>();
-    for (int index = 0; index < deviceCount; index++) {
-      if (index % DEVICES_PER_SECOND == 0) {
+    depots.forEach(depot -> depotHosts.add(depot.getHost()));
+    depots.stream().filter(SimulatedSite::isDown).forEach(SimulatedSite::start);
+    for (SimulatedSite depot : depots) {
+      runUntil(() -> depot.findDepot().filter(node -> node.getStats().isReady()).isPresent());
+    }
+    fleet.getScheduler().runFor(IDLE_SECONDS * 1000);
+    areMergesDelayed = true;
+    return depots;
+  }
+
+  private ScaleResult measureRounds(List<SimulatedSite> depots, List<CredentialsFile> devices) {
+    TrafficMeter meter =
+        new TrafficMeter(depots.stream().map(SimulatedSite::getName).collect(Collectors.toSet()));
+    fleet.getNetwork().addObserver(meter);
+    fleet.getScheduler().runFor(IDLE_SECONDS * 1000);
+    double idleBytesPerSecond =
+        (double) meter.countDepotBytes(BodyCase.values()) / IDLE_SECONDS / depots.size();
+    meter.resetCounts();
+
+    long lastRoundEndMillis = syncDevices(depots, devices);
+    long convergenceMillis = awaitConvergence() - lastRoundEndMillis;
+    return createResult(depots, meter, idleBytesPerSecond, convergenceMillis);
+  }
+
+  /** Returns when the last round ended. */
+  private long syncDevices(List<SimulatedSite> depots, List<CredentialsFile> devices) {
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < devices.size(); index += options.groupSize) {
+      if (index % DEVICES_PER_SECOND < options.groupSize) {
         provisioner.refreshSnapshot();
-        depots.forEach(ScaleRun::truncateWals);
       }
-      SimulatedSite device = provisioner.addDevice(devices.get(index));
-      device.getReplica().getDatabase().execute("INSERT INTO visit VALUES (?)", index);
-      device.closeReplica();
-      device.start();
-      rounds.put(device, device.sync(depots.get(index % depotCount)));
-      fleet.getScheduler().runFor(1000 / DEVICES_PER_SECOND);
-      removeFinishedDevices(provisioner, rounds);
+      if (index % MAINTENANCE_DEVICE_COUNT < options.groupSize) {
+        pool.runInParallel(depots.stream().<Runnable>map(site -> () -> truncateWals(site)).toList());
+      }
+      if (index > 0 && index % PROGRESS_DEVICE_COUNT < options.groupSize) {
+        progress.printf("devices=%d seconds=%.0f%n", index, (System.nanoTime() - startNanos) / 1e9);
+        progress.flush();
+      }
+      startRounds(
+          devices.subList(index, Math.min(devices.size(), index + options.groupSize)),
+          depots.get(index / options.groupSize % depots.size()));
+      fleet.getScheduler().runFor(1000L * options.groupSize / DEVICES_PER_SECOND);
+      removeFinishedDevices();
     }
     fleet.waitUntil(
         "every round ends", () -> rounds.values().stream().allMatch(CompletableFuture::isDone));
     long endMillis = fleet.getScheduler().getEpochMillis();
-    removeFinishedDevices(provisioner, rounds);
+    removeFinishedDevices();
     return endMillis;
+  }
+
+  private void startRounds(List<CredentialsFile> group, SimulatedSite depot) {
+    List<SimulatedSite> devices = group.stream().map(provisioner::addHost).toList();
+    pool.runInParallel(devices.stream().<Runnable>map(site -> () -> prepareDevice(site)).toList());
+    for (SimulatedSite device : devices) {
+      device.start();
+      rounds.put(device, device.sync(depot));
+    }
+  }
+
+  private void prepareDevice(SimulatedSite device) {
+    provisioner.installFiles(device);
+    int siteId = device.getCredentials().getIdentity().siteId();
+    device.getReplica().getDatabase().execute("INSERT INTO visit VALUES (?)", siteId);
+    device.closeReplica();
   }
 
   /** A thousand depots' WAL files would otherwise take tens of gigabytes. */
@@ -117,13 +164,12 @@ final class ScaleRun {
     }
   }
 
-  private static void removeFinishedDevices(
-      FleetProvisioner provisioner, Map<SimulatedSite, CompletableFuture<SyncResult>> rounds) {
+  private void removeFinishedDevices() {
     for (SimulatedSite device : List.copyOf(rounds.keySet())) {
       CompletableFuture<SyncResult> round = Objects.requireNonNull(rounds.get(device));
       if (device.isDown()) {
         rounds.remove(device);
-        provisioner.removeDevice(device);
+        fleet.removeSite(device);
       } else if (round.isDone()) {
         Futures.awaitResult(round);
         device.stop();
@@ -132,13 +178,12 @@ final class ScaleRun {
   }
 
   /** Returns the time, to a tenth of a second, by which every depot has applied every edit. */
-  private long awaitConvergence(SimulatedFleet fleet) {
+  private long awaitConvergence() {
     for (SimulatedSite depot : fleet.getDepots()) {
       runUntil(
-          fleet,
           () ->
               depot.getReplica().getDatabase().queryLong("SELECT count(*) FROM visit")
-                  == deviceCount);
+                  == options.deviceCount);
       depot.closeReplica();
     }
     long convergedMillis = fleet.getScheduler().getEpochMillis();
@@ -149,7 +194,7 @@ final class ScaleRun {
   /**
    * Evaluates an expensive {@code condition} ten times per virtual second, not after each event.
    */
-  private static void runUntil(SimulatedFleet fleet, BooleanSupplier condition) {
+  private void runUntil(BooleanSupplier condition) {
     for (int checkCount = 0; !condition.getAsBoolean(); checkCount++) {
       if (checkCount == MAX_CHECK_COUNT) {
         throw new SynclineException("the simulated fleet made no progress for five minutes");
@@ -167,11 +212,11 @@ final class ScaleRun {
         depots.stream().map(depot -> depot.findDepot().orElseThrow().getStats()).toList();
     long receivedCount =
         stats.stream().mapToLong(item -> item.counters().receivedEntryCount()).sum();
-    double deliveryCount = (double) deviceCount * (depotCount - 1);
+    double deliveryCount = (double) options.deviceCount * (depots.size() - 1);
     return new ScaleResult(
-        depotCount,
-        deviceCount,
-        isFullMesh,
+        options.depotCount,
+        options.deviceCount,
+        options.isFullMesh,
         stats.stream().mapToInt(DepotStats::depotConnectionCount).max().orElseThrow(),
         receivedCount / deliveryCount,
         meter.countDepotBytes(BodyCase.RANGE) / deliveryCount,
