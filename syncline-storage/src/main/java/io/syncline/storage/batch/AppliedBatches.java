@@ -1,5 +1,6 @@
 package io.syncline.storage.batch;
 
+import java.util.HashSet;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
@@ -100,12 +101,7 @@ public final class AppliedBatches {
             addFingerprints(
                 row.getInt(0),
                 row.getLong(1),
-                database.queryList(
-                    "SELECT hash FROM _syncline_applied WHERE site_id = ? AND max_clock >= ? AND max_clock < ?",
-                    entry -> (int) entry.getHash(0).low(),
-                    row.getInt(0),
-                    row.getLong(1) << PERIOD_BITS,
-                    Math.min(clock, (row.getLong(1) + 1) << PERIOD_BITS))),
+computeFingerprints(row.getInt(0), row.getLong(1), clock)),
         PERIOD_BITS,
         clock);
     database.execute("DELETE FROM _syncline_applied WHERE max_clock < ?", clock);
@@ -147,6 +143,57 @@ public final class AppliedBatches {
         "SELECT site_id, hash FROM _syncline_skipped",
         row -> recordSkipped(row.getInt(0), row.getHash(1)));
     advanceVector(new AppliedBatches(source).getVector());
+  }
+
+  /** Returns the sites of which this file has applied a batch that {@code other} may lack. */
+  public Set<Integer> findSitesMissingFrom(Database other) {
+    AppliedBatches otherBatches = new AppliedBatches(other);
+    // A fingerprint alone can match by chance, so it only confirms what the vectors imply.
+    Map<Long, Long> otherVector = otherBatches.getVector();
+    boolean isCovered =
+        getVector().entrySet().stream()
+            .allMatch(item -> item.getValue() <= otherVector.getOrDefault(item.getKey(), 0L));
+    Set<Integer> siteIds = new HashSet<>();
+    database.forEachRow(
+        "SELECT site_id, max_clock, hash FROM _syncline_applied",
+        row -> {
+          int siteId = row.getInt(0);
+          Hash hash = row.getHash(2);
+          if (!otherBatches.contains(siteId, row.getLong(1), hash)
+              && !(isCovered
+                  && otherBatches
+                      .readFingerprints(siteId, row.getLong(1) >> PERIOD_BITS)
+                      .contains((int) hash.low()))) {
+            siteIds.add(siteId);
+          }
+        });
+    database.forEachRow(
+        "SELECT site_id, period, fingerprints FROM _syncline_pruned",
+        row -> {
+          if (!isCovered
+              || !otherBatches
+                  .collectFingerprints(row.getInt(0), row.getLong(1))
+                  .containsAll(decodeFingerprints(row.getBytes(2)))) {
+            siteIds.add(row.getInt(0));
+          }
+        });
+    return siteIds;
+  }
+
+  /** Returns the fingerprints of a period's batches, whether pruned or not. */
+  private Set<Integer> collectFingerprints(int siteId, long period) {
+    Set<Integer> fingerprints = new HashSet<>(readFingerprints(siteId, period));
+    fingerprints.addAll(computeFingerprints(siteId, period, Long.MAX_VALUE));
+    return fingerprints;
+  }
+
+  private List<Integer> computeFingerprints(int siteId, long period, long beforeClock) {
+    return database.queryList(
+        "SELECT hash FROM _syncline_applied WHERE site_id = ? AND max_clock >= ? AND max_clock < ?",
+        entry -> (int) entry.getHash(0).low(),
+        siteId,
+        period << PERIOD_BITS,
+        Math.min(beforeClock, (period + 1) << PERIOD_BITS));
   }
 
   private void addFingerprints(int siteId, long period, Collection<Integer> fingerprints) {

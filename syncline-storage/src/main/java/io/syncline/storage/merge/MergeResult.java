@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import java.util.HashSet;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ public final class MergeResult {
   public static final int MAX_KEY_COUNT = 1_000;
 
   private final Map<String, List<RowKey>> changedKeys = new TreeMap<>();
+  private final Set<String> replacedTables = new HashSet<>();
   private long appliedEditCount;
   private long heldEditCount;
   private long failedBatchCount;
@@ -40,10 +42,13 @@ public final class MergeResult {
     return Collections.unmodifiableSet(changedKeys.keySet());
   }
 
-  /** Returns the keys that received changes, or empty if they exceed {@link #MAX_KEY_COUNT}. */
+  /**
+   * Returns the keys that received changes. Empty if they exceed {@link #MAX_KEY_COUNT}, or if a
+   * snapshot has replaced the table.
+   */
   public Optional<List<RowKey>> findChangedKeys(String tableName) {
     return Optional.of(changedKeys.getOrDefault(tableName, List.of()))
-        .filter(keys -> keys.size() <= MAX_KEY_COUNT);
+        .filter(keys -> keys.size() <= MAX_KEY_COUNT && !replacedTables.contains(tableName));
   }
 
   void addAppliedEdits(long editCount) {
@@ -56,6 +61,11 @@ public final class MergeResult {
 
   void addFailedBatch() {
     failedBatchCount++;
+  }
+
+  void addReplacedTable(String tableName) {
+    replacedTables.add(tableName);
+    addChangedKeys(tableName, Stream.empty());
   }
 
   void addChangedKeys(TableChanges changes) {

@@ -1,5 +1,18 @@
 package io.syncline.storage.merge;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Cell;
+import io.syncline.storage.capture.EditCursor;
+import io.syncline.storage.capture.UnsealedEdit;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
@@ -16,10 +29,13 @@ import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 
 /**
- * Joins a snapshot into a live replica. A snapshot's edited rows with their clocks are changes like
- * any other, and its other rows are equal on every replica, so the ordinary merge applies: unsent
- * edits and local objects stay, and the result is that of merging every batch that the snapshot
- * has.
+ * Joins a snapshot into a live replica. Unsent edits and local objects stay, and the result is that
+ * of merging every batch that the snapshot has.
+ *
+ * <p>Edited rows with their clocks are changes like any other, and the remaining rows are equal on
+ * every replica. The join is commutative, so each table takes the cheaper direction: the snapshot's
+ * edited rows are merged into it, or it is overwritten and the rows that may have edits which the
+ * snapshot lacks are merged back.
  */
 final class SnapshotMerger {
 
@@ -34,12 +50,14 @@ final class SnapshotMerger {
   MergeResult mergeSnapshot(Path snapshotFile) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       ReplicaFormat.checkFormat(snapshot);
-      return stores.connection.callInTransaction(
-          true, () -> snapshot.callInSnapshot(() -> mergeContents(snapshot)));
+      try (TableCopier copier = new TableCopier(stores.database, snapshotFile)) {
+        return stores.connection.callInTransaction(
+            true, () -> snapshot.callInSnapshot(() -> mergeContents(snapshot, copier)));
+      }
     }
   }
 
-  private MergeResult mergeContents(Database snapshot) {
+  private MergeResult mergeContents(Database snapshot, TableCopier copier) {
     Catalog catalog = stores.schema.getCatalog();
     ReplicaSchema snapshotSchema = new ReplicaSchema(snapshot, stores.siteId, stores.clock);
     int version = snapshotSchema.getVersion();
@@ -51,8 +69,20 @@ final class SnapshotMerger {
     checkSchemaHash(snapshotSchema);
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       writer.prepareMerge();
+      List<Table> copiedTables = new ArrayList<>();
       for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
-        mergeTable(snapshot, table, catalog.getTable(table.getId()), writer);
+        if (version == catalog.getVersion() && copier.isCopyPreferred(table)) {
+          copiedTables.add(table);
+        }
+      }
+      copiedTables.forEach(copier::copyTable);
+      copiedTables.forEach(table -> result.addReplacedTable(table.getName()));
+      restoreOwnRows(copiedTables, snapshot, writer);
+      restoreUnsealedEdits(copiedTables, writer);
+      for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
+        if (!copiedTables.contains(table)) {
+          mergeRows(snapshot, table, clock -> true, writer);
+        }
       }
       writer.flush();
     }
@@ -78,21 +108,73 @@ final class SnapshotMerger {
     mergeQuarantines(snapshot);
   }
 
-  private void mergeTable(
-      Database snapshot, Table snapshotTable, Table table, ChangeWriter writer) {
-    try (TableRows rows = new TableRows(snapshot, snapshotTable)) {
-      new RowClocks(snapshot)
+  /**
+   * A timestamp of a site whose batches are all in the snapshot is there too, or was superseded.
+   * Another connection still sees the rows as they were before this transaction.
+   */
+  private void restoreOwnRows(List<Table> copiedTables, Database snapshot, ChangeWriter writer) {
+    if (copiedTables.isEmpty()) {
+      return;
+    }
+    Set<Integer> siteIds = stores.applied.findSitesMissingFrom(snapshot);
+    siteIds.add(stores.siteId);
+    try (Database previous = Database.openReadOnly(stores.database.getFile())) {
+      previous.callInSnapshot(
+          () -> {
+            copiedTables.forEach(
+                table -> mergeRows(previous, table, clock -> hasAuthor(clock, siteIds), writer));
+            return true;
+          });
+    }
+  }
+
+  /** Merging an empty change into a row shows its unsealed edits again. */
+  private void restoreUnsealedEdits(List<Table> copiedTables, ChangeWriter writer) {
+    Catalog catalog = stores.schema.getCatalog();
+    Set<Integer> tableIds = copiedTables.stream().map(Table::getId).collect(Collectors.toSet());
+    Map<Integer, Set<RowKey>> keysByTableId = new TreeMap<>();
+    try (EditCursor edits = stores.outbox.readEdits(0, catalog)) {
+      while (edits.hasNext()) {
+        UnsealedEdit edit = edits.next();
+        if (tableIds.contains(edit.tableId())) {
+          keysByTableId
+              .computeIfAbsent(edit.tableId(), unused -> new TreeSet<>())
+              .add(edit.change().key());
+        }
+      }
+    }
+    keysByTableId.forEach(
+        (tableId, keys) -> {
+          TableChanges changes = new TableChanges(catalog.getTable(tableId));
+          keys.forEach(key -> changes.rows().add(RowState.ofUpdate(key, List.of())));
+          writer.writeReceivedRows(changes);
+        });
+  }
+
+  private void mergeRows(
+      Database source, Table sourceTable, Predicate<RowState> isSelected, ChangeWriter writer) {
+    Table table = stores.schema.getCatalog().getTable(sourceTable.getId());
+    try (TableRows rows = new TableRows(source, sourceTable)) {
+      new RowClocks(source)
           .forEachClock(
-              snapshotTable,
+              sourceTable,
               clock -> {
-                TableChanges changes = new TableChanges(table);
-                changes.addChange(
-                    removeTimeZeroState(
-                        clock.isVisible() ? rows.loadValues(clock.key(), clock) : clock));
-                writer.writeReceivedRows(changes);
-                result.addChangedKeys(changes);
+                if (isSelected.test(clock)) {
+                  TableChanges changes = new TableChanges(table);
+                  changes.addChange(
+                      removeTimeZeroState(
+                          clock.isVisible() ? rows.loadValues(clock.key(), clock) : clock));
+                  writer.writeReceivedRows(changes);
+                  result.addChangedKeys(changes);
+                }
               });
     }
+  }
+
+  private static boolean hasAuthor(RowState row, Set<Integer> siteIds) {
+    return Stream.concat(
+            Stream.of(row.insertTime(), row.deleteTime()), row.cells().stream().map(Cell::timestamp))
+        .anyMatch(time -> time != null && time.clock() > 0 && siteIds.contains(time.siteId()));
   }
 
   /** Keeps what edits wrote: time-zero state is the same on every replica. */
