@@ -11,6 +11,8 @@ import picocli.CommandLine.Command;
         "Runs a benchmark. Each checks the resulting contents, and prints its result last.",
     subcommands = {
       ReconnectBenchmark.class,
+      CatchUpBenchmark.class,
+      ConnectionsBenchmark.class,
       ReplayBenchmark.class,
       LatencyBenchmark.class,
       LocalBenchmark.class,

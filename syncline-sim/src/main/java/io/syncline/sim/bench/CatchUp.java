@@ -4,13 +4,19 @@ import io.syncline.sync.protocol.SyncSettings;
 
 /** How a laptop that is far behind catches up. */
 public enum CatchUp {
-  /** From the log or a snapshot, whichever the depot expects to be faster. */
-  AUTOMATIC,
-  LOG;
+  LOG,
+  /** From a snapshot, by overstating the cost of the log. */
+  SNAPSHOT,
+  /** From the log or a snapshot, whichever is expected to be faster. */
+  AUTOMATIC;
 
   public SyncSettings createSettings() {
-    return this == AUTOMATIC
-        ? SyncSettings.DEFAULT
-        : SyncSettings.DEFAULT.toBuilder().setMinSnapshotBacklogBytes(Long.MAX_VALUE).build();
+    SyncSettings.Builder settings = SyncSettings.DEFAULT.toBuilder();
+    return switch (this) {
+      case LOG -> settings.setMinSnapshotBacklogBytes(Long.MAX_VALUE).build();
+      case SNAPSHOT ->
+          settings.setMinSnapshotBacklogBytes(0).setMergeNanosPerEdit(Long.MAX_VALUE).build();
+      case AUTOMATIC -> settings.build();
+    };
   }
 }

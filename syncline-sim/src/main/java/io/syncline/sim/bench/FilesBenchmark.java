@@ -27,7 +27,7 @@ import picocli.CommandLine.Command;
     description =
         "Times adoption and join against copying the file, and measures the size with every row edited.")
 final class FilesBenchmark extends BenchmarkCommand {
-  private record Run(double copySeconds, double adoptSeconds) {}
+  private record Run(double copySeconds, double adoptSeconds, double joinSeconds) {}
 
   @Override
   void runBenchmark() throws Exception {
@@ -46,11 +46,13 @@ final class FilesBenchmark extends BenchmarkCommand {
                       DurableFiles.publishFile(
                           Files.copy(baseFile, directory.resolve("copy.db")), plainFile)),
               Timer.measureSeconds(
-                  () -> FleetBuilder.adoptDatabase(headquarters, baseFile, Clock.SYSTEM)));
+                  () -> FleetBuilder.adoptDatabase(headquarters, baseFile, Clock.SYSTEM)),
+              joinLaptop(workload, directory));
       print(
           new ResultLine("run")
               .add("copy_s", run.copySeconds())
-              .add("adopt_s", run.adoptSeconds()));
+              .add("adopt_s", run.adoptSeconds())
+              .add("join_s", run.joinSeconds()));
       runs.add(run);
     }
     double copySeconds = ResultLine.computeMedian(runs, Run::copySeconds);
@@ -58,7 +60,8 @@ final class FilesBenchmark extends BenchmarkCommand {
         new ResultLine("files")
             .add("copy_s", copySeconds)
             .add("adopt_ratio", ResultLine.computeMedian(runs, Run::adoptSeconds) / copySeconds);
-    line.add("join_ratio", joinAndEditEveryRow(workload, directory) / copySeconds);
+    line.add("join_ratio", ResultLine.computeMedian(runs, Run::joinSeconds) / copySeconds);
+    syncEditOfEveryRow(workload, directory);
     editEveryRow(workload, plainFile);
     for (String name : List.of("headquarters", "laptop")) {
       Path file = FleetBuilder.getDatabaseFile(directory.resolve(name));
@@ -68,27 +71,34 @@ final class FilesBenchmark extends BenchmarkCommand {
     print(line.add("contents", "ok"));
   }
 
-  /** Joins a laptop, syncs to it an edit of every row, and returns the seconds of the join. */
-  private static double joinAndEditEveryRow(Workload workload, Path directory) throws Exception {
+  /** Returns the seconds of a join, which include writing the depot's snapshot. */
+  private static double joinLaptop(Workload workload, Path directory) throws Exception {
+    Path laptop = directory.resolve("laptop");
+    double seconds;
     try (FleetBuilder fleet =
             new FleetBuilder(workload, directory.resolve("headquarters"), Clock.SYSTEM);
         DepotNode depot = fleet.startDepot(fleet.getSite())) {
-      long startNanos = System.nanoTime();
-      try (Site laptop = fleet.joinSite(directory.resolve("laptop"), Role.DEVICE, depot);
-          DeviceNode device = fleet.createDevice(laptop);
-          SqlClient reader = SqlClient.open(laptop.getDatabaseFile())) {
-        double joinSeconds = Timer.getSecondsSince(startNanos);
-        new ContentsChecker(ExpectedContents.of(workload, List.of()), 1)
-            .checkContents(laptop.getDatabaseFile());
-        device.watch(List.of(depot.getAddress()));
-        editEveryRow(workload, fleet.getSite().getDatabaseFile());
-        Timer.waitUntil(
-            "the laptop had every edit",
-            Duration.ofHours(1),
-            Duration.ofMillis(100),
-            () -> reader.queryLong("SELECT count(*) FROM latency_probe WHERE id = ?", 1) == 1);
-        return joinSeconds;
-      }
+      seconds = Timer.measureSeconds(() -> fleet.joinSite(laptop, Role.DEVICE, depot).close());
+    }
+    new ContentsChecker(ExpectedContents.of(workload, List.of()), 1)
+        .checkContents(FleetBuilder.getDatabaseFile(laptop));
+    return seconds;
+  }
+
+  private static void syncEditOfEveryRow(Workload workload, Path directory) throws Exception {
+    try (FleetBuilder fleet =
+            new FleetBuilder(workload, directory.resolve("headquarters"), Clock.SYSTEM);
+        DepotNode depot = fleet.startDepot(fleet.getSite());
+        Site laptop = Site.open(directory.resolve("laptop"), Clock.SYSTEM);
+        DeviceNode device = fleet.createDevice(laptop);
+        SqlClient reader = SqlClient.open(laptop.getDatabaseFile())) {
+      device.watch(List.of(depot.getAddress()));
+      editEveryRow(workload, fleet.getSite().getDatabaseFile());
+      Timer.waitUntil(
+          "the laptop had every edit",
+          Duration.ofHours(1),
+          Duration.ofMillis(100),
+          () -> reader.queryLong("SELECT count(*) FROM latency_probe WHERE id = ?", 1) == 1);
     }
   }
 

@@ -34,11 +34,20 @@ public final class ProcessMemory implements AutoCloseable {
     return privateBytes > 0 ? privateBytes : Runtime.getRuntime().totalMemory();
   }
 
-  /** Returns 0 if the process has exited or the system is not Linux. */
+  /** Returns the kernel's peak of resident memory, mapped files included. */
+  static long readPeakResidentBytes(ProcessHandle process) {
+    return readStatusBytes(process, "VmHWM:");
+  }
+
   private static long readPrivateBytes(ProcessHandle process) {
+    return readStatusBytes(process, "RssAnon:");
+  }
+
+  /** Returns 0 if the process has exited or the system is not Linux. */
+  private static long readStatusBytes(ProcessHandle process, String fieldName) {
     try {
       return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
-          .filter(line -> line.startsWith("RssAnon:"))
+          .filter(line -> line.startsWith(fieldName))
           .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
           .sum();
     } catch (IOException e) {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A depot and a laptop, each in its own process, that start every run from a {@link Fixture}. */
 final class Testbed implements AutoCloseable {
-  private static final int DEPOT_HEAP_MEGABYTES = 512;
+  static final int DEPOT_HEAP_MEGABYTES = 512;
 
   final Workload workload;
   final List<Author> writers;

@@ -41,6 +41,10 @@ final class WorkerProcess implements AutoCloseable {
     return readResponse(responseType);
   }
 
+  ProcessHandle getHandle() {
+    return process.toHandle();
+  }
+
   void sendLine(String line) {
     requests.println(line);
   }

@@ -78,7 +78,8 @@ final class SnapshotMerger {
       copiedTables.forEach(copier::copyTable);
       copiedTables.forEach(table -> result.addReplacedTable(table.getName()));
       restoreOwnRows(copiedTables, snapshot, writer);
-      restoreUnsealedEdits(copiedTables, writer);
+      stores.unsealedRows.updateIndex(catalog);
+      copiedTables.forEach(table -> restoreUnsealedEdits(table, writer));
       for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
         if (!copiedTables.contains(table)) {
           mergeRows(snapshot, table, clock -> true, writer);
@@ -129,26 +130,12 @@ final class SnapshotMerger {
   }
 
   /** Merging an empty change into a row shows its unsealed edits again. */
-  private void restoreUnsealedEdits(List<Table> copiedTables, ChangeWriter writer) {
-    Catalog catalog = stores.schema.getCatalog();
-    Set<Integer> tableIds = copiedTables.stream().map(Table::getId).collect(Collectors.toSet());
-    Map<Integer, Set<RowKey>> keysByTableId = new TreeMap<>();
-    try (EditCursor edits = stores.outbox.readEdits(0, catalog)) {
-      while (edits.hasNext()) {
-        UnsealedEdit edit = edits.next();
-        if (tableIds.contains(edit.tableId())) {
-          keysByTableId
-              .computeIfAbsent(edit.tableId(), unused -> new TreeSet<>())
-              .add(edit.change().key());
-        }
-      }
-    }
-    keysByTableId.forEach(
-        (tableId, keys) -> {
-          TableChanges changes = new TableChanges(catalog.getTable(tableId));
-          keys.forEach(key -> changes.rows().add(RowState.ofUpdate(key, List.of())));
-          writer.writeReceivedRows(changes);
-        });
+  private void restoreUnsealedEdits(Table table, ChangeWriter writer) {
+    stores.unsealedRows.forEachKey(
+        table,
+        key ->
+            writer.writeReceivedRows(
+                new TableChanges(table, List.of(RowState.ofUpdate(key, List.of())), List.of())));
   }
 
   private void mergeRows(

@@ -1,5 +1,6 @@
 package io.syncline.storage.row;
 
+import java.util.function.Consumer;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
@@ -97,6 +98,14 @@ public final class UnsealedRows {
           record BLOB NOT NULL);
         CREATE TEMP TABLE IF NOT EXISTS _syncline_unsealed_state AS SELECT 0 AS change_count;
         CREATE INDEX IF NOT EXISTS temp._syncline_unsealed_row ON _syncline_unsealed(table_id, row_key)""");
+  }
+
+  /** Passes each key of {@code table} that has unsealed edits to {@code consumer}, in order. */
+  public void forEachKey(Table table, Consumer<RowKey> consumer) {
+    database.forEachRow(
+        "SELECT DISTINCT row_key FROM temp._syncline_unsealed WHERE table_id = ? ORDER BY row_key",
+        row -> consumer.accept(RowKey.fromBytes(row.getBytes(0))),
+        table.getId());
   }
 
   /** Returns the join of the row's unsealed edits, or null. Ascending keys need few queries. */

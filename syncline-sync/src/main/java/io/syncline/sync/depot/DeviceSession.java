@@ -64,11 +64,11 @@ final class DeviceSession implements Link.Listener {
     VersionVector heads = services.getLog().getHeads().createCopy();
     List<Interval> backlog = deviceVector.listMissing(heads);
     int siteId = link.getPeer().siteId();
-    boolean prefersSnapshot = isSnapshotUseful(hello, deviceVector);
+    PullPlan.SnapshotUse snapshotUse = chooseSnapshotUse(hello, deviceVector);
     link.suspendUntil(
         services
             .getLog()
-            .read(log -> PullPlan.readPlan(log, services, siteId, backlog, prefersSnapshot)),
+            .read(log -> PullPlan.readPlan(log, services, siteId, backlog, snapshotUse)),
         plan -> {
           sendWelcome(welcome, plan, deviceVector);
           if (!plan.isSnapshotNeeded()) {
@@ -131,6 +131,15 @@ final class DeviceSession implements Link.Listener {
     return Math.min(byteCount, MAX_TOTAL_RANGE_BYTES / Math.max(1, depot.getDevices().size()));
   }
 
+  private PullPlan.SnapshotUse chooseSnapshotUse(Hello hello, VersionVector deviceVector) {
+    if (!isSnapshotUseful(hello, deviceVector)) {
+      return PullPlan.SnapshotUse.EXCLUDED;
+    }
+    return hello.getIsSnapshotRequested()
+        ? PullPlan.SnapshotUse.REQUESTED
+        : PullPlan.SnapshotUse.ALLOWED;
+  }
+
   /** A snapshot shortens the backlog only if {@code data.db} has most of it. */
   private boolean isSnapshotUseful(Hello hello, VersionVector deviceVector) {
     Applier applier = services.getApplier();
@@ -149,6 +158,7 @@ final class DeviceSession implements Link.Listener {
     if (plan.isSnapshotNeeded()) {
       welcome.setSnapshotVersion(services.getApplier().getSchemaVersion());
     }
+    welcome.setSnapshotBreakEvenBytesPerSecond(plan.breakEvenBytesPerSecond());
     plan.uploads()
         .forEach(
             (hash, byteCount) ->

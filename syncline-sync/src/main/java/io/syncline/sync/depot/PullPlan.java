@@ -1,5 +1,13 @@
 package io.syncline.sync.depot;
 
+import java.util.Collections;
+import java.util.Comparator;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.batch.Batch;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.LoggedBatch;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.snapshot.CatchUpEstimate;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
@@ -12,32 +20,54 @@ import java.util.Map;
  *
  * @param isSnapshotNeeded whether it loads a snapshot first: the log no longer reaches back to its
  *     vector, or a snapshot is faster
+ * @param breakEvenBytesPerSecond if not 0, the link speed from which it should ask for a snapshot
  * @param uploads the device's partly received batches
  */
-record PullPlan(long backlogByteCount, boolean isSnapshotNeeded, Map<Hash, Long> uploads) {
-  /**
-   * A snapshot is chosen once the backlog exceeds this fraction of the database file. The times are
-   * equal at about a fifth, where the snapshot has 2.6 times the bytes; see journal/stream-log.md.
-   */
-  private static final int DATABASE_BYTES_PER_BACKLOG_BYTE = 3;
+record PullPlan(
+    long backlogByteCount,
+    boolean isSnapshotNeeded,
+    long breakEvenBytesPerSecond,
+    Map<Hash, Long> uploads) {
+  private static final long SAMPLE_BYTES = 2 << 20;
+
+  /** Whether a snapshot may replace a backlog that the log still has. */
+  enum SnapshotUse {
+    EXCLUDED,
+    ALLOWED,
+    REQUESTED
+  }
 
   /** Runs on a reader of the log. */
   static PullPlan readPlan(
-      StreamLog log,
-      NodeServices services,
-      int siteId,
-      List<Interval> backlog,
-      boolean prefersSnapshot) {
+      StreamLog log, NodeServices services, int siteId, List<Interval> backlog, SnapshotUse use) {
     long byteCount = log.getReader().countBytes(backlog);
+    Map<Hash, Long> uploads = log.getUploads().listUploads(siteId);
     boolean isTruncated =
         backlog.stream().anyMatch(gap -> gap.startOffset() < log.getFloorOffset(gap.streamId()));
-    boolean isSnapshotFaster =
-        prefersSnapshot
-            && byteCount > services.getSettings().minSnapshotBacklogBytes()
-            && byteCount
-                > services.getSite().getDatabaseFile().toFile().length()
-                    / DATABASE_BYTES_PER_BACKLOG_BYTE;
-    return new PullPlan(
-        byteCount, isTruncated || isSnapshotFaster, log.getUploads().listUploads(siteId));
+    SyncSettings settings = services.getSettings();
+    if (isTruncated
+        || use == SnapshotUse.EXCLUDED
+        || byteCount <= settings.minSnapshotBacklogBytes()) {
+      return new PullPlan(byteCount, isTruncated, 0, uploads);
+    }
+    CatchUpEstimate estimate =
+        new CatchUpEstimate(
+            services.getSite().getDatabaseFile().toFile().length(),
+            byteCount,
+            byteCount * sampleEditsPerByte(log, backlog) * settings.mergeNanosPerEdit() / 1e9);
+    return use == SnapshotUse.REQUESTED || estimate.isSnapshotSmaller()
+        ? new PullPlan(byteCount, true, 0, uploads)
+        : new PullPlan(byteCount, false, estimate.computeBreakEvenBytesPerSecond(), uploads);
+  }
+
+  /** A megabyte of small edits takes far longer to merge than a megabyte of one photo. */
+  private static double sampleEditsPerByte(StreamLog log, List<Interval> backlog) {
+    Interval longest =
+        Collections.max(
+            backlog, Comparator.comparingLong(item -> item.endOffset() - item.startOffset()));
+    return log.getReader()
+        .readRange(longest, SAMPLE_BYTES)
+        .map(range -> (double) range.countEdits() / Math.max(1, range.countBytes()))
+        .orElse(0.0);
   }
 }

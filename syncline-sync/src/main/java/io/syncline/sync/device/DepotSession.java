@@ -48,6 +48,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final StatusReporter reporter;
   private final PartRequester parts;
   private final long distrustedDepotCount;
+  private final LinkSpeedProbe speedProbe;
   private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
   private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
   private final Deque<Push> unsentPushes = new ArrayDeque<>();
@@ -81,6 +82,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             this);
     relaySender = new RangeSender(link, services, streamIds -> finishRoundIfDone());
     reporter = new StatusReporter(services, link);
+    speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
     distrustedDepotCount = services.getControl().getView().countDistrustedDepots();
     pullProblem = round.getRebuildProblem();
@@ -271,6 +273,11 @@ final class DepotSession implements Link.Listener, PushSender.Target {
           SyncProgress.Phase.PULL,
           parts.getReceivedByteCount(),
           agreement.welcome().getBacklogByteCount());
+      if (speedProbe.isSnapshotFaster(parts.getReceivedByteCount())) {
+        round.requestSnapshot();
+        roundEnd.completeExceptionally(new Failover.ReconnectException());
+        return;
+      }
     }
     mergeIfReceived();
     services.getApplier().requestStep();

@@ -29,6 +29,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private long receivedByteCount;
   private long snapshotByteCount;
   private int snapshotCount;
+  private boolean isSnapshotRequested;
 
   SyncRound(NodeServices services, SyncListener listener, boolean isWatching) {
     this.services = services;
@@ -92,6 +93,11 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
         + (session == null ? 0 : session.getPushSender().getConfirmedByteCount());
   }
 
+  /** Makes the next attempts ask for a snapshot in place of a long log. */
+  void requestSnapshot() {
+    isSnapshotRequested = true;
+  }
+
   /** Merges the depot's snapshot. The next attempt then pulls what follows it. */
   CompletableFuture<Boolean> loadSnapshot(Link link) {
     if (snapshotCount == MAX_SNAPSHOT_COUNT) {
@@ -123,6 +129,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     return Hello.newBuilder()
         .setMode(isWatching ? Hello.Mode.WATCH : Hello.Mode.ROUND)
         .setFirstPartEditCount(services.getSettings().firstPartEditCount())
+        .setIsSnapshotRequested(isSnapshotRequested)
         .setMaxSnapshotVersion(
             snapshotCount > 0 || !status.getProblem().isEmpty() ? 0 : maxVersion);
   }

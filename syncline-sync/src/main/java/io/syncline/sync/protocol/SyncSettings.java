@@ -21,6 +21,8 @@ import java.time.Duration;
  * @param maxDeviceCount the number of devices whose rounds a depot serves at once
  * @param logReaderCount the most threads and connections that read the log
  * @param minSnapshotBacklogBytes the smallest backlog for which a snapshot can replace the log
+ * @param mergeNanosPerEdit the time that a depot expects a device to take per edit of a long log,
+ *     when it compares the log with a snapshot
  */
 public record SyncSettings(
     long heartbeatMillis,
@@ -33,7 +35,8 @@ public record SyncSettings(
     long firstPartEditCount,
     int maxDeviceCount,
     int logReaderCount,
-    long minSnapshotBacklogBytes) {
+    long minSnapshotBacklogBytes,
+    long mergeNanosPerEdit) {
   private static final int MAX_RANGE_BYTES = 256 << 10;
 
   public static final SyncSettings DEFAULT =
@@ -48,7 +51,8 @@ public record SyncSettings(
           500_000,
           1_000,
           4,
-          64 << 20);
+          16 << 20,
+          12_000);
 
   public SyncSettings {
     checkBounds("heartbeatMillis", heartbeatMillis, 1, Integer.MAX_VALUE);
@@ -62,6 +66,7 @@ public record SyncSettings(
     checkBounds("maxDeviceCount", maxDeviceCount, 1, Integer.MAX_VALUE);
     checkBounds("logReaderCount", logReaderCount, 1, 64);
     checkBounds("minSnapshotBacklogBytes", minSnapshotBacklogBytes, 0, Long.MAX_VALUE);
+    checkBounds("mergeNanosPerEdit", mergeNanosPerEdit, 0, Long.MAX_VALUE);
   }
 
   public Builder toBuilder() {
@@ -87,6 +92,7 @@ public record SyncSettings(
     private int maxDeviceCount;
     private int logReaderCount;
     private long minSnapshotBacklogBytes;
+    private long mergeNanosPerEdit;
 
     private Builder(SyncSettings settings) {
       heartbeatMillis = settings.heartbeatMillis;
@@ -100,6 +106,7 @@ public record SyncSettings(
       maxDeviceCount = settings.maxDeviceCount;
       logReaderCount = settings.logReaderCount;
       minSnapshotBacklogBytes = settings.minSnapshotBacklogBytes;
+      mergeNanosPerEdit = settings.mergeNanosPerEdit;
     }
 
     public Builder setHeartbeatMillis(long value) {
@@ -157,6 +164,11 @@ public record SyncSettings(
       return this;
     }
 
+    public Builder setMergeNanosPerEdit(long value) {
+      mergeNanosPerEdit = value;
+      return this;
+    }
+
     public SyncSettings build() {
       return new SyncSettings(
           heartbeatMillis,
@@ -169,7 +181,8 @@ public record SyncSettings(
           firstPartEditCount,
           maxDeviceCount,
           logReaderCount,
-          minSnapshotBacklogBytes);
+          minSnapshotBacklogBytes,
+          mergeNanosPerEdit);
     }
   }
 }

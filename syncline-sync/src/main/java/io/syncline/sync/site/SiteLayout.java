@@ -7,7 +7,7 @@ import java.util.List;
 /** The files of a site's directory. */
 public record SiteLayout(Path directory) {
   /** Written last: a directory is a site exactly if it has this file. */
-  Path getIdentityFile() {
+  public Path getIdentityFile() {
     return directory.resolve("identity");
   }
 
