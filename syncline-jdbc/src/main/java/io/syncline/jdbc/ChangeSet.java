@@ -24,8 +24,8 @@ public final class ChangeSet {
 
   /**
    * Returns the distinct primary keys in {@code tableName}, each as its Long, Double, String or
-   * byte[] values in key order. Empty if there are more than {@value MergeResult#MAX_KEY_COUNT},
-   * or after a snapshot; reload the table then.
+   * byte[] values in key order. Empty if there are more than {@value MergeResult#MAX_KEY_COUNT}, or
+   * after a snapshot; reload the table then.
    */
   public Optional<List<List<Object>>> findKeys(String tableName) {
     return result

@@ -1,16 +1,15 @@
 package io.syncline.sim.bench;
 
-import java.util.Objects;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SiteLayout;
@@ -20,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;

@@ -1,6 +1,5 @@
 package io.syncline.storage.batch;
 
-import java.util.HashSet;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
@@ -9,6 +8,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.storage.sqlite.Database;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,7 +101,7 @@ public final class AppliedBatches {
             addFingerprints(
                 row.getInt(0),
                 row.getLong(1),
-computeFingerprints(row.getInt(0), row.getLong(1), clock)),
+                computeFingerprints(row.getInt(0), row.getLong(1), clock)),
         PERIOD_BITS,
         clock);
     database.execute("DELETE FROM _syncline_applied WHERE max_clock < ?", clock);

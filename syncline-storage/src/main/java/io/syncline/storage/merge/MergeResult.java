@@ -1,10 +1,10 @@
 package io.syncline.storage.merge;
 
-import java.util.HashSet;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,21 +1,9 @@
 package io.syncline.storage.merge;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import io.syncline.core.row.RowKey;
-import io.syncline.core.row.Cell;
-import io.syncline.storage.capture.EditCursor;
-import io.syncline.storage.capture.UnsealedEdit;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
@@ -27,6 +15,11 @@ import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Joins a snapshot into a live replica. Unsent edits and local objects stay, and the result is that
@@ -160,7 +153,8 @@ final class SnapshotMerger {
 
   private static boolean hasAuthor(RowState row, Set<Integer> siteIds) {
     return Stream.concat(
-            Stream.of(row.insertTime(), row.deleteTime()), row.cells().stream().map(Cell::timestamp))
+            Stream.of(row.insertTime(), row.deleteTime()),
+            row.cells().stream().map(Cell::timestamp))
         .anyMatch(time -> time != null && time.clock() > 0 && siteIds.contains(time.siteId()));
   }
 

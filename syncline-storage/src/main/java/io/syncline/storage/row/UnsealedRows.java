@@ -1,6 +1,5 @@
 package io.syncline.storage.row;
 
-import java.util.function.Consumer;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
@@ -15,6 +14,7 @@ import io.syncline.storage.sqlite.Database;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

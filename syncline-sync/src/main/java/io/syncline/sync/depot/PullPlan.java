@@ -1,17 +1,13 @@
 package io.syncline.sync.depot;
 
-import java.util.Collections;
-import java.util.Comparator;
-import io.syncline.core.codec.MalformedDataException;
-import io.syncline.core.batch.Batch;
-import io.syncline.storage.log.BatchCursor;
-import io.syncline.storage.log.LoggedBatch;
-import io.syncline.sync.protocol.SyncSettings;
-import io.syncline.sync.snapshot.CatchUpEstimate;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.snapshot.CatchUpEstimate;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 

@@ -1,11 +1,11 @@
 package io.syncline.sim.simulation.runtime;
 
-import java.util.List;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Virtual time and the queue of future events. Events run one at a time on the calling thread, in

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
@@ -31,8 +30,7 @@ public final class ScaleCommand implements Runnable {
     }
     Path directory = scratch.createDirectory();
     try {
-      ScaleResult result =
-          ScaleRun.measureTraffic(options, directory, spec.commandLine().getErr());
+      ScaleResult result = ScaleRun.measureTraffic(options, directory, spec.commandLine().getErr());
       spec.commandLine().getOut().println(result);
       spec.commandLine().getOut().flush();
     } finally {

@@ -1,28 +1,27 @@
 package io.syncline.sim.simulation.scale;
 
-import io.syncline.sim.simulation.runtime.WorkerPool;
-import io.syncline.sim.simulation.runtime.SimulatedHost;
-import java.io.PrintWriter;
-import java.util.Set;
-import java.util.HashSet;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sim.simulation.runtime.SimulatedHost;
+import io.syncline.sim.simulation.runtime.WorkerPool;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.device.SyncResult;
-import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.protocol.wire.Message.BodyCase;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;
+import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -37,7 +36,7 @@ final class ScaleRun {
   private static final int IDLE_SECONDS = 10;
   private static final int MAX_CHECK_COUNT = 3_000;
   private static final int PROGRESS_DEVICE_COUNT = 1_000;
-  private static final int MAINTENANCE_DEVICE_COUNT = 4 * DEVICES_PER_SECOND;
+  private static final int MAINTENANCE_DEVICE_COUNT = 10 * DEVICES_PER_SECOND;
 
   /** The virtual time that a storage task waits at most. Longer periods group more work. */
   private static final long DEVICE_TASK_MILLIS = 20;
@@ -119,7 +118,8 @@ final class ScaleRun {
         provisioner.refreshSnapshot();
       }
       if (index % MAINTENANCE_DEVICE_COUNT < options.groupSize) {
-        pool.runInParallel(depots.stream().<Runnable>map(site -> () -> truncateWals(site)).toList());
+        pool.runInParallel(
+            depots.stream().<Runnable>map(site -> () -> truncateWals(site)).toList());
       }
       if (index > 0 && index % PROGRESS_DEVICE_COUNT < options.groupSize) {
         progress.printf("devices=%d seconds=%.0f%n", index, (System.nanoTime() - startNanos) / 1e9);
