@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * time order and then in scheduling order, so a run is a function of its seed. Not thread-safe.
  */
 public final class Scheduler {
+  private static final ThreadLocal<List<Runnable>> DEFERRED_EVENTS = new ThreadLocal<>();
+
   private record Event(long timeMicros, long sequence, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -24,7 +26,6 @@ public final class Scheduler {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private final Trace trace;
-  private final ThreadLocal<List<Runnable>> deferredEvents = new ThreadLocal<>();
   private @Nullable WorkerPool workerPool;
   private long timeMicros;
   private long nextSequence;
@@ -90,7 +91,7 @@ public final class Scheduler {
   }
 
   void scheduleAfterMicros(long delayMicros, Runnable task) {
-    List<Runnable> deferred = deferredEvents.get();
+    List<Runnable> deferred = DEFERRED_EVENTS.get();
     if (deferred != null) {
       deferred.add(() -> scheduleAfterMicros(delayMicros, task));
     } else {
@@ -108,12 +109,12 @@ public final class Scheduler {
    */
   Runnable deferEvents(Runnable task) {
     List<Runnable> deferred = new ArrayList<>();
-    deferredEvents.set(deferred);
+    DEFERRED_EVENTS.set(deferred);
     try {
       task.run();
       return () -> deferred.forEach(Runnable::run);
     } finally {
-      deferredEvents.remove();
+      DEFERRED_EVENTS.remove();
     }
   }
 }
