@@ -32,6 +32,7 @@ import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -207,6 +208,14 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
+   * Like {@link #merge}, but rolls a long transaction back and returns empty if an application
+   * starts to wait for the write lock. {@link #getMergeBudget} is then small.
+   */
+  public Optional<MergeResult> tryMerge(List<Batch> batches, Map<Long, Long> streamOffsets) {
+    return getMerger().tryMergeBatches(batches, streamOffsets);
+  }
+
+  /**
    * Applies a bounded part of the quarantine. Repeat it while the result has progress, and now and
    * then while idle: it also releases the space of an idle WAL.
    */
@@ -327,11 +336,11 @@ public final class Replica implements AutoCloseable {
 
   @Override
   public void close() {
-    sealPreparer.close();
-    if (merger != null) {
-      merger.close();
+    Merger openMerger = merger;
+    try (database;
+        checkpointer;
+        openMerger) {
+      sealPreparer.close();
     }
-    checkpointer.awaitCheckpoint();
-    database.close();
   }
 }

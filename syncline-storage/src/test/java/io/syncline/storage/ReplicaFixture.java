@@ -16,13 +16,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Replicas in one directory that share a manual clock and a migration history. */
-final class ReplicaFixture implements Clock, AutoCloseable {
+public final class ReplicaFixture implements Clock, AutoCloseable {
   private final Path directory;
   private final List<Migration> migrations = new ArrayList<>();
   private final List<Replica> replicas = new ArrayList<>();
   private long epochMillis = 1_800_000_000_000L;
 
-  ReplicaFixture(Path directory) {
+  public ReplicaFixture(Path directory) {
     this.directory = directory;
   }
 
@@ -36,11 +36,11 @@ final class ReplicaFixture implements Clock, AutoCloseable {
     return 0;
   }
 
-  void advanceClock(long millis) {
+  public void advanceClock(long millis) {
     epochMillis += millis;
   }
 
-  void publishMigration(String sql) {
+  public void publishMigration(String sql) {
     migrations.add(MigrationPlanner.planNext(migrations, sql, this).migration());
   }
 
@@ -49,7 +49,7 @@ final class ReplicaFixture implements Clock, AutoCloseable {
     replica.getSchema().applyPendingMigrations();
   }
 
-  Replica createReplica() {
+  public Replica createReplica() {
     Replica replica =
         Replica.create(directory.resolve(replicas.size() + ".db"), replicas.size() + 1, this);
     replicas.add(replica);
@@ -64,13 +64,13 @@ final class ReplicaFixture implements Clock, AutoCloseable {
     return replicas.get(replicas.size() - 1);
   }
 
-  void executeSql(Replica replica, String sql) {
+  public void executeSql(Replica replica, String sql) {
     advanceClock(1_000);
     replica.getDatabase().executeScript(sql);
   }
 
   /** Runs {@code sql} and returns the batch that it seals into. */
-  Batch commitBatch(Replica replica, String sql) {
+  public Batch commitBatch(Replica replica, String sql) {
     executeSql(replica, sql);
     return sealBatch(replica);
   }

@@ -231,7 +231,7 @@ class ReplicaTest {
   }
 
   @Test
-  void finishesInShortTransactionsWhenWriterWaits() {
+  void longMergeYieldsToWaitingWriter() {
     List<Batch> batches = new ArrayList<>();
     for (int index = 1; index <= 3; index++) {
       batches.add(
@@ -243,6 +243,8 @@ class ReplicaTest {
     new WriterSignal(second.getDatabase().getFile(), fleet).signalWriter();
 
     assertThat(second.getMergeBudget().pauseMillis()).isPositive();
+    assertThat(second.tryMerge(batches, Map.of(1L, 3L))).isEmpty();
+    assertThat(second.getAppliedVector()).isEmpty();
     assertThat(second.merge(batches, Map.of(1L, 3L)).getAppliedEditCount()).isEqualTo(30_000);
     assertThat(second.computeDigest().hash()).isEqualTo(first.computeDigest().hash());
     assertThat(second.getAppliedVector()).containsEntry(1L, 3L);

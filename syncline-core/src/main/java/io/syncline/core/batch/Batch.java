@@ -8,6 +8,7 @@ import io.syncline.core.row.RowState;
 import java.security.MessageDigest;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The unit of replication. The encoding is the header, then the body: chunks, each preceded by its
@@ -46,6 +47,11 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
 
   /** Passes each chunk, still compressed, to {@code consumer}. */
   public void forEachChunk(Consumer<Chunk> consumer) {
+    forEachChunkLoader(loader -> consumer.accept(loader.get()));
+  }
+
+  /** Passes, for each chunk, a function that reads it from the body at every call. */
+  public void forEachChunkLoader(Consumer<Supplier<Chunk>> consumer) {
     for (long offset = 0; offset < body.getSize(); ) {
       byte[] prefix =
           body.read(offset, (int) Math.min(MAX_LENGTH_PREFIX_BYTES, body.getSize() - offset));
@@ -57,7 +63,8 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
             "truncated batch: chunkLength=%d, remaining=%d"
                 .formatted(length, body.getSize() - offset));
       }
-      consumer.accept(new Chunk(header.siteId(), body.read(offset, length)));
+      long chunkOffset = offset;
+      consumer.accept(() -> new Chunk(header.siteId(), body.read(chunkOffset, length)));
       offset += length;
     }
   }

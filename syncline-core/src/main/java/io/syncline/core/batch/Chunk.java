@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.IntPredicate;
 
 /**
  * A part of a batch's body that decodes by itself: rows folded per key, sorted by table and key.
@@ -35,7 +36,9 @@ public final class Chunk {
   private static final int MAX_STRONG_STREAM_BYTES = 1 << 20;
 
   private static final long HEAP_BYTES_PER_SECTION = 200;
-  private static final long HEAP_BYTES_PER_TIMESTAMP = 40;
+  private static final long HEAP_BYTES_PER_TIMESTAMP = 8;
+
+  private static final String SIZE_MISMATCH = "a chunk's sizes do not match its sections";
 
   private final int siteId;
   private final int rowCount;
@@ -61,12 +64,36 @@ public final class Chunk {
    * ordinary chunk.
    */
   public long estimateSectionBytes() {
-    long averageRowBytes = decodedByteCount / Math.max(1, rowCount);
-    return (long) reader.getRemaining()
-        + decodedByteCount
+    return reader.getRemaining() + estimateHeapBytes(decodedByteCount, rowCount, sectionCount);
+  }
+
+  /** The heap that the section of {@code tableId} needs without the rest of its chunk. */
+  public record SectionSize(int tableId, long heapBytes) {}
+
+  /** Reads the directory without decompressing. The chunk cannot be decoded afterwards. */
+  public List<SectionSize> readSectionSizes() {
+    int dictionaryLength = readDictionaryLength();
+    if (reader.readSizedBytes().length == 0) {
+      reader.readSlice(dictionaryLength);
+    }
+    return readDirectory(dictionaryLength).stream().map(DirectoryEntry::toSectionSize).toList();
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record DirectoryEntry(int tableId, int rowCount, int[] starts, int[] ends) {
+    SectionSize toSectionSize() {
+      int byteCount = Arrays.stream(ends).sum() - Arrays.stream(starts).sum();
+      return new SectionSize(
+          tableId, HEAP_BYTES_PER_SECTION + estimateHeapBytes(byteCount, rowCount, 1));
+    }
+  }
+
+  private static long estimateHeapBytes(int byteCount, int rowCount, int sectionCount) {
+    long averageRowBytes = byteCount / Math.max(1, rowCount);
+    return byteCount
         + HEAP_BYTES_PER_TIMESTAMP * rowCount
         + (HEAP_BYTES_PER_SECTION + averageRowBytes) * sectionCount
-        + 2L * Math.max(0, decodedByteCount - BatchBuilder.TARGET_CHUNK_BYTES);
+        + 2L * Math.max(0, byteCount - BatchBuilder.TARGET_CHUNK_BYTES);
   }
 
   int getCellCount() {
@@ -114,12 +141,43 @@ public final class Chunk {
 
   /** Decompresses the chunk. Call it once. */
   public List<Section> decodeSections() {
-
-    byte[][] streams = new byte[Section.STREAM_COUNT][];
-    int dictionaryLength = reader.readBoundedInt("dictionaryLength", decodedByteCount);
+    int dictionaryLength = readDictionaryLength();
     TimestampDictionary timestamps =
         TimestampDictionary.decode(readStream(dictionaryLength), siteId);
+    List<DirectoryEntry> directory = readDirectory(dictionaryLength);
+    byte[][] streams = new byte[Section.STREAM_COUNT][];
+    for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
+      streams[stream] =
+          readStream(sectionCount == 0 ? 0 : directory.get(sectionCount - 1).ends[stream]);
+    }
+    if (reader.hasRemaining()) {
+      throw new MalformedDataException(SIZE_MISMATCH);
+    }
     List<Section> sections = new ArrayList<>(sectionCount);
+    for (DirectoryEntry entry : directory) {
+      sections.add(
+          new Section(
+              entry.tableId, entry.rowCount, timestamps, streams, entry.starts, entry.ends));
+    }
+    return sections;
+  }
+
+  /** Decompresses the chunk and releases the sections of other tables. Call it once. */
+  public List<Section> decodeSections(IntPredicate tableIdFilter) {
+    List<Section> sections = decodeSections();
+    List<Section> selected =
+        sections.stream().filter(section -> tableIdFilter.test(section.getTableId())).toList();
+    return selected.size() == sections.size()
+        ? sections
+        : selected.stream().map(Section::createCompactCopy).toList();
+  }
+
+  private int readDictionaryLength() {
+    return reader.readBoundedInt("dictionaryLength", decodedByteCount);
+  }
+
+  private List<DirectoryEntry> readDirectory(int dictionaryLength) {
+    List<DirectoryEntry> directory = new ArrayList<>(sectionCount);
     int remainingRowCount = rowCount;
     int remainingByteCount = decodedByteCount - dictionaryLength;
     int[] ends = new int[Section.STREAM_COUNT];
@@ -134,15 +192,12 @@ public final class Chunk {
         remainingByteCount -= length;
         ends[stream] = starts[stream] + length;
       }
-      sections.add(new Section(tableId, sectionRowCount, timestamps, streams, starts, ends));
+      directory.add(new DirectoryEntry(tableId, sectionRowCount, starts, ends));
     }
-    for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
-      streams[stream] = readStream(ends[stream]);
+    if (remainingRowCount != 0 || remainingByteCount != 0) {
+      throw new MalformedDataException(SIZE_MISMATCH);
     }
-    if (reader.hasRemaining() || remainingRowCount != 0 || remainingByteCount != 0) {
-      throw new MalformedDataException("a chunk's sizes do not match its sections");
-    }
-    return sections;
+    return directory;
   }
 
   private static void writeStream(byte[] content, ByteWriter writer) {

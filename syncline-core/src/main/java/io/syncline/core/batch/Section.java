@@ -79,16 +79,38 @@ public final class Section {
     readRows().forEachRemaining(consumer);
   }
 
+  /** Returns an equal section that does not keep the rest of its chunk on the heap. */
+  Section createCompactCopy() {
+    ByteWriter indexes = new ByteWriter();
+    TimestampDictionary ownTimestamps =
+        timestamps.selectTimestamps(openStream(TIMESTAMPS), indexes);
+    byte[][] ownStreams = new byte[STREAM_COUNT][];
+    Arrays.setAll(
+        ownStreams,
+        index ->
+            index == TIMESTAMPS
+                ? indexes.toByteArray()
+                : Arrays.copyOfRange(chunkStreams[index], starts[index], ends[index]));
+    int[] ownEnds = new int[STREAM_COUNT];
+    Arrays.setAll(ownEnds, index -> ownStreams[index].length);
+    return new Section(
+        tableId, rowCount, ownTimestamps, ownStreams, new int[STREAM_COUNT], ownEnds);
+  }
+
+  private ByteReader openStream(int index) {
+    return new ByteReader(chunkStreams[index], starts[index], ends[index]);
+  }
+
   private final class RowReader implements Iterator<RowState> {
     private final ByteReader[] streams = new ByteReader[STREAM_COUNT];
     private final long[] references = new long[REFERENCE_COUNT];
     private RowKey key = RowKey.MINIMUM;
     private int rowIndex;
     private int timestampIndex;
+    private Timestamp timestamp = timestamps.getTimestamp(0);
 
     RowReader() {
-      Arrays.setAll(
-          streams, index -> new ByteReader(chunkStreams[index], starts[index], ends[index]));
+      Arrays.setAll(streams, Section.this::openStream);
     }
 
     @Override
@@ -124,8 +146,7 @@ public final class Section {
         int cellFlags =
             streams[STRUCTURE].readBoundedInt("cellFlags", 2 * (Column.MAX_ID - columnId) - 1);
         columnId += 1 + (cellFlags >> 1);
-        Timestamp cellTime =
-            (cellFlags & 1) != 0 ? readTimestamp() : timestamps.getTimestamp(timestampIndex);
+        Timestamp cellTime = (cellFlags & 1) != 0 ? readTimestamp() : timestamp;
         int slot = columnId % REFERENCE_COUNT;
         Value value =
             ValueCodec.readValue(
@@ -140,7 +161,8 @@ public final class Section {
 
     private Timestamp readTimestamp() {
       timestampIndex = timestamps.readIndex(timestampIndex, streams[TIMESTAMPS]);
-      return timestamps.getTimestamp(timestampIndex);
+      timestamp = timestamps.getTimestamp(timestampIndex);
+      return timestamp;
     }
   }
 

@@ -26,12 +26,11 @@ final class TimestampDictionary {
   private static final long MAX_MILLIS = Timestamp.toEpochMillis(Long.MAX_VALUE);
 
   private final long[] clocks;
-  private final Timestamp[] timestamps;
+  private final int siteId;
 
   private TimestampDictionary(long[] clocks, int siteId) {
     this.clocks = clocks;
-    this.timestamps = new Timestamp[clocks.length];
-    Arrays.setAll(timestamps, index -> new Timestamp(clocks[index], siteId));
+    this.siteId = siteId;
   }
 
   /** Collects the clocks of at most {@link Chunk#MAX_ROW_COUNT} edits. The site id is left 0. */
@@ -98,7 +97,24 @@ final class TimestampDictionary {
   }
 
   Timestamp getTimestamp(int index) {
-    return timestamps[index];
+    return new Timestamp(clocks[index], siteId);
+  }
+
+  /**
+   * Returns a dictionary with only the timestamps that {@code indexes} refers to, in that order,
+   * and writes the equivalent indexes into {@code newIndexes}.
+   */
+  TimestampDictionary selectTimestamps(ByteReader indexes, ByteWriter newIndexes) {
+    long[] selectedClocks = new long[1 + indexes.getRemaining() / getIndexByteCount()];
+    TimestampDictionary selected = new TimestampDictionary(selectedClocks, siteId);
+    selectedClocks[0] = clocks[0];
+    int index = 0;
+    for (int newIndex = 1; newIndex < selectedClocks.length; newIndex++) {
+      index = readIndex(index, indexes);
+      selectedClocks[newIndex] = clocks[index];
+      newIndexes.writeFixed(1, selected.getIndexByteCount());
+    }
+    return selected;
   }
 
   int readIndex(int previousIndex, ByteReader stream) {

@@ -1,7 +1,6 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
-import io.syncline.core.batch.Chunk;
 import io.syncline.core.batch.Section;
 import io.syncline.core.schema.Catalog;
 import java.util.ArrayDeque;
@@ -25,21 +24,14 @@ import org.jspecify.annotations.Nullable;
  * calling thread writes the previous block. The order of the results is deterministic.
  */
 final class BatchFolder {
-  /** Bounds the decompressed sections of one pass. */
-  private static final long MAX_PASS_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory(), 512L << 20) / 3;
-
   private static final long MIN_PARALLEL_EDIT_COUNT = 4_000;
-  private static final int CHUNK_GROUP_COUNT = 8;
   private static final int LOOKAHEAD_BLOCK_COUNT = 4;
 
   private final Catalog catalog;
   private final Consumer<TableChanges> consumer;
   private final Executor executor;
-  private final List<Chunk> chunks = new ArrayList<>();
   private final TreeMap<Integer, List<Section>> sectionsByTable = new TreeMap<>();
   private @Nullable TableFolder tableFolder;
-  private long passBytes;
 
   private BatchFolder(Catalog catalog, Consumer<TableChanges> consumer, Executor executor) {
     this.catalog = catalog;
@@ -47,30 +39,29 @@ final class BatchFolder {
     this.executor = executor;
   }
 
-  /** Calls {@code consumer} on the calling thread. A table recurs if the input exceeds one pass. */
+  /** Calls {@code consumer} on the calling thread. A table recurs if it exceeds one pass. */
   static void foldBatches(List<Batch> batches, Catalog catalog, Consumer<TableChanges> consumer) {
     boolean isParallel =
         batches.stream().mapToLong(batch -> batch.header().editCount()).sum()
             >= MIN_PARALLEL_EDIT_COUNT;
     BatchFolder folder =
         new BatchFolder(catalog, consumer, isParallel ? ForkJoinPool.commonPool() : Runnable::run);
-    batches.forEach(batch -> batch.forEachChunk(folder::addChunk));
-    folder.runPass();
+    for (FoldPass pass : FoldPass.planPasses(batches)) {
+      pass.decodeSections(folder.executor, folder::addSection);
+      folder.runPass();
+    }
   }
 
-  private void addChunk(Chunk chunk) {
-    if (passBytes + chunk.estimateSectionBytes() > MAX_PASS_BYTES) {
-      runPass();
-    }
-    chunks.add(chunk);
-    passBytes += chunk.estimateSectionBytes();
+  private void addSection(Section section) {
+    sectionsByTable
+        .computeIfAbsent(section.getTableId(), tableId -> new ArrayList<>())
+        .add(section);
   }
 
   /**
    * Each block's task starts when the previous one ends, so they never share the folder's state.
    */
   private void runPass() {
-    decompressChunks();
     Deque<CompletableFuture<Optional<TableChanges>>> blocks = new ArrayDeque<>();
     blocks.add(CompletableFuture.supplyAsync(this::foldNextBlock, executor));
     while (true) {
@@ -98,29 +89,7 @@ final class BatchFolder {
     return Optional.of(tableFolder.foldNextBlock());
   }
 
-  private void decompressChunks() {
-    List<CompletableFuture<List<Section>>> groups = new ArrayList<>();
-    int groupSize = chunks.size() / CHUNK_GROUP_COUNT + 1;
-    for (int start = 0; start < chunks.size(); start += groupSize) {
-      List<Chunk> group =
-          List.copyOf(chunks.subList(start, Math.min(chunks.size(), start + groupSize)));
-      groups.add(
-          CompletableFuture.supplyAsync(
-              () -> group.stream().flatMap(chunk -> chunk.decodeSections().stream()).toList(),
-              executor));
-    }
-    chunks.clear();
-    passBytes = 0;
-    for (CompletableFuture<List<Section>> group : groups) {
-      for (Section section : awaitResult(group)) {
-        sectionsByTable
-            .computeIfAbsent(section.getTableId(), tableId -> new ArrayList<>())
-            .add(section);
-      }
-    }
-  }
-
-  private static <T> T awaitResult(CompletableFuture<T> future) {
+  static <T> T awaitResult(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {

@@ -2,18 +2,31 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the WAL into the database after merges, so that no application's commit has to. */
-public final class Checkpointer {
+/**
+ * Copies the WAL into the database after merges, so that no application's commit has to. A series
+ * of merges shares one checkpoint, which writes a page that several of them changed once.
+ */
+public final class Checkpointer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
   private static final long MIN_FRAME_COUNT = 1_000;
   private static final long MIN_BACKGROUND_FRAME_COUNT = 4_000;
-  private static final long MAX_FRAME_COUNT = 65_536;
+  private static final long MIN_DEFERRING_EDIT_COUNT = 1_000;
+
+  /** Between these bounds, the WAL may grow to the size of the database. */
+  private static final long MIN_LIMIT_FRAME_COUNT = 65_536;
+
+  /** Every page read searches one hash table per 4,096 frames. */
+  private static final long MAX_LIMIT_FRAME_COUNT = 360_000;
+
+  private static final int EDITS_PER_FRAME = 2;
   private static final int MAX_ATTEMPT_COUNT = 500;
   private static final long RETRY_NANOS = 10_000_000;
   private static final int READER_TIMEOUT_MILLIS = 500;
@@ -22,7 +35,7 @@ public final class Checkpointer {
   private final Database database;
   private final Clock clock;
   private long lastTransactionNanos;
-  private CompletableFuture<Void> backgroundCheckpoint = CompletableFuture.completedFuture(null);
+  private @Nullable DeferredCheckpoint deferredCheckpoint;
 
   /** Takes over the automatic checkpoints of {@code database}. */
   public Checkpointer(Database database, Clock clock) {
@@ -34,17 +47,57 @@ public final class Checkpointer {
 
   private record WalState(long frameCount, long pendingFrameCount) {}
 
+  /** Makes room for {@code merge} in the WAL, and defers checkpoints until shortly after it. */
+  <T> T callMerge(long editCount, boolean isContended, Supplier<T> merge) {
+    if (editCount < MIN_DEFERRING_EDIT_COUNT) {
+      return merge.get();
+    }
+    limitWalSize(editCount / EDITS_PER_FRAME);
+    DeferredCheckpoint checkpoint = deferredCheckpoint;
+    if (checkpoint == null || !checkpoint.tryPostpone()) {
+      awaitCheckpoint();
+      if (isContended && readWalState().pendingFrameCount() == 0) {
+        appendFrame();
+      }
+      checkpoint = DeferredCheckpoint.startPostponed(database.getFile(), clock);
+      deferredCheckpoint = checkpoint;
+    }
+    try {
+      return merge.get();
+    } finally {
+      checkpoint.startDelay();
+    }
+  }
+
   /**
-   * Call before a transaction. SQLite restarts the WAL only if all of it was checkpointed and no
-   * reader uses it, which never happens by itself while an application is active.
+   * A snapshot of an empty WAL blocks an application's checkpoint only after that has sorted all
+   * frames, at every commit. A snapshot with one frame blocks it before.
    */
+  private void appendFrame() {
+    database.runWithoutFsync(
+        () ->
+            database.runInTransaction(
+                () -> new Metadata(database).addToCounter("wal_restart_count", 1)));
+  }
+
+  /** Call before a transaction. */
   void limitWalSize() {
-    if (readWalState().frameCount() <= MAX_FRAME_COUNT) {
+    limitWalSize(0);
+  }
+
+  /**
+   * SQLite restarts the WAL only if all of it was checkpointed and no reader uses it, which never
+   * happens by itself while an application is active.
+   */
+  private void limitWalSize(long expectedFrameCount) {
+    long frameCount = readWalState().frameCount();
+    if (frameCount <= MIN_LIMIT_FRAME_COUNT
+        || frameCount + expectedFrameCount
+            <= Math.min(MAX_LIMIT_FRAME_COUNT, database.queryLong("PRAGMA page_count"))) {
       return;
     }
     awaitCheckpoint();
-    // The passive one does the copying without the write lock. It fails while an application's
-    // runs.
+    // A passive checkpoint copies without the write lock. It fails while another one runs.
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !database.checkpointWal(); attempt++) {
       LockSupport.parkNanos(RETRY_NANOS);
     }
@@ -64,43 +117,41 @@ public final class Checkpointer {
   /** Call after a transaction. A large checkpoint runs on its own thread. */
   public void scheduleCheckpoint() {
     lastTransactionNanos = clock.getMonotonicNanos();
-    long pendingFrameCount = readWalState().pendingFrameCount();
-    if (pendingFrameCount < MIN_FRAME_COUNT || !backgroundCheckpoint.isDone()) {
-      return;
-    }
-    if (pendingFrameCount < MIN_BACKGROUND_FRAME_COUNT) {
+    long pendingFrameCount = isCheckpointPending() ? 0 : readWalState().pendingFrameCount();
+    if (pendingFrameCount >= MIN_BACKGROUND_FRAME_COUNT) {
+      deferredCheckpoint = DeferredCheckpoint.startNow(database.getFile(), clock);
+    } else if (pendingFrameCount >= MIN_FRAME_COUNT) {
       runCheckpoint(database::checkpointWal);
-      return;
     }
-    backgroundCheckpoint =
-        CompletableFuture.runAsync(
-            () -> runCheckpoint(this::checkpointOnOwnConnection),
-            task -> new Thread(task, "syncline-checkpoint").start());
   }
 
   /** Call while idle. Merges reuse the WAL's space, so only this releases it. Never blocks. */
   public void trimWal() {
-
     if (database.getWalFile().toFile().length() <= Database.MAX_IDLE_WAL_BYTES
-        || !backgroundCheckpoint.isDone()
+        || isCheckpointPending()
         || clock.getMonotonicNanos() - lastTransactionNanos < IDLE_NANOS) {
       return;
     }
     checkpointExclusively("TRUNCATE", 0);
   }
 
-  public void awaitCheckpoint() {
-    backgroundCheckpoint.join();
+  @Override
+  public void close() {
+    awaitCheckpoint();
   }
 
-  private void checkpointOnOwnConnection() {
-    try (Database ownDatabase = Database.open(database.getFile(), clock)) {
-      ownDatabase.checkpointWal();
+  private boolean isCheckpointPending() {
+    return deferredCheckpoint != null && !deferredCheckpoint.isDone();
+  }
+
+  private void awaitCheckpoint() {
+    if (deferredCheckpoint != null) {
+      deferredCheckpoint.finish();
     }
   }
 
   /** A failed checkpoint loses nothing: the WAL keeps the pages. */
-  private static void runCheckpoint(Runnable checkpoint) {
+  static void runCheckpoint(Runnable checkpoint) {
     try {
       checkpoint.run();
     } catch (StorageException e) {

@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.WriterSignal;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -8,16 +9,24 @@ import java.util.concurrent.TimeUnit;
 /**
  * Sizes merge transactions. Large ones write each page once and are fastest, but hold the write
  * lock; so they are large while no application writes, and short with pauses while one does.
+ *
+ * <p>The cost per edit halves from one million to five million edits per transaction, so
+ * transactions also grow with the time already spent on a backlog. See journal/merge-pacing.md.
  */
 final class MergePacer {
-  private static final long MAX_EDIT_COUNT = 1_250_000;
+  private static final long MAX_EDIT_COUNT = 5_000_000;
   private static final long MIN_EDIT_COUNT = 2_000;
   private static final long ACTIVITY_WINDOW_MILLIS = 2_000;
 
   /** Stays below the 3 s busy timeout that some clients default to. */
   private static final long IDLE_TRANSACTION_MILLIS = 2_500;
 
-  private static final long SERVER_TRANSACTION_MILLIS = 10_000;
+  /** Far below {@link Database#BUSY_TIMEOUT_MILLIS}, because the rate is only an estimate. */
+  private static final long MAX_TRANSACTION_MILLIS = 40_000;
+
+  /** Each second of a transaction beyond the idle one needs this many without a local write. */
+  private static final long QUIET_TIME_FACTOR = 15;
+
   private static final long LIVE_REPLAY_TRANSACTION_MILLIS = 500;
   private static final long CONTENDED_TRANSACTION_MILLIS = 110;
 
@@ -30,13 +39,17 @@ final class MergePacer {
   private long lastEditMillis;
   private long lastLiveMergeMillis;
   private long lastLockMillis;
+
+  /** Grows by each transaction that used at least half of its budget, and halves with any other. */
+  private long backlogMillis;
+
   private double editsPerMillis = 210;
   private double contendedEditsPerMillis = 100;
 
   MergePacer(Path databaseFile, Clock clock, boolean isServer) {
     this.clock = clock;
     this.signal = new WriterSignal(databaseFile, clock);
-    this.idleTransactionMillis = isServer ? SERVER_TRANSACTION_MILLIS : IDLE_TRANSACTION_MILLIS;
+    this.idleTransactionMillis = isServer ? MAX_TRANSACTION_MILLIS : IDLE_TRANSACTION_MILLIS;
   }
 
   void recordLocalEdit(long editMillis) {
@@ -55,9 +68,11 @@ final class MergePacer {
   /** Updates the merge rate from a transaction that was large enough to show it. */
   void recordTransaction(long editCount, long elapsedNanos, MergeBudget budget) {
     lastLockMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
-    if (editCount * 2 >= budget.maxEditCount() && elapsedNanos > 0) {
+    boolean isFull = editCount * 2 >= budget.maxEditCount();
+    backlogMillis = isFull ? backlogMillis + lastLockMillis : backlogMillis / 2;
+    if (isFull && elapsedNanos > 0) {
       double rate = editCount * 1e6 / elapsedNanos;
-      if (budget.pauseMillis() > 0) {
+      if (budget.isContended()) {
         contendedEditsPerMillis = (contendedEditsPerMillis + rate) / 2;
       } else {
         editsPerMillis = (editsPerMillis + rate) / 2;
@@ -71,7 +86,17 @@ final class MergePacer {
     }
     boolean isLive = isReplay && isRecent(lastLiveMergeMillis);
     return createBudget(
-        editsPerMillis * (isLive ? LIVE_REPLAY_TRANSACTION_MILLIS : idleTransactionMillis), 0);
+        editsPerMillis * (isLive ? LIVE_REPLAY_TRANSACTION_MILLIS : getUncontendedMillis()), 0);
+  }
+
+  /** A plain client gives no sign while it waits, so a recent write keeps transactions short. */
+  private long getUncontendedMillis() {
+    long lastWriteMillis = Math.max(lastEditMillis, signal.getLastSignalMillis());
+    long quietMillis = Math.abs(clock.getEpochMillis() - lastWriteMillis);
+    long limitMillis = Math.min(MAX_TRANSACTION_MILLIS, quietMillis / QUIET_TIME_FACTOR);
+    return Math.max(
+        IDLE_TRANSACTION_MILLIS,
+        Math.min(limitMillis, Math.max(idleTransactionMillis, backlogMillis)));
   }
 
   MergeBudget getContendedBudget() {

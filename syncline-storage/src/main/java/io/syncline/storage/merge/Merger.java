@@ -17,10 +17,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
@@ -30,7 +29,14 @@ public final class Merger implements AutoCloseable {
       Comparator.<Batch>comparingInt(batch -> batch.header().siteId())
           .thenComparingLong(batch -> batch.header().sequence());
 
+  private enum Mode {
+    MERGE,
+    YIELDING_MERGE,
+    REPLAY
+  }
+
   private final MergeStores stores;
+  private final Checkpointer checkpointer;
   private final MergePacer pacer;
 
   /** The sites whose newest batch waits behind their own backlog; replay takes them first. */
@@ -40,6 +46,7 @@ public final class Merger implements AutoCloseable {
 
   public Merger(Path file, int siteId, Clock clock, Checkpointer checkpointer, boolean isServer) {
     stores = new MergeStores(new MergeConnection(file, clock, checkpointer), siteId, clock);
+    this.checkpointer = checkpointer;
     pacer = new MergePacer(file, clock, isServer);
   }
 
@@ -69,10 +76,15 @@ public final class Merger implements AutoCloseable {
   }
 
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    MergeResult result = new MergeResult();
-    mergeOrSplit(batches.stream().sorted(CHAIN_ORDER).toList(), streamOffsets, false, result);
-    pacer.recordMerge(result.getAppliedEditCount() + result.getHeldEditCount());
-    return result;
+    return mergeBatches(batches, streamOffsets, Mode.MERGE);
+  }
+
+  public Optional<MergeResult> tryMergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
+    try {
+      return Optional.of(mergeBatches(batches, streamOffsets, Mode.YIELDING_MERGE));
+    } catch (YieldException e) {
+      return Optional.empty();
+    }
   }
 
   public MergeResult replayBatches() {
@@ -81,10 +93,14 @@ public final class Merger implements AutoCloseable {
         stores.held.isEmpty()
             ? List.of()
             : stores.database.callInSnapshot(this::selectReplayBatches);
-    if (!batches.isEmpty()) {
-      mergeOrSplit(batches, Map.of(), true, result);
+    try {
+      if (!batches.isEmpty()) {
+        mergeOrSplit(batches, Map.of(), Mode.REPLAY, result);
+      }
+      return result;
+    } catch (YieldException e) {
+      return replayBatches(); // The writer's signal now limits the selection.
     }
-    return result;
   }
 
   public MergeResult mergeSnapshot(Path snapshotFile) {
@@ -93,6 +109,13 @@ public final class Merger implements AutoCloseable {
 
   public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable sealEdits) {
     return new ReplicaRebuilder(stores).rebuildReplica(snapshotFile, sealEdits);
+  }
+
+  private MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets, Mode mode) {
+    MergeResult result = new MergeResult();
+    mergeOrSplit(batches.stream().sorted(CHAIN_ORDER).toList(), streamOffsets, mode, result);
+    pacer.recordMerge(result.getAppliedEditCount() + result.getHeldEditCount());
+    return result;
   }
 
   private MergeBudget getBudget(boolean isReplay) {
@@ -139,13 +162,15 @@ public final class Merger implements AutoCloseable {
    * Merges {@code batches} in one transaction if it can. After a failure it bisects down to the
    * failing batch; a savepoint per batch would copy every page that the merge touches. The offsets
    * are stored with the last part.
+   *
+   * @throws YieldException only while nothing is committed
    */
   private void mergeOrSplit(
-      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
+      List<Batch> batches, Map<Long, Long> streamOffsets, Mode mode, MergeResult result) {
     try {
-      result.addResult(mergeInOneTransaction(batches, streamOffsets, isReplay));
-    } catch (YieldException e) {
-      mergeInShortTransactions(batches, streamOffsets, isReplay, result);
+      boolean canYield = mode != Mode.MERGE && batches.size() > 1 && !result.hasProgress();
+      result.addResult(
+          mergeInOneTransaction(batches, streamOffsets, mode == Mode.REPLAY, canYield));
     } catch (SynclineException e) {
       if (!isCausedByBatch(e) || batches.isEmpty()) {
         throw e;
@@ -156,53 +181,35 @@ public final class Merger implements AutoCloseable {
                 transaction ->
                     transaction.holdFailedBatch(batches.get(0), String.valueOf(e.getMessage()))));
       } else {
-        mergeOrSplit(batches.subList(0, batches.size() / 2), Map.of(), isReplay, result);
+        mergeOrSplit(batches.subList(0, batches.size() / 2), Map.of(), mode, result);
         mergeOrSplit(
-            batches.subList(batches.size() / 2, batches.size()), streamOffsets, isReplay, result);
+            batches.subList(batches.size() / 2, batches.size()), streamOffsets, mode, result);
       }
-    }
-  }
-
-  private void mergeInShortTransactions(
-      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
-    for (int start = 0, end = 0; start < batches.size(); start = end) {
-      MergeBudget budget = getBudget(isReplay);
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(budget.pauseMillis()));
-      long editCount = batches.get(end++).header().editCount();
-      while (end < batches.size()
-          && (editCount += batches.get(end).header().editCount()) <= budget.maxEditCount()) {
-        end++;
-      }
-      mergeOrSplit(
-          batches.subList(start, end),
-          end == batches.size() ? streamOffsets : Map.of(),
-          isReplay,
-          result);
     }
   }
 
   private MergeResult mergeInOneTransaction(
-      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
+      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, boolean canYield) {
     MergeBudget budget = getBudget(isReplay);
     long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
-    boolean canYield =
-        batches.size() > 1 && editCount > 2 * pacer.getContendedBudget().maxEditCount();
+    boolean isYielding = canYield && editCount > 2 * pacer.getContendedBudget().maxEditCount();
     if (editCount > 0 && !stores.outbox.isEmpty()) {
       stores.unsealedRows.updateIndex(stores.schema.getCatalog()); // Before the write lock.
     }
     long[] startNanos = new long[1];
+    Consumer<MergeTransaction> work =
+        transaction -> {
+          startNanos[0] = stores.clock.getMonotonicNanos();
+          trackSchemaVersion();
+          transaction.applyBatches(
+              isReplay
+                  ? selectStillHeld(batches)
+                  : transaction.selectApplicableBatches(batches, liveSiteIds::add),
+              () -> isYielding && pacer.isWriterWaiting());
+        };
     MergeResult result =
-        runTransaction(
-            streamOffsets,
-            transaction -> {
-              startNanos[0] = stores.clock.getMonotonicNanos();
-              trackSchemaVersion();
-              transaction.applyBatches(
-                  isReplay
-                      ? selectStillHeld(batches)
-                      : transaction.selectApplicableBatches(batches, liveSiteIds::add),
-                  () -> canYield && pacer.isWriterWaiting());
-            });
+        checkpointer.callMerge(
+            editCount, budget.isContended(), () -> runTransaction(streamOffsets, work));
     pacer.recordTransaction(
         result.getAppliedEditCount(), stores.clock.getMonotonicNanos() - startNanos[0], budget);
     return result;

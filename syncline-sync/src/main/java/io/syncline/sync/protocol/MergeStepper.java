@@ -1,6 +1,5 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.BatchCursor;
@@ -13,7 +12,6 @@ import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.site.Site;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,11 +24,6 @@ import org.jspecify.annotations.Nullable;
  * Confined to the replica's worker.
  */
 final class MergeStepper implements AutoCloseable {
-  /** Bounds the encoded batches that one merge keeps in memory. */
-  private static final long MAX_STEP_BYTES = 48 << 20;
-
-  private static final int MAX_STEP_BATCH_COUNT = 150_000;
-
   private final Site site;
   private final Supplier<StreamLog> logOpener;
 
@@ -86,12 +79,17 @@ final class MergeStepper implements AutoCloseable {
   }
 
   private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
-    Selection selection = selectBatches(unapplied, replica.getMergeBudget().maxEditCount());
-    if (selection.batches.isEmpty()) { // What remains is blocked, or is part of a batch.
+    BatchSelection selection = selectBatches(unapplied, replica.getMergeBudget().maxEditCount());
+    if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
       return createStep(replica, new MergeResult(), 0, isReplayDone ? List.of() : null);
     }
-    MergeResult merged = replica.merge(selection.batches, selection.endOffsets);
-    return createStep(replica, merged, selection.byteCount, isReplayDone ? unapplied : null);
+    return replica
+        .tryMerge(selection.getBatches(), selection.getEndOffsets())
+        .map(
+            merged ->
+                createStep(
+                    replica, merged, selection.getByteCount(), isReplayDone ? unapplied : null))
+        .orElseGet(() -> createStep(replica, new MergeResult(), 0, null));
   }
 
   @Override
@@ -118,14 +116,14 @@ final class MergeStepper implements AutoCloseable {
     return unapplied;
   }
 
-  private Selection selectBatches(List<Interval> unapplied, long maxEditCount) {
-    Selection selection = new Selection();
+  private BatchSelection selectBatches(List<Interval> unapplied, long maxEditCount) {
+    BatchSelection selection = new BatchSelection(getLog().getReader(), unapplied, maxEditCount);
     BatchCursor cursor = getLog().getReader().openBatchCursor(unapplied);
     for (LoggedBatch logged = cursor.readNextBatch();
         logged != null;
         logged = cursor.readNextBatch()) {
       try {
-        if (!selection.addBatch(logged, maxEditCount)) {
+        if (!selection.addBatch(logged)) {
           break;
         }
       } catch (MalformedDataException e) {
@@ -175,31 +173,5 @@ final class MergeStepper implements AutoCloseable {
       log = logOpener.get();
     }
     return log;
-  }
-
-  private static final class Selection {
-    final List<Batch> batches = new ArrayList<>();
-    final Map<Long, Long> endOffsets = new TreeMap<>();
-    long editCount;
-    long byteCount;
-
-    /** Returns false, without adding it, if the batch is not the first and exceeds a limit. */
-    boolean addBatch(LoggedBatch logged, long maxEditCount) {
-      boolean isFull =
-          byteCount + logged.encoded().getSize() > MAX_STEP_BYTES
-              || batches.size() == MAX_STEP_BATCH_COUNT;
-      if (isFull && !batches.isEmpty()) {
-        return false;
-      }
-      Batch batch = Batch.decode(logged.encoded());
-      if (editCount + batch.header().editCount() > maxEditCount && !batches.isEmpty()) {
-        return false;
-      }
-      batches.add(batch);
-      endOffsets.put(logged.streamId(), logged.endOffset());
-      editCount += batch.header().editCount();
-      byteCount += logged.encoded().getSize();
-      return true;
-    }
   }
 }

@@ -1,0 +1,63 @@
+package io.syncline.storage.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.storage.ReplicaFixture;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MergePacerTest {
+  private static final long NANOS_PER_EDIT = 5_000;
+
+  @TempDir Path directory;
+  private ReplicaFixture clock;
+  private MergePacer pacer;
+
+  @BeforeEach
+  void createPacer() {
+    clock = new ReplicaFixture(directory);
+    pacer = new MergePacer(directory.resolve("data.db"), clock, false);
+  }
+
+  @Test
+  void budgetGrowsDuringBacklogAndShrinksAfterIt() {
+    assertThat(getMaxEditCount()).isBetween(500_000L, 600_000L);
+
+    recordFullTransactions();
+    assertThat(getMaxEditCount()).isEqualTo(5_000_000);
+
+    for (int index = 0; index < 10; index++) {
+      pacer.recordTransaction(1, NANOS_PER_EDIT, pacer.getBudget(false));
+    }
+    assertThat(getMaxEditCount()).isLessThan(600_000);
+  }
+
+  @Test
+  void recentLocalEditLimitsBudget() {
+    recordFullTransactions();
+    pacer.recordLocalEdit(clock.getEpochMillis());
+    assertThat(pacer.getBudget(false).isContended()).isTrue();
+    assertThat(getMaxEditCount()).isLessThan(20_000);
+
+    clock.advanceClock(30_000);
+    assertThat(pacer.getBudget(false).isContended()).isFalse();
+    assertThat(getMaxEditCount()).isLessThan(600_000);
+
+    clock.advanceClock(600_000);
+    assertThat(getMaxEditCount()).isEqualTo(5_000_000);
+  }
+
+  private void recordFullTransactions() {
+    for (int index = 0; index < 6; index++) {
+      MergeBudget budget = pacer.getBudget(false);
+      pacer.recordTransaction(
+          budget.maxEditCount(), budget.maxEditCount() * NANOS_PER_EDIT, budget);
+    }
+  }
+
+  private long getMaxEditCount() {
+    return pacer.getBudget(false).maxEditCount();
+  }
+}

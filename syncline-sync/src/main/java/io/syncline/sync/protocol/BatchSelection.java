@@ -1,0 +1,118 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.LogReader;
+import io.syncline.storage.log.LoggedBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logged batches of one merge transaction. The first ones stay on the heap, and later large
+ * ones are read from the log again when the merge needs them. Confined to the log's thread.
+ */
+final class BatchSelection {
+  private static final int MAX_BATCH_COUNT = 150_000;
+  private static final long MAX_RETAINED_BYTES = 48 << 20;
+  private static final long RELOAD_THRESHOLD_BYTES = 16 << 20;
+
+  /** A smaller batch shares its log record with others, so reading it alone costs too much. */
+  private static final long MIN_RELOADED_BATCH_BYTES = 32 << 10;
+
+  /** Large values make a transaction slower than its edit count predicts. */
+  private static final long MAX_BYTES_PER_EDIT = 24;
+
+  private final LogReader reader;
+  private final long maxEditCount;
+  private final long maxByteCount;
+  private final List<Batch> batches = new ArrayList<>();
+  private final Map<Long, Long> startOffsets = new HashMap<>();
+  private final Map<Long, Long> endOffsets = new TreeMap<>();
+  private long editCount;
+  private long byteCount;
+  private long retainedByteCount;
+  private @Nullable LoggedBatch reloadedBatch;
+
+  BatchSelection(LogReader reader, List<Interval> intervals, long maxEditCount) {
+    this.reader = reader;
+    this.maxEditCount = maxEditCount;
+    maxByteCount = Math.max(MAX_RETAINED_BYTES, maxEditCount * MAX_BYTES_PER_EDIT);
+    intervals.forEach(interval -> startOffsets.put(interval.streamId(), interval.startOffset()));
+  }
+
+  List<Batch> getBatches() {
+    return batches;
+  }
+
+  /** Returns, per stream, the offset after the last selected batch. */
+  Map<Long, Long> getEndOffsets() {
+    return endOffsets;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /**
+   * Takes the next batch of a cursor over the constructor's intervals. Returns false, without
+   * adding it, if the batch is not the first and exceeds a limit.
+   */
+  boolean addBatch(LoggedBatch logged) {
+    long size = logged.encoded().getSize();
+    boolean isFull =
+        byteCount + size > maxByteCount
+            || retainedByteCount >= MAX_RETAINED_BYTES
+            || batches.size() == MAX_BATCH_COUNT;
+    if (isFull && !batches.isEmpty()) {
+      return false;
+    }
+    Batch batch = Batch.decode(logged.encoded());
+    if (editCount + batch.header().editCount() > maxEditCount && !batches.isEmpty()) {
+      return false;
+    }
+    if (retainedByteCount >= RELOAD_THRESHOLD_BYTES && size >= MIN_RELOADED_BATCH_BYTES) {
+      batch = releaseBody(batch, logged);
+    } else {
+      retainedByteCount += size;
+    }
+    batches.add(batch);
+    startOffsets.put(logged.streamId(), logged.endOffset());
+    endOffsets.put(logged.streamId(), logged.endOffset());
+    editCount += batch.header().editCount();
+    byteCount += size;
+    return true;
+  }
+
+  private Batch releaseBody(Batch batch, LoggedBatch logged) {
+    Interval interval =
+        new Interval(
+            logged.streamId(),
+            startOffsets.getOrDefault(logged.streamId(), 0L),
+            logged.endOffset());
+    long size = logged.encoded().getSize();
+    ByteSource encoded =
+        ByteSource.of(size, (offset, length) -> reloadBatch(interval).read(offset, length));
+    return new Batch(batch.header(), batch.hash(), encoded.skip(size - batch.body().getSize()));
+  }
+
+  /** Returns the only whole batch in {@code interval}. */
+  private ByteSource reloadBatch(Interval interval) {
+    LoggedBatch batch = reloadedBatch;
+    if (batch == null
+        || batch.streamId() != interval.streamId()
+        || batch.endOffset() != interval.endOffset()) {
+      batch = reader.openBatchCursor(List.of(interval)).readNextBatch();
+      if (batch == null || batch.endOffset() != interval.endOffset()) {
+        throw new SynclineException("log.db lost " + interval + " during a merge; retry");
+      }
+      reloadedBatch = batch;
+    }
+    return batch.encoded();
+  }
+}

@@ -1,0 +1,91 @@
+package io.syncline.sync.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.Clock;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.Hash;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.Entry;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.log.Range;
+import io.syncline.storage.log.StreamLog;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BatchSelectionTest {
+  private static final long STREAM_ID = 7L << 45;
+  private static final int BATCH_COUNT = 60;
+  private static final int BODY_BYTES = 1 << 20;
+  private static final long EDITS_PER_BATCH = 100_000;
+
+  private StreamLog log;
+
+  /** Stores each batch as two fragments. */
+  @BeforeEach
+  void appendBatches(@TempDir Path directory) {
+    log = StreamLog.open(directory.resolve("log.db"), Clock.SYSTEM);
+    Hash previousHash = Hash.ZERO;
+    for (int index = 0; index < BATCH_COUNT; index++) {
+      byte[] encoded = encodeBatch(index);
+      List<Entry> entries =
+          List.of(
+              new Entry(Arrays.copyOf(encoded, 1_000), true, false),
+              new Entry(Arrays.copyOfRange(encoded, 1_000, encoded.length), false, true));
+      Range range = Range.create(STREAM_ID, 2L * index, previousHash, entries, ByteString.EMPTY);
+      log.appendRange(range);
+      previousHash = range.endHash();
+    }
+  }
+
+  @AfterEach
+  void closeLog() {
+    log.close();
+  }
+
+  @Test
+  void reloadsBatchesBeyondRetainedBytes() {
+    List<Batch> batches = selectBatches(BATCH_COUNT * EDITS_PER_BATCH).getBatches();
+
+    assertThat(batches).hasSize(BATCH_COUNT);
+    for (int index = BATCH_COUNT - 1; index >= 0; index--) {
+      assertThat(batches.get(index).getEncoded().readAll()).isEqualTo(encodeBatch(index));
+    }
+  }
+
+  @Test
+  void stopsAtEditCountButTakesOneBatch() {
+    assertThat(selectBatches(250_000).getEndOffsets()).isEqualTo(Map.of(STREAM_ID, 4L));
+    assertThat(selectBatches(1).getEndOffsets()).isEqualTo(Map.of(STREAM_ID, 2L));
+  }
+
+  private BatchSelection selectBatches(long maxEditCount) {
+    List<Interval> intervals = List.of(new Interval(STREAM_ID, 0, 2 * BATCH_COUNT));
+    BatchSelection selection = new BatchSelection(log.getReader(), intervals, maxEditCount);
+    BatchCursor cursor = log.getReader().openBatchCursor(intervals);
+    LoggedBatch batch;
+    do {
+      batch = cursor.readNextBatch();
+    } while (batch != null && selection.addBatch(batch));
+    return selection;
+  }
+
+  private static byte[] encodeBatch(int index) {
+    byte[] body = new byte[BODY_BYTES];
+    new SplittableRandom(index).nextBytes(body);
+    BatchHeader header =
+        new BatchHeader(index + 1, 1, Hash.ZERO, 0, 1, 0, 1, EDITS_PER_BATCH, 1, BODY_BYTES, 1);
+    return ByteSource.concatenate(header.encode(), ByteSource.of(body)).readAll();
+  }
+}
