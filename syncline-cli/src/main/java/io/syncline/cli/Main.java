@@ -5,7 +5,6 @@ import io.syncline.cli.command.ErrorReporter;
 import io.syncline.cli.command.ExitCode;
 import io.syncline.cli.command.RootCommand;
 import io.syncline.cli.input.EnrolmentRow;
-import io.syncline.cli.output.Logging;
 import io.syncline.cli.process.Preloading;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.core.SynclineException;
@@ -13,6 +12,7 @@ import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
 import java.io.IOException;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -23,15 +23,21 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    Logging.configureConsole();
-    Preloading.startPreloading(getCommandName(arguments));
-    System.exit(runCommand(ProcessContext.createForSystem(), arguments));
+    CompletableFuture<Void> logging = Preloading.startPreloading(getCommandName(arguments));
+    ProcessContext context = ProcessContext.createForSystem();
+    CommandLine commandLine = new CommandLine(new RootCommand(context));
+    logging.join();
+    System.exit(runCommand(context, commandLine, arguments));
   }
 
   /** Runs one command and returns its exit code. */
   public static int runCommand(ProcessContext context, String... arguments) {
+    return runCommand(context, new CommandLine(new RootCommand(context)), arguments);
+  }
+
+  private static int runCommand(
+      ProcessContext context, CommandLine commandLine, String[] arguments) {
     ErrorReporter errorReporter = new ErrorReporter(context.standardError());
-    CommandLine commandLine = new CommandLine(new RootCommand(context));
     addSubcommands(commandLine, getCommandName(arguments));
     try {
       int exitCode =

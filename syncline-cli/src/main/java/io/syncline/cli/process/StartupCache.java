@@ -1,5 +1,6 @@
 package io.syncline.cli.process;
 
+import com.github.luben.zstd.util.ZstdVersion;
 import io.netty.util.internal.PlatformDependent;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
@@ -21,7 +22,7 @@ public final class StartupCache {
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path directory = SynclineLauncher.findHomeDirectory().orElseThrow().resolve("cache");
-    List<String> options = new ArrayList<>(extractNativeLibraries(directory));
+    List<String> options = extractNativeLibraries(directory);
     Path archive = directory.resolve("classes.jsa");
     // A static archive, because a dynamic one omits picocli's Java 5 class files.
     Path classList = directory.resolve("classes.txt");
@@ -54,19 +55,39 @@ public final class StartupCache {
     String platform = PlatformDependent.normalizedOs() + "_" + PlatformDependent.normalizedArch();
     extractResource(
         "/META-INF/native", System.mapLibraryName("netty_tcnative_" + platform), directory);
-    return List.of(
-        "-Dorg.sqlite.lib.path=" + directory,
-        "-Dorg.sqlite.lib.name=" + sqliteName,
-        "-Djava.library.path=" + directory);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Dorg.sqlite.lib.path=" + directory,
+                "-Dorg.sqlite.lib.name=" + sqliteName,
+                "-Djava.library.path=" + directory));
+    // The library has the prefix "lib" on Windows too.
+    String zstdName =
+        "libzstd-jni-" + ZstdVersion.VERSION + System.mapLibraryName("").replaceFirst("^lib", "");
+    if (extractResource(getZstdResourcePath(), zstdName, directory)) {
+      options.add("-DZstdNativePath=" + directory.resolve(zstdName));
+    }
+    return options;
   }
 
-  /** A library that is missing for this platform is left to its own loader. */
-  private static void extractResource(String resourcePath, String name, Path directory)
+  private static String getZstdResourcePath() {
+    String system =
+        switch (PlatformDependent.normalizedOs()) {
+          case "osx" -> "darwin";
+          case "windows" -> "win";
+          default -> PlatformDependent.normalizedOs();
+        };
+    return "/" + system + "/" + System.getProperty("os.arch");
+  }
+
+  /** Returns false if this platform has no such library, which is then left to its own loader. */
+  private static boolean extractResource(String resourcePath, String name, Path directory)
       throws IOException {
     try (InputStream library = StartupCache.class.getResourceAsStream(resourcePath + "/" + name)) {
       if (library != null) {
         Files.copy(library, directory.resolve(name));
       }
+      return library != null;
     }
   }
 

@@ -3,7 +3,6 @@ package io.syncline.cli.process;
 import io.syncline.cli.InProcessCommand;
 import io.syncline.cli.Main;
 import io.syncline.cli.cluster.LocalCluster;
-import io.syncline.cli.output.Logging;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +15,7 @@ final class StartupTraining {
       "CREATE TABLE job(id INTEGER PRIMARY KEY, title TEXT UNIQUE, hours REAL, pager BLOB)";
   private static final String EDITS =
       """
-      WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 2000)
+      WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 6000)
       INSERT INTO job(title, hours, pager) SELECT hex(randomblob(16)), n, x'00' FROM series;
       UPDATE job SET hours = 0 WHERE hours < 9; DELETE FROM job WHERE hours = 9; SELECT 1""";
   private static final String SCHEMA_CHANGE =
@@ -31,8 +30,7 @@ final class StartupTraining {
   }
 
   public static void main(String[] arguments) throws IOException {
-    Preloading.startPreloading("sync");
-    Logging.configureConsole();
+    Preloading.startPreloading("sync").join();
     Main.runCommand(ProcessContext.createForSystem(), "--version");
     StartupTraining training = new StartupTraining(Files.createTempDirectory("syncline-training-"));
     try {
