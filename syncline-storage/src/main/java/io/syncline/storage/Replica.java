@@ -178,6 +178,11 @@ public final class Replica implements AutoCloseable {
     sealPreparer.startEncoding();
   }
 
+  /** Returns whether a seal would have to wait for the thread of {@link #prepareSeal}. */
+  public boolean isPreparingSeal() {
+    return sealPreparer.isEncoding();
+  }
+
   /** Seals without a clock check of its own. See {@link #seal(Runnable)}. */
   public List<BatchHeader> seal() {
     return seal(() -> {});

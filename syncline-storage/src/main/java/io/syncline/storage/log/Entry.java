@@ -1,10 +1,11 @@
 package io.syncline.storage.log;
 
+import com.google.protobuf.CodedOutputStream;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
-import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,11 +47,25 @@ public final class Entry {
     return isLast;
   }
 
-  public static void writeEntries(List<Entry> entries, ByteWriter writer) {
+  /** Returns {@code prefix} followed by the entries, copying each byte once. */
+  public static byte[] encodeEntries(byte[] prefix, List<Entry> entries) {
+    int byteCount = prefix.length;
     for (Entry entry : entries) {
-      writer.writeVarint((long) entry.data.length << FLAG_BITS | entry.getFlags());
-      writer.writeBytes(entry.data);
+      byteCount += CodedOutputStream.computeUInt32SizeNoTag(entry.getHeader()) + entry.data.length;
     }
+    byte[] encoded = new byte[byteCount];
+    CodedOutputStream output = CodedOutputStream.newInstance(encoded);
+    try {
+      output.writeRawBytes(prefix);
+      for (Entry entry : entries) {
+        output.writeUInt32NoTag(entry.getHeader());
+        output.writeRawBytes(entry.data);
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException(
+          "the entries exceed their computed byteCount=" + byteCount, e);
+    }
+    return encoded;
   }
 
   /** Reads entries up to the end of {@code reader}. */
@@ -83,6 +98,10 @@ public final class Entry {
     } catch (MalformedDataException e) {
       return 0; // The merge reports a batch that this release cannot read.
     }
+  }
+
+  private int getHeader() {
+    return data.length << FLAG_BITS | getFlags();
   }
 
   private int getFlags() {

@@ -25,8 +25,7 @@ final class RangeRecord {
     writer.writeBytes(range.previousHash().toBytes());
     writer.writeBytes(range.endHash().toBytes());
     writer.writeSizedBytes(range.signature().toByteArray());
-    Entry.writeEntries(range.entries(), writer);
-    byte[] encoded = writer.toByteArray();
+    byte[] encoded = Entry.encodeEntries(writer.toByteArray(), range.entries());
     ByteBuffer.wrap(encoded).putInt(computeChecksum(encoded));
     return encoded;
   }

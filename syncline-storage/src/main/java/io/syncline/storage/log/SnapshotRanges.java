@@ -30,13 +30,10 @@ public final class SnapshotRanges {
     try (Database snapshot = Database.open(snapshotFile, clock)) {
       VersionVector applied = new VersionVector(new AppliedBatches(snapshot).getVector());
       snapshot.runInTransaction(
-          () -> {
-            snapshot.executeScript(
-                "CREATE TABLE IF NOT EXISTS " + TABLE + "(stream_id, start_offset, record)");
-            start
-                .listMissing(applied)
-                .forEach(interval -> copyInterval(log.getReader(), interval, snapshot));
-          });
+          () ->
+              start
+                  .listMissing(applied)
+                  .forEach(interval -> copyInterval(log.getReader(), interval, snapshot)));
       snapshot.executeScript("PRAGMA journal_mode = DELETE");
     }
   }
@@ -69,6 +66,8 @@ public final class SnapshotRanges {
   }
 
   private static void copyInterval(LogReader reader, Interval interval, Database snapshot) {
+    snapshot.executeScript(
+        "CREATE TABLE IF NOT EXISTS " + TABLE + "(stream_id, start_offset, record)");
     Optional<Range> next = reader.readRange(interval, RANGE_BYTES);
     while (next.isPresent()) {
       Range range = next.get();

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * is the only state, so several connections and processes can use it at once. Not thread-safe.
  */
 public final class StreamLog implements AutoCloseable {
+  /** More than a usual backlog, so that no checkpoint delays its merge. */
+  private static final int CHECKPOINT_PAGE_COUNT = 4_000;
+
   private final Database database;
   private final Clock clock;
   private final Set<Long> changedStreamIds = new TreeSet<>();
@@ -31,6 +34,7 @@ public final class StreamLog implements AutoCloseable {
   public static StreamLog open(Path file, Clock clock) {
     Database database = Database.create(file, clock);
     try {
+      database.executeScript("PRAGMA wal_autocheckpoint = " + CHECKPOINT_PAGE_COUNT);
       LogSchema.prepareTables(database);
       return new StreamLog(database, clock);
     } catch (RuntimeException e) {

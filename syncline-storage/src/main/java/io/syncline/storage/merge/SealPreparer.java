@@ -54,6 +54,10 @@ public final class SealPreparer implements AutoCloseable {
             task -> new Thread(task, "syncline-seal").start());
   }
 
+  public boolean isEncoding() {
+    return result != null && !result.isDone();
+  }
+
   /** Waits for the encoded edits, which the caller then closes. Returns null for a small outbox. */
   @Nullable EncodedEdits takeEncodedEdits(@Nullable ReadPosition sealedPosition) {
     startEncoding(sealedPosition);

@@ -45,6 +45,7 @@ final class LocalWriter {
           unused -> {},
           started::onPushFailure);
       started.sender.pushAllBatches();
+      outboxReader.executeAhead(replica -> {}); // The first device need not wait for it to open.
     }
   }
 

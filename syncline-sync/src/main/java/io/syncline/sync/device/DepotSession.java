@@ -230,7 +230,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     }
   }
 
-  /** The seal queues behind the record of the clock check, and the migrations behind the seal. */
+  /** The seal queues behind the record of the clock check, and the first merge behind the seal. */
   private void startPush() {
     if (!agreement.welcome().getPushRefusal().isEmpty()) {
       pushFailure =
@@ -242,6 +242,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             .getClockRecorder()
             .recordAcceptance(agreement.offsetMillis(), agreement.clockSteps()),
         unused -> {});
+    services.migrateWhileSealIsPrepared();
     isPushing = true;
     pushSender.pushAllBatches();
   }

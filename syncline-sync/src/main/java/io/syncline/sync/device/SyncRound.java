@@ -1,5 +1,6 @@
 package io.syncline.sync.device;
 
+import io.syncline.storage.Replica;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
@@ -22,7 +23,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private final long initialMergedEditCount;
   private final long initialEntryCount;
   private @Nullable DepotSession session;
-  private @Nullable Status initialStatus;
+  private @Nullable SchemaState initialSchema;
   private long pushedEditCount;
   private long pushedByteCount;
   private long sentByteCount;
@@ -30,6 +31,14 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private long snapshotByteCount;
   private int snapshotCount;
   private boolean isSnapshotRequested;
+
+  /** What a Hello needs. A whole status would also inspect the schema and count the outbox. */
+  private record SchemaState(int version, int maxVersion) {
+    static SchemaState read(Replica replica) {
+      return new SchemaState(
+          replica.getSchema().getVersion(), replica.getSchema().getPin().orElse(Integer.MAX_VALUE));
+    }
+  }
 
   SyncRound(NodeServices services, SyncListener listener, boolean isWatching) {
     this.services = services;
@@ -66,10 +75,15 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   public CompletableFuture<Hello.Builder> prepareHello() {
     // On a depot's directory the server fetches the ranges that the log lacks.
     boolean skipsApplied = !services.getSite().getIdentity().role().isDepot() || snapshotCount > 0;
-    return services
-        .alignLog(skipsApplied)
-        .thenCombine(services.readStatus(), (unused, status) -> createHello(status))
-        .thenCombine(rebuild.readState(), (hello, unused) -> hello);
+    CompletableFuture<Hello.Builder> hello =
+        services
+            .alignLog(skipsApplied)
+            .thenCombine(
+                services.getReplica().submit(SchemaState::read),
+                (unused, schema) -> createHello(schema))
+            .thenCombine(rebuild.readState(), (created, unused) -> created);
+    services.getReplica().executeAhead(Replica::prepareSeal);
+    return hello;
   }
 
   @Override
@@ -123,15 +137,16 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     return CompletableFuture.failedFuture(new Failover.ReconnectException());
   }
 
-  private Hello.Builder createHello(Status status) {
-    initialStatus = initialStatus == null ? status : initialStatus;
-    int maxVersion = status.hasPinnedVersion() ? status.getPinnedVersion() : Integer.MAX_VALUE;
+  private Hello.Builder createHello(SchemaState schema) {
+    initialSchema = initialSchema == null ? schema : initialSchema;
     return Hello.newBuilder()
         .setMode(isWatching ? Hello.Mode.WATCH : Hello.Mode.ROUND)
         .setFirstPartEditCount(services.getSettings().firstPartEditCount())
         .setIsSnapshotRequested(isSnapshotRequested)
         .setMaxSnapshotVersion(
-            snapshotCount > 0 || !status.getProblem().isEmpty() ? 0 : maxVersion);
+            snapshotCount > 0 || services.getApplier().getProblem() != null
+                ? 0
+                : schema.maxVersion());
   }
 
   private void collectCounts() {
@@ -152,7 +167,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
         services.getApplier().getMergedEditCount() - initialMergedEditCount,
         sentByteCount,
         receivedByteCount,
-        Objects.requireNonNull(initialStatus).getSchemaVersion(),
+        Objects.requireNonNull(initialSchema).version(),
         status.getSchemaVersion(),
         status.getQuarantinedEditCount(),
         snapshotCount > 0,

@@ -1,6 +1,8 @@
 package io.syncline.sync.protocol;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.syncline.core.Clock;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
@@ -336,7 +338,10 @@ public final class Link implements ConnectionHandler {
 
   private static Message parseMessage(byte[] frame) {
     try {
-      return Message.parseFrom(frame);
+      // Ranges and fragments refer to the frame instead of copying it.
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(frame).newCodedInput();
+      input.enableAliasing(true);
+      return Message.parser().parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new ProtocolException(
           "a frame of %d bytes is not a valid message".formatted(frame.length), e);

@@ -21,6 +21,7 @@ import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -136,14 +137,14 @@ public final class NodeServices {
   public CompletableFuture<Boolean> alignLog(boolean skipsApplied) {
     CompletableFuture<Boolean> logOpened = log.flush();
     return replica
-        .submit(opened -> SnapshotRanges.hasRanges(opened.getDatabase()))
-        .thenCompose(
-            hasRanges -> hasRanges ? moveSnapshotRanges() : CompletableFuture.completedFuture(true))
-        .thenCompose(
-            unused -> replica.submit(opened -> new VersionVector(opened.getAppliedVector())))
+        .submit(NodeServices::findAlignmentTarget)
         .thenCombine(logOpened, (applied, unused) -> applied)
         .thenCompose(
-            applied -> log.update(streamLog -> alignStreams(streamLog, applied, skipsApplied)));
+            applied ->
+                applied.isEmpty()
+                    ? moveSnapshotRanges().thenCompose(unused -> alignLog(skipsApplied))
+                    : log.update(
+                        streamLog -> alignStreams(streamLog, applied.get(), skipsApplied)));
   }
 
   /** Downloads the peer's snapshot, resuming an earlier attempt, and merges it durably. */
@@ -178,6 +179,16 @@ public final class NodeServices {
         .thenCompose(remaining -> restoreMissingDatabase(remaining, progress));
   }
 
+  /** Runs the known migrations if a seal would otherwise wait for its encoding. */
+  public void migrateWhileSealIsPrepared() {
+    replica.executeAhead(
+        opened -> {
+          if (opened.isPreparingSeal()) {
+            runMigrations(opened);
+          }
+        });
+  }
+
   /** Returns this site's state, for the fleet status. */
   public CompletableFuture<Status> readStatus() {
     String problem = Objects.requireNonNullElse(applier.getProblem(), "");
@@ -202,6 +213,13 @@ public final class NodeServices {
     return CompletableFuture.allOf(applier.close(), log.close());
   }
 
+  /** Returns the applied vector; empty while {@code data.db} still holds a snapshot's ranges. */
+  private static Optional<VersionVector> findAlignmentTarget(Replica opened) {
+    return SnapshotRanges.hasRanges(opened.getDatabase())
+        ? Optional.empty()
+        : Optional.of(new VersionVector(opened.getAppliedVector()));
+  }
+
   private CompletableFuture<Boolean> moveSnapshotRanges() {
     return log.update(streamLog -> SnapshotRanges.importRanges(site.getDatabaseFile(), streamLog))
         .thenCompose(
@@ -213,10 +231,14 @@ public final class NodeServices {
     return true;
   }
 
+  private void runMigrations(Replica opened) {
+    site.installMigrations(opened);
+    opened.getSchema().applyPendingMigrations();
+  }
+
   private MergeResult mergeSnapshot(Replica opened, Path file) {
     try {
-      site.installMigrations(opened);
-      opened.getSchema().applyPendingMigrations();
+      runMigrations(opened);
       MergeResult result = opened.mergeSnapshot(file);
       opened.makeDurable();
       return result;

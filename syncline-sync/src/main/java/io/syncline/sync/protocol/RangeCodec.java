@@ -5,7 +5,6 @@ import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.syncline.core.codec.ByteReader;
-import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.Range;
@@ -44,11 +43,12 @@ public final class RangeCodec {
   }
 
   public static Entries encodeEntries(List<Entry> entries) {
-    ByteWriter writer = new ByteWriter();
-    Entry.writeEntries(entries, writer);
-    byte[] plain = writer.toByteArray();
-    byte[] compressed =
-        plain.length < MIN_COMPRESSED_BYTES ? plain : Zstd.compress(plain, COMPRESSION_LEVEL);
+    byte[] plain = Entry.encodeEntries(new byte[0], entries);
+    // A batch that is large enough for fragments has compressed its own streams.
+    boolean isCompressible =
+        plain.length >= MIN_COMPRESSED_BYTES
+            && entries.stream().anyMatch(entry -> entry.isFirst() && entry.isLast());
+    byte[] compressed = isCompressible ? Zstd.compress(plain, COMPRESSION_LEVEL) : plain;
     boolean isSmaller = compressed.length < plain.length;
     return Entries.newBuilder()
         .setData(UnsafeByteOperations.unsafeWrap(isSmaller ? compressed : plain))

@@ -15,8 +15,8 @@ import java.util.function.IntSupplier;
 
 /**
  * Sends intervals of the log over one link, in {@link SendOrder} and optionally in parts. It reads
- * one step ahead, and only while the link is writable, so a stalled peer costs one step of memory
- * and no read snapshot.
+ * the next step while one is encrypted, unless the link has a queue. So a stalled peer costs two
+ * steps of memory and no read snapshot.
  */
 public final class RangeSender {
   private final Link link;
@@ -98,7 +98,13 @@ public final class RangeSender {
 
   /** Call when the link becomes writable. */
   public void resumeSending() {
-    if (!isReading && !isDrained() && remainingEditCount >= 0 && link.isWritable()) {
+    if (link.isWritable()) {
+      startStep();
+    }
+  }
+
+  private void startStep() {
+    if (!isReading && !isDrained() && remainingEditCount >= 0) {
       isReading = true;
       Step step = new Step(new ArrayList<>(unsentIntervals.values()), rangeByteCount.getAsInt());
       link.continueWith(
@@ -109,6 +115,7 @@ public final class RangeSender {
 
   private void sendStep(Step step) {
     isReading = false;
+    boolean wasWritable = link.isWritable();
     remainingEditCount -= step.editCount;
     step.frames.forEach(link::sendBulkFrame);
     step.sentOffsets.forEach(this::markSent);
@@ -119,7 +126,9 @@ public final class RangeSender {
     }
     isBehind = !isDrained() && step.isFull();
     listener.onStep(step.unavailableFloors.keySet());
-    resumeSending();
+    if (wasWritable) {
+      startStep();
+    }
   }
 
   private void markSent(long streamId, long endOffset) {

@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.SynclineException;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Worker;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,6 +41,13 @@ public final class StorageWorker<R> {
           task.accept(opened);
           return true;
         });
+  }
+
+  /**
+   * Runs a task that only saves time: a later task repeats it if it fails, and reports the cause.
+   */
+  public void executeAhead(Consumer<R> task) {
+    Futures.handleOutcome(execute(task), unused -> {}, failure -> {});
   }
 
   int getQueuedTaskCount() {
