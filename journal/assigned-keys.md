@@ -41,3 +41,10 @@ AUTOINCREMENT never goes down, so an explicit key of 2^63 - 1 ended assignment a
 deleted. The assigning trigger cannot help: a statement loads the counter before any trigger fires. A delete trigger
 could, but it would tax every delete and miss deletes that arrive by merge. So each merge step reads `sqlite_sequence`
 and lowers such a counter, to the end of the site's latest run of keys, so that deleted keys are not assigned again.
+
+## Triggers that saw the marker
+
+A BEFORE INSERT trigger that a client had just created recorded a phantom row for each marker until the next sync guarded
+it. Nothing can fire ahead of the newest trigger, and a trigger cannot read `sqlite_temp_schema`. But `total_changes()`
+counts the writes of nested triggers at once, so the assigning trigger compares it around the marker, in statements that
+it already ran, and fails the insert with the missing condition. The driver adds that condition itself.

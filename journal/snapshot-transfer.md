@@ -48,3 +48,10 @@ could remain in a page. The result is reused for the joins that follow.
   wrong columns. Every chunk hash had matched. The simulator found it; journals are now deleted before each write.
 - Reviewing that bug showed a second way to the same result: `sync` beside `sync --watch`, both behind
   retention, shared one download file. Each open site now locks a file of its own.
+
+## Remnants in page slack
+
+A page copy also copies the unused bytes of each page. `strings` on a newly joined laptop showed a row and a table that
+had been deleted before `init --from`. Compacting only sites that had `local_*` tables, and filling only the free pages,
+missed both cases and any local table that had been dropped since. `VACUUM` for every snapshot would remove the slack that
+keeps the first merges from splitting pages. So `PageScrubber` zeroes the slack, the overflow tails and the freelist in place.

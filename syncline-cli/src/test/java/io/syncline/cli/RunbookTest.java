@@ -55,6 +55,18 @@ class RunbookTest {
   }
 
   @Test
+  void restoreNamesTheDirectoryThatHoldsUnsentEdits() {
+    String backupFile = root.resolve("ana.backup").toString();
+    fleet.runCommand("backup", "ana", backupFile);
+    insertJob("ana", "unsent");
+
+    assertThat(fleet.runCommand("restore", "ana", backupFile).standardError())
+        .contains("syncline sync " + root.resolve("ana/replaced-1"));
+    fleet.syncDevices("ana/replaced-1", "ana");
+    assertThat(countJobs("ana")).isOne();
+  }
+
+  @Test
   void skippingALostBatchReleasesItsSuccessor() {
     String backupFile = root.resolve("headquarters.backup").toString();
     fleet.runCommand("backup", HEADQUARTERS, backupFile);

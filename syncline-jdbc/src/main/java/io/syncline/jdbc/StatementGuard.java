@@ -6,6 +6,8 @@ import io.syncline.core.sql.SqlSyntaxException;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.jdbc.CheckedSql.Access;
+import io.syncline.storage.capture.Capture;
+import io.syncline.storage.capture.UserTriggers;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,9 +95,21 @@ final class StatementGuard {
       }
       default -> {
         checkWrite(statement);
-        yield new CheckedSql(sql, Access.WRITE);
+        yield new CheckedSql(
+            needsMarkerGuard(statement) ? UserTriggers.addMarkerGuard(sql) : sql, Access.WRITE);
       }
     };
+  }
+
+  /** Key assignment inserts a marker row, which the application's triggers must not see. */
+  private boolean needsMarkerGuard(SqlStatement statement) throws SQLException {
+    return statement.getKind() == StatementKind.CREATE_TRIGGER
+        && !connection
+            .queryTexts(
+                "SELECT name FROM sqlite_schema WHERE name = ? COLLATE NOCASE AND instr(sql, ?)",
+                statement.getTableName(),
+                Capture.KEY_MARKER_CHECK)
+            .isEmpty();
   }
 
   private static void checkUtilityStatement(SqlStatement statement) throws SQLException {
@@ -117,7 +131,9 @@ final class StatementGuard {
         throw new SQLException("table " + table + " belongs to Syncline and is read-only");
       }
     }
-    if (statement.changesReplicatedSchema() && !targetsTemporaryObject(statement)) {
+    if (statement.changesReplicatedSchema()
+        && !targetsTemporaryObject(statement)
+        && !dropsObjectOfLocalTable(statement)) {
       throw new SQLException(
           ("cannot create, alter or drop %s: the replicated schema changes only by migration."
                   + " Publish one with 'syncline migrate' at headquarters, or use the prefix local_"
@@ -130,6 +146,19 @@ final class StatementGuard {
           "a local UNIQUE index on the replicated table %s would make merges fail; drop UNIQUE"
               .formatted(statement.getTableName()));
     }
+  }
+
+  /** An index or trigger of a local table is local, whatever its own name. */
+  private boolean dropsObjectOfLocalTable(SqlStatement statement) throws SQLException {
+    boolean isIndex = statement.getKind() == StatementKind.DROP_INDEX;
+    return (isIndex || statement.getKind() == StatementKind.DROP_TRIGGER)
+        && connection
+            .queryTexts(
+                "SELECT tbl_name FROM sqlite_schema WHERE name = ? COLLATE NOCASE AND type = ?",
+                statement.getObjectName(),
+                isIndex ? "index" : "trigger")
+            .stream()
+            .anyMatch(SqlText::isLocalName);
   }
 
   /** An unqualified name resolves to a TEMP object first, except in the object being created. */

@@ -20,6 +20,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
       throws SQLException {
     super(connection, statement.text());
     this.connection = connection;
+    SynclineResultSet.installResultSet(this, rs);
     access = statement.access();
     canInsert = access == Access.WRITE && SqlText.foldCase(statement.text()).contains("into");
   }

@@ -25,6 +25,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   SynclineStatement(SynclineConnection connection) {
     super(connection);
     this.connection = connection;
+    SynclineResultSet.installResultSet(this, rs);
   }
 
   /** Runs every statement of {@code sql}, and leaves the result of the last. */

@@ -18,6 +18,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementTest extends FleetTestBase {
   private Connection connection;
@@ -58,6 +60,50 @@ class StatementTest extends FleetTestBase {
       update.setInt(1, 3);
       assertThat(update.executeUpdate()).isOne();
     }
+  }
+
+  @Test
+  void refusesToTruncateAssignedKey() throws SQLException {
+    statement.execute(INSERT);
+    String query = "SELECT id, hours - 7, NULL FROM work_order";
+    try (PreparedStatement prepared = connection.prepareStatement(query)) {
+      assertThat(prepared.getMetaData().getColumnName(1)).isEqualTo("id");
+      for (ResultSet row : List.of(statement.executeQuery(query), prepared.executeQuery())) {
+        assertThat(row.next()).isTrue();
+        assertThatThrownBy(() -> row.getInt("id")).hasMessageContaining("use getLong");
+        assertThatThrownBy(() -> row.getObject(1, Integer.class)).isInstanceOf(SQLException.class);
+        assertThat(row.getInt(2)).isEqualTo(-7);
+        assertThat(row.getInt(3)).isZero();
+        assertThat(row.wasNull()).isTrue();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRIGGER local_log", "TEMP TRIGGER log"})
+  void hidesKeyMarkerFromNewTrigger(String declaration) throws SQLException {
+    statement.execute(
+        """
+        CREATE TABLE local_audit(title);
+        CREATE %s BEFORE INSERT ON work_order
+        BEGIN INSERT INTO local_audit VALUES(NEW.title); END"""
+            .formatted(declaration));
+    statement.execute(INSERT);
+
+    assertThat(queryColumn(connection, "SELECT title FROM local_audit")).containsExactly("pump");
+  }
+
+  @Test
+  void dropsIndexAndTriggerOfLocalTable() throws SQLException {
+    statement.execute(
+        """
+        CREATE TABLE local_note(text); CREATE INDEX note_text ON local_note(text);
+        CREATE TRIGGER note_insert AFTER INSERT ON local_note BEGIN SELECT 1; END""");
+    statement.execute("DROP INDEX note_text; DROP TRIGGER note_insert");
+
+    assertThat(
+            queryColumn(connection, "SELECT name FROM sqlite_schema WHERE tbl_name = 'local_note'"))
+        .containsExactly("local_note");
   }
 
   @Test

@@ -272,12 +272,7 @@ public final class Replica implements AutoCloseable {
       throw new SynclineException(
           "cannot write a snapshot: the schema was changed outside a migration: " + drift.get(0));
     }
-    boolean hasSiteTables =
-        !schema.findUnreplicatedTables().isEmpty()
-            || database.queryLong(
-                    "SELECT count(*) FROM sqlite_schema WHERE type = 'table' AND name LIKE 'local!_%' ESCAPE '!'")
-                > 0;
-    return SnapshotWriter.tryWriteSnapshot(database, target, hasSiteTables, siteId, clock);
+    return SnapshotWriter.tryWriteSnapshot(database, target, siteId, clock);
   }
 
   /** Seals the outbox and writes a snapshot, so call it only where the clock is trusted. */

@@ -16,8 +16,6 @@ import java.util.List;
 
 /** Writes a copy of a replica without anything that belongs to its site. */
 final class SnapshotWriter {
-  private static final long FILLER_ROW_BYTES = 64 << 20;
-
   private SnapshotWriter() {}
 
   /**
@@ -25,45 +23,31 @@ final class SnapshotWriter {
    * do not describe.
    *
    * <p>A page copy is faster than VACUUM and keeps the slack in the pages, without which the new
-   * site's first merges split a page for nearly every row. But the slack can hold remnants of the
-   * site's own tables, so a site that has any is compacted.
+   * site's first merges split a page for nearly every row. The slack can hold remnants of the
+   * site's own tables and of rows deleted before adoption, so it is erased.
    */
-  static boolean tryWriteSnapshot(
-      Database source, Path target, boolean hasSiteTables, int siteId, Clock clock) {
+  static boolean tryWriteSnapshot(Database source, Path target, int siteId, Clock clock) {
     try {
       Files.deleteIfExists(target);
     } catch (IOException e) {
       throw new SynclineException("cannot replace %s: %s".formatted(target, e), e);
     }
-    if (hasSiteTables) {
-      source.executeScript("VACUUM INTO " + SqlText.quoteString(Database.toUri(target)));
-    } else {
-      DatabaseFiles.copyPages(source, target);
-    }
+    DatabaseFiles.copyPages(source, target);
+    List<Integer> rootPageNumbers;
     try (Database copy = Database.open(target, clock)) {
       Outbox outbox = new Outbox(copy, siteId, clock);
       if (!outbox.isEmpty() || copy.queryLong("SELECT count(*) FROM _syncline_shadowed") > 0) {
         return false;
       }
-      copy.executeScript("PRAGMA secure_delete = ON");
       copy.runInTransaction(
           () -> removeSiteState(copy, new ReplicaSchema(copy, siteId, clock), outbox));
-      copy.runInTransaction(() -> eraseFreePages(copy));
       copy.executeScript("PRAGMA journal_mode = DELETE");
-      return true;
+      rootPageNumbers =
+          copy.queryList(
+              "SELECT rootpage FROM sqlite_schema WHERE rootpage > 0", row -> row.getInt(0));
     }
-  }
-
-  /** Fills the free pages with a table of zeros and drops it. */
-  private static void eraseFreePages(Database copy) {
-    long freeBytes = copy.queryLong("PRAGMA freelist_count") * copy.queryLong("PRAGMA page_size");
-    copy.executeScript("CREATE TABLE _syncline_filler(zeros)");
-    for (long offset = 0; offset < freeBytes; offset += FILLER_ROW_BYTES) {
-      copy.execute(
-          "INSERT INTO _syncline_filler VALUES (zeroblob(?))",
-          Math.min(FILLER_ROW_BYTES, freeBytes - offset));
-    }
-    copy.executeScript("DROP TABLE _syncline_filler");
+    PageScrubber.eraseUnusedBytes(target, rootPageNumbers);
+    return true;
   }
 
   private static void removeSiteState(Database copy, ReplicaSchema schema, Outbox outbox) {

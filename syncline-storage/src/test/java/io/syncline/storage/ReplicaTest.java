@@ -216,6 +216,22 @@ class ReplicaTest {
   }
 
   @Test
+  void snapshotHoldsNoRemnantOfDroppedTableInReusedPage() {
+    fleet.executeSql(
+        first,
+        """
+        PRAGMA secure_delete = OFF; CREATE TABLE local_secret(text);
+        INSERT INTO local_secret VALUES (replace(hex(zeroblob(400)), '00', 'private'));
+        DROP TABLE local_secret""");
+    fleet.publishMigration("CREATE TABLE tag(name TEXT PRIMARY KEY NOT NULL)");
+    fleet.applyMigrations(first);
+    Path snapshot = directory.resolve("snapshot.db");
+    first.writeSnapshot(snapshot);
+
+    assertThat(snapshot).content(StandardCharsets.ISO_8859_1).doesNotContain("private");
+  }
+
+  @Test
   void explainsLostWrite() {
     Batch lost = fleet.commitBatch(first, "UPDATE job SET state = 'a', note = 'a'");
     mergeBatches(first, fleet.commitBatch(second, "UPDATE job SET state = 'b'"));

@@ -37,7 +37,10 @@ final class ViolationMonitor {
     this.nextScanNanos = clock.getMonotonicNanos();
   }
 
-  /** Adds the latest result to {@code report}, and starts a scan if one is due. */
+  /**
+   * Adds the latest result to {@code report}, and starts a scan if one is due. It adds no key or
+   * value: the server is plain HTTP, and on loopback it answers every local account.
+   */
   synchronized Report addViolations(Report report) {
     if (scan.isDone() && clock.getMonotonicNanos() - nextScanNanos >= 0) {
       scan = CompletableFuture.runAsync(this::scanViolations);
@@ -49,7 +52,7 @@ final class ViolationMonitor {
     return report
         .addField("violation_check_time", latest == null ? null : latest.time())
         .addField("violation_count", latest == null ? null : latest.report().totalCount())
-        .addField("violations", latest == null ? List.of() : latest.report().violations());
+        .addField("violations", latest == null ? List.of() : latest.report().describeConstraints());
   }
 
   private void scanViolations() {

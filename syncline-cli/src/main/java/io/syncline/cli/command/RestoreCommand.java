@@ -3,6 +3,7 @@ package io.syncline.cli.command;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -24,10 +25,15 @@ final class RestoreCommand extends BaseCommand {
 
   @Override
   public Integer call() {
-    Backup.restoreBackup(directory, file, getContext().clock());
+    Optional<Path> replacedDirectory = Backup.restoreBackup(directory, file, getContext().clock());
     try (Site site = Site.open(directory, getContext().clock())) {
       reportOption.printCreatedSite(getContext(), site);
     }
+    replacedDirectory.ifPresent(
+        path ->
+            printWarning(
+                "the previous files are in %1$s; run 'syncline sync %1$s' to send the edits that only they hold"
+                    .formatted(path)));
     return ExitCode.DONE;
   }
 }

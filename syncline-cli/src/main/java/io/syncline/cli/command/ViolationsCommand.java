@@ -25,7 +25,7 @@ final class ViolationsCommand extends ReplicaCommand {
         getContext(),
         new Report()
             .addField("violation_count", violationCount)
-            .addField("violations", report.violations()));
+            .addField("violations", report.describeRows()));
     if (violationCount > limitOption.getLimit()) {
       printWarning("only the first " + limitOption.getLimit() + " are listed; raise --limit");
     }

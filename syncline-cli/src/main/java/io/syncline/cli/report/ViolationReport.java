@@ -4,34 +4,51 @@ import io.syncline.cli.output.Report;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violation;
 import io.syncline.storage.capture.Violations;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The first constraint violations of a replica.
  *
  * @param totalCount the number of all violations, listed or not
  */
-public record ViolationReport(List<Report> violations, long totalCount) {
+public record ViolationReport(List<Violation> violations, long totalCount) {
   /** Scans one snapshot of the replica, and describes at most {@code limit} violations. */
   public static ViolationReport scanReplica(Replica replica, int limit) {
     return replica.getDatabase().callInSnapshot(() -> scanSnapshot(replica, limit));
   }
 
   private static ViolationReport scanSnapshot(Replica replica, int limit) {
-
     Violations violations = new Violations(replica.getDatabase(), replica.getSchema().getCatalog());
     List<Violation> found = violations.listViolations(limit);
     return new ViolationReport(
-        found.stream().map(ViolationReport::describeViolation).toList(),
-        found.size() < limit ? found.size() : violations.countViolations());
+        found, found.size() < limit ? found.size() : violations.countViolations());
   }
 
-  private static Report describeViolation(Violation violation) {
+  /** Describes each listed row with its key and values. */
+  public List<Report> describeRows() {
+    return violations.stream()
+        .map(
+            row ->
+                describeConstraint(row).addField("key", row.key()).addField("values", row.values()))
+        .toList();
+  }
+
+  /** Names each constraint that a listed row breaks, and includes no row data. */
+  public List<Report> describeConstraints() {
+    Map<List<Object>, Report> reports = new LinkedHashMap<>();
+    for (Violation row : violations) {
+      reports.putIfAbsent(
+          List.of(row.kind(), row.tableName(), row.constraint()), describeConstraint(row));
+    }
+    return List.copyOf(reports.values());
+  }
+
+  private static Report describeConstraint(Violation violation) {
     return new Report()
         .addField("kind", violation.kind())
         .addField("table", violation.tableName())
-        .addField("constraint", violation.constraint())
-        .addField("key", violation.key())
-        .addField("values", violation.values());
+        .addField("constraint", violation.constraint());
   }
 }

@@ -20,7 +20,6 @@ let pageIndex = 0;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count?.toLocaleString("en-US") ?? "-";
-const formatValue = (value) => value?.hex === undefined ? String(value ?? "NULL") : `x'${value.hex}'`;
 const listDevices = () => report.sites.filter((site) => site.role === "device");
 
 // Ages use the depot's time, because the browser's clock may be wrong.
@@ -194,8 +193,6 @@ function renderQuarantineAndViolations() {
     ["Kind", (violation) => violation.kind],
     ["Table", (violation) => violation.table],
     ["Constraint", (violation) => violation.constraint],
-    ["Key", (violation) => violation.key.map(formatValue).join(", ")],
-    ["Values", (violation) => violation.values.map(formatValue).join(", ")],
   ]);
 }
 
@@ -231,17 +228,12 @@ function showPage(index) {
   if (report !== null) renderDevices();
 }
 
-// Assigned keys exceed 2^53, which a JavaScript number would round.
-function preserveLargeInteger(key, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
-}
-
 async function refreshReport() {
   try {
     // location.origin omits credentials in the page's URL, which fetch rejects.
     const response = await fetch(new URL("fleet.json", location.origin + location.pathname));
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    report = JSON.parse(await response.text(), preserveLargeInteger);
+    report = await response.json();
     [renderHeader, renderTotals, renderSyncChart, renderVersions, renderDepots, renderClockRefusals,
       renderQuarantineAndViolations, renderDevices].forEach((render) => render());
   } catch (error) {

@@ -60,7 +60,7 @@ class AdminPageBrowserTest {
   void pagesSearchesAndFiltersFourThousandDevices() {
     try (AdminServer server = openPage(new GeneratedFleet())) {
       assertText("#page-range", "1 to 50 of 4,000");
-      assertText("#violations", String.valueOf(GeneratedFleet.LARGE_KEY));
+      assertText("#violations", "work_order_id");
       assertText("#clock-refusals", "2 h fast");
       assertThat(page.locator("#devices tbody tr").count()).isEqualTo(50);
       assertThat(page.locator("#sync-chart circle").count()).isEqualTo(180);

@@ -64,6 +64,14 @@ class AdminServerTest {
   }
 
   @Test
+  void namesBrokenConstraintsWithoutRowData() throws Exception {
+    assertThat(sendRequest(createRequest("/fleet.json")).body())
+        .contains("\"violation_count\":3")
+        .containsOnlyOnce("\"constraint\":\"serial\"")
+        .doesNotContain(GeneratedFleet.ROW_VALUE);
+  }
+
+  @Test
   void refusesWrites() throws Exception {
     assertThat(sendRequest(createRequest("/fleet.json").DELETE()).statusCode()).isEqualTo(405);
   }

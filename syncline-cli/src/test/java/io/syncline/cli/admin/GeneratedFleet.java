@@ -4,6 +4,8 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.cli.report.ViolationReport;
 import io.syncline.core.Clock;
+import io.syncline.core.row.Value;
+import io.syncline.storage.capture.Violation;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.SiteStatus;
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
 final class GeneratedFleet implements AdminSource {
   static final int DEVICE_COUNT = 4000;
   static final String MARKUP = "<b>bold</b>";
-  static final long LARGE_KEY = 475_416_752_549_811_115L;
+  static final String ROW_VALUE = "S-20931";
 
   private static final int DEPOT_COUNT = 120;
   private static final long NOW_MILLIS = Instant.parse("2027-01-11T08:10:00Z").toEpochMilli();
@@ -72,11 +74,11 @@ final class GeneratedFleet implements AdminSource {
 
   @Override
   public Report createFleetReport() {
-    List<Report> violations =
+    List<Violation> violations =
         List.of(
-            createViolation("unique", "meter", "serial", LARGE_KEY, "S-20931"),
-            createViolation("unique", "meter", "serial", LARGE_KEY + 4096, "S-20931"),
-            createViolation("foreign_key", "part", "work_order_id", 88_123, 4711));
+            createViolation(Violation.Kind.UNIQUE, "meter", "serial"),
+            createViolation(Violation.Kind.UNIQUE, "meter", "serial"),
+            createViolation(Violation.Kind.FOREIGN_KEY, "part", "work_order_id"));
     return new ViolationMonitor(() -> new ViolationReport(violations, 3), Clock.SYSTEM)
         .addViolations(observation.createReport())
         .addField("violation_check_time", observation.time().minusSeconds(8));
@@ -135,13 +137,8 @@ final class GeneratedFleet implements AdminSource {
         .addField("count", count);
   }
 
-  private static Report createViolation(
-      String kind, String table, String constraint, long key, Object value) {
-    return new Report()
-        .addField("kind", kind)
-        .addField("table", table)
-        .addField("constraint", constraint)
-        .addField("key", List.of(key))
-        .addField("values", List.of(value));
+  private static Violation createViolation(Violation.Kind kind, String table, String constraint) {
+    List<Value> values = List.of(Value.ofText(ROW_VALUE));
+    return new Violation(kind, table, constraint, values, values);
   }
 }

@@ -65,8 +65,9 @@ final class AssignedKeys {
    */
   List<String> createHelperObjects(int siteId) {
     return List.of(
-        "CREATE TABLE %s(id INTEGER PRIMARY KEY, last_key, next_key)".formatted(stateTable),
-        "INSERT INTO %s VALUES(1, 0, 0)".formatted(stateTable),
+        "CREATE TABLE %s(id INTEGER PRIMARY KEY, last_key, next_key, change_count)"
+            .formatted(stateTable),
+        "INSERT INTO %s VALUES(1, 0, 0, 0)".formatted(stateTable),
         // A DELETE does not pass the application's conflict clause on, so OR IGNORE stays in force.
         "CREATE TRIGGER %s AFTER DELETE ON %s BEGIN %s; END"
             .formatted(
@@ -152,12 +153,16 @@ final class AssignedKeys {
         raiseError("no 63-bit key is left; give the key, or delete the rows near 2^63 and sync")
             + " FROM %s WHERE next_key > %d".formatted(stateTable, MAX_POSITION),
         setNextKey
-            + "(next_key >> %d << %d) + %d + (next_key & %d)"
+            + "(next_key >> %d << %d) + %d + (next_key & %d), change_count = total_changes()"
                 .formatted(FRACTION_BITS, SECOND_SHIFT, siteBase, FRACTION_MASK),
         "INSERT OR IGNORE INTO %s(%s) VALUES((SELECT next_key - 1 FROM %s))"
             .formatted(table.getQuotedName(), keyName, stateTable),
         raiseError("turn PRAGMA ignore_check_constraints off") + " WHERE changes() > 0",
-        "UPDATE %s SET last_key = next_key WHERE last_key = next_key - 1".formatted(stateTable),
+        // The two changes are the preceding UPDATE and that of key_track. Any other was made by an
+        // application's trigger that took the marker for a row.
+        ("UPDATE %s SET last_key = next_key"
+                + " WHERE last_key = next_key - 1 AND change_count + 2 = total_changes()")
+            .formatted(stateTable),
         raiseError("a BEFORE INSERT trigger needs the condition WHEN " + IS_NOT_MARKER)
             + " WHERE changes() = 0");
   }

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Recreates the application's triggers on a replicated table, because the newest fires first. */
-final class UserTriggers {
+public final class UserTriggers {
   private UserTriggers() {}
 
   /** Returns statements that recreate the table's present triggers in their present order. */
@@ -30,7 +30,7 @@ final class UserTriggers {
   }
 
   /** Hides the marker row of {@link AssignedKeys} from a BEFORE INSERT trigger. Idempotent. */
-  private static String addMarkerGuard(String sql) {
+  public static String addMarkerGuard(String sql) {
     TokenCursor cursor = SqlStatement.parse(sql).skipObjectName();
     cursor.skipIfAt("BEFORE");
     if (!cursor.skipIfAt("INSERT", "ON") || sql.contains(AssignedKeys.IS_NOT_MARKER)) {

@@ -102,6 +102,17 @@ class AssignedKeysTest extends CapturedSiteTestBase {
     assertAssignedKeysAreOwn(0);
   }
 
+  @Test
+  void refusesInsertWhoseMarkerAnUnguardedTriggerWouldRecord() {
+    createSite(INVOICE + "CREATE TABLE audit(id INTEGER PRIMARY KEY, cents);");
+    site.execute(
+        "CREATE TEMP TRIGGER log BEFORE INSERT ON invoice"
+            + " BEGIN INSERT INTO audit(cents) VALUES(NEW.cents); END");
+
+    assertRefused(INSERT, "needs the condition WHEN last_insert_rowid()");
+    assertThat(site.dumpRows("SELECT cents FROM audit")).isEmpty();
+  }
+
   /** Rows with assigned keys have cents = 1. */
   private void assertAssignedKeysAreOwn(int expectedCount) {
     assertThat(

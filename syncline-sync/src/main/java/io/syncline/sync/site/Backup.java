@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Copies a whole site, private keys included, to one file and back. Every method blocks. */
 public final class Backup {
@@ -54,12 +55,14 @@ public final class Backup {
    * Restores a backup into a new or empty directory, or over a stopped copy of the same site. In
    * that case the old files move to a subdirectory {@code replaced-N}, with any edits that only
    * they hold.
+   *
+   * @return that subdirectory, if there was a copy
    */
-  public static void restoreBackup(Path directory, Path file, Clock clock) {
+  public static Optional<Path> restoreBackup(Path directory, Path file, Clock clock) {
     SiteLayout layout = new SiteLayout(directory);
     if (!Files.exists(layout.getIdentityFile())) {
       extractSite(directory, file, clock);
-      return;
+      return Optional.empty();
     }
     checkStopped(layout);
     SiteLayout staged = new SiteLayout(layout.getSnapshotDirectory().resolve("restore"));
@@ -69,7 +72,7 @@ public final class Backup {
       checkSameSite(layout, staged, file);
       DropArchiveEntries.moveMissingFiles(
           staged.getDropArchiveDirectory(), layout.getDropArchiveDirectory());
-      replaceDatabases(layout, staged);
+      return Optional.of(replaceDatabases(layout, staged));
     } catch (IOException e) {
       throw FileFailures.describeFailure("restore into", directory, e);
     } finally {
@@ -126,7 +129,7 @@ public final class Backup {
    * The old files form a site of their own. {@code data.db} leaves first and arrives last, so an
    * interruption leaves a site without it, which another restore completes.
    */
-  private static void replaceDatabases(SiteLayout layout, SiteLayout staged) throws IOException {
+  private static Path replaceDatabases(SiteLayout layout, SiteLayout staged) throws IOException {
     checkStopped(layout);
     Path replacedDirectory = createReplacedDirectory(layout.directory());
     for (Path database : layout.getSqliteFiles()) {
@@ -141,6 +144,7 @@ public final class Backup {
     }
     DurableFiles.publishFile(
         staged.getIdentityFile(), new SiteLayout(replacedDirectory).getIdentityFile());
+    return replacedDirectory;
   }
 
   private static Path createReplacedDirectory(Path directory) throws IOException {

@@ -1,5 +1,9 @@
 package io.syncline.sync.site;
 
+import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
+
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -10,9 +14,16 @@ import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.files.FileLocks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory that is becoming a site. It is marked and locked until the identity file appears, so
@@ -20,6 +31,8 @@ import java.util.regex.Pattern;
  * download is kept between attempts.
  */
 public final class SiteSetup implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SiteSetup.class);
+
   /** Entries that may share the directory: a mount point's and a file manager's. */
   private static final Pattern FOREIGN_ENTRY =
       Pattern.compile("lost\\+found|\\.DS_Store|desktop\\.ini");
@@ -44,11 +57,35 @@ public final class SiteSetup implements AutoCloseable {
         DurableFiles.createPrivateDirectory(directory);
       }
       checkUnused(layout);
+      removeDefaultReadAccess(directory);
       SiteSetup setup = new SiteSetup(layout, lockMarker(layout), isDirectoryNew);
       setup.deleteSiteFiles();
       return setup;
     } catch (IOException e) {
       throw FileFailures.describeFailure("create a site in", directory, e);
+    }
+  }
+
+  /**
+   * A plain mkdir lets every account read the replica. Write access for the group or for others was
+   * granted on purpose, for an application under another account, and stays.
+   */
+  private static void removeDefaultReadAccess(Path directory) throws IOException {
+    PosixFileAttributeView view =
+        Files.getFileAttributeView(directory, PosixFileAttributeView.class);
+    if (view == null) {
+      return;
+    }
+    Set<PosixFilePermission> permissions = view.readAttributes().permissions();
+    if (permissions.contains(OTHERS_EXECUTE) && !permissions.contains(OTHERS_WRITE)) {
+      permissions.retainAll(
+          PosixFilePermissions.fromString(
+              permissions.contains(GROUP_WRITE) ? "rwxrwx---" : "rwx------"));
+      try {
+        view.setPermissions(permissions);
+      } catch (FileSystemException e) {
+        LOGGER.warn("every account can read {}; its owner must run chmod o-rx on it", directory);
+      }
     }
   }
 

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinTest extends ControlFleetTestBase {
@@ -165,16 +166,23 @@ class JoinTest extends ControlFleetTestBase {
     assertThat(root.resolve("laptop")).doesNotExist();
   }
 
-  @Test
+  @ParameterizedTest
+  @CsvSource({
+    "rwxrwx---, rwxrwx---",
+    "rwxr-x---, rwxr-x---",
+    "rwxr-xr-x, rwx------",
+    "rwxrwxr-x, rwxrwx---"
+  })
   @DisabledOnOs(OS.WINDOWS)
-  void restrictsOnlyNewDirectoryToOwner() throws IOException {
+  void keepsOnlyDeliberateAccessToDirectory(String initialMode, String expectedMode)
+      throws IOException {
     Path existingDirectory = Files.createDirectory(root.resolve("existing"));
-    Files.setPosixFilePermissions(existingDirectory, PosixFilePermissions.fromString("rwxrwx---"));
+    Files.setPosixFilePermissions(existingDirectory, PosixFilePermissions.fromString(initialMode));
     fleet.addDevice("existing", headquarters);
     fleet.addDevice("new", headquarters);
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(existingDirectory)))
-        .isEqualTo("rwxrwx---");
+        .isEqualTo(expectedMode);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("new"))))
         .isEqualTo("rwx------");
   }

@@ -1,0 +1,64 @@
+package io.syncline.jdbc;
+
+import java.lang.reflect.Field;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.sqlite.core.CoreResultSet;
+import org.sqlite.core.CoreStatement;
+import org.sqlite.jdbc4.JDBC4ResultSet;
+
+/**
+ * A result set whose {@code getInt} fails on a 64-bit value, such as an assigned key, where
+ * sqlite-jdbc's truncates it.
+ */
+final class SynclineResultSet extends JDBC4ResultSet {
+  private static final String OUT_OF_RANGE_SQL_STATE = "22003";
+
+  /** sqlite-jdbc has no factory for result sets, and a wrapper would slow every accessor. */
+  private static final @Nullable Field RESULT_SET_FIELD = findResultSetField();
+
+  private SynclineResultSet(CoreStatement statement) {
+    super(statement);
+  }
+
+  /** Replaces {@code original}, the result set of a {@code statement} that has not run yet. */
+  static void installResultSet(CoreStatement statement, CoreResultSet original) {
+    if (RESULT_SET_FIELD != null) {
+      SynclineResultSet replacement = new SynclineResultSet(statement);
+      replacement.colsMeta = original.colsMeta;
+      try {
+        RESULT_SET_FIELD.set(statement, replacement);
+      } catch (IllegalAccessException e) {
+        throw new LinkageError("cannot set CoreStatement.rs", e);
+      }
+    }
+  }
+
+  @Override
+  public int getInt(int columnIndex) throws SQLException {
+    long value = getLong(columnIndex);
+    if (value != (int) value) {
+      throw new SQLDataException(
+          "value=%d of column %s does not fit in an int; use getLong"
+              .formatted(value, getColumnLabel(columnIndex)),
+          OUT_OF_RANGE_SQL_STATE);
+    }
+    return (int) value;
+  }
+
+  private static @Nullable Field findResultSetField() {
+    try {
+      Field field = CoreStatement.class.getDeclaredField("rs");
+      if (field.trySetAccessible()) {
+        return field;
+      }
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("this version of sqlite-jdbc has no CoreStatement.rs", e);
+    }
+    LoggerFactory.getLogger(SynclineResultSet.class)
+        .warn("ResultSet.getInt truncates 64-bit keys; open org.sqlite.core with --add-opens");
+    return null;
+  }
+}
