@@ -61,7 +61,8 @@ final class AssignedKeys {
 
   /**
    * Returns the state table and its trigger. {@code last_key} is at least the AUTOINCREMENT counter
-   * of the running statement, which sqlite_sequence shows only after the statement.
+   * of the running statement, which sqlite_sequence shows only after the statement. Every UPDATE in
+   * a trigger has {@code id = 1}: without it, SQLite creates a temporary table for each execution.
    */
   List<String> createHelperObjects(int siteId) {
     return List.of(
@@ -81,7 +82,7 @@ final class AssignedKeys {
     // No marker is needed directly after this connection's previous key, which a clone never is.
     String continueRun =
         """
-        UPDATE %s SET last_key = last_key + 1 WHERE last_key = last_insert_rowid()
+        UPDATE %s SET last_key = last_key + 1 WHERE id = 1 AND last_key = last_insert_rowid()
         AND (last_key & %d) - %d BETWEEN 0 AND %d AND last_key = %s AND last_key >= %s"""
             .formatted(
                 stateTable,
@@ -105,7 +106,7 @@ final class AssignedKeys {
             "BEFORE INSERT",
             "NEW.%s >= %d".formatted(keyName, MIN_SECOND << SECOND_SHIFT),
             List.of(
-                "UPDATE %1$s SET last_key = NEW.%2$s WHERE last_key < NEW.%2$s"
+                "UPDATE %1$s SET last_key = NEW.%2$s WHERE id = 1 AND last_key < NEW.%2$s"
                     .formatted(stateTable, keyName))));
   }
 
@@ -133,7 +134,7 @@ final class AssignedKeys {
 
   private List<String> createAdvanceStatements(int siteId) {
     long siteBase = (long) siteId << FRACTION_BITS;
-    String setNextKey = "UPDATE " + stateTable + " SET next_key = ";
+    String setNextKey = "UPDATE " + stateTable + " SET next_key = %s WHERE id = 1";
     String clockPosition =
         "min(max(CAST((julianday() - %s) * %d AS INTEGER), %d), %d)"
             .formatted(
@@ -146,22 +147,22 @@ final class AssignedKeys {
             .formatted(
                 SECOND_SHIFT, FRACTION_BITS, SITE_AND_FRACTION_MASK, siteBase, FRACTION_MASK);
     return List.of(
-        setNextKey + "max(last_key, %s, %s)".formatted(getMaxKey(), getStoredCounter()),
-        setNextKey
-            + "max(%s, %s) + 2 + (random() & %d)"
-                .formatted(clockPosition, usedPosition, RANDOM_STEP_MASK),
+        setNextKey.formatted("max(last_key, %s, %s)".formatted(getMaxKey(), getStoredCounter())),
+        setNextKey.formatted(
+            "max(%s, %s) + 2 + (random() & %d)"
+                .formatted(clockPosition, usedPosition, RANDOM_STEP_MASK)),
         raiseError("no 63-bit key is left; give the key, or delete the rows near 2^63 and sync")
             + " FROM %s WHERE next_key > %d".formatted(stateTable, MAX_POSITION),
-        setNextKey
-            + "(next_key >> %d << %d) + %d + (next_key & %d), change_count = total_changes()"
-                .formatted(FRACTION_BITS, SECOND_SHIFT, siteBase, FRACTION_MASK),
+        setNextKey.formatted(
+            "(next_key >> %d << %d) + %d + (next_key & %d), change_count = total_changes()"
+                .formatted(FRACTION_BITS, SECOND_SHIFT, siteBase, FRACTION_MASK)),
         "INSERT OR IGNORE INTO %s(%s) VALUES((SELECT next_key - 1 FROM %s))"
             .formatted(table.getQuotedName(), keyName, stateTable),
         raiseError("turn PRAGMA ignore_check_constraints off") + " WHERE changes() > 0",
         // The two changes are the preceding UPDATE and that of key_track. Any other was made by an
         // application's trigger that took the marker for a row.
         ("UPDATE %s SET last_key = next_key"
-                + " WHERE last_key = next_key - 1 AND change_count + 2 = total_changes()")
+                + " WHERE id = 1 AND last_key = next_key - 1 AND change_count + 2 = total_changes()")
             .formatted(stateTable),
         raiseError("a BEFORE INSERT trigger needs the condition WHEN " + IS_NOT_MARKER)
             + " WHERE changes() = 0");

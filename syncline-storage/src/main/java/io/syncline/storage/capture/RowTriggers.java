@@ -172,9 +172,10 @@ final class RowTriggers {
       values.add("CASE WHEN %1$s=0 AND %2$s=0 THEN %2$s END".formatted(newValue, oldValue));
     }
     List<String> body = new ArrayList<>(List.of(OutboxSql.createInsert(operation, values, "")));
+    // A scalar subquery, because IN would create a temporary table for each large cell.
     body.add(
         RAISE_TOO_LARGE
-            + "%1$s>'' AND length(CAST(%1$s AS BLOB))>%2$d AND 1 IN %3$soversized"
+            + "%1$s>'' AND length(CAST(%1$s AS BLOB))>%2$d AND (SELECT * FROM %3$soversized)"
                 .formatted(newValue, MAX_UNCHECKED_CELL_BYTES, Capture.NAME_PREFIX));
     return table.createTrigger(
         "cell_" + column.id(),

@@ -101,7 +101,10 @@ final class UniqueTriggers {
             .formatted(probeTable, canBeUpsert, guard));
     body.add("SELECT RAISE(IGNORE) WHERE changes() = 0 AND " + isRefusable);
     // The replacement took a new id, which the next probe of the id column must conflict with.
-    body.add("UPDATE %s SET id = 1 WHERE changes() = 1".formatted(probeTable));
+    // Selecting the row by id saves a temporary table for each execution.
+    body.add(
+        "UPDATE %1$s SET id = 1 WHERE changes() = 1 AND id = (SELECT max(id) FROM %1$s)"
+            .formatted(probeTable));
     body.add(
         "DELETE FROM %s WHERE changes() = 1 AND (%s) IN (%s)"
             .formatted(

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * suffix, the record's length and the record. Immutable.
  */
 final class ClockBlock {
-  /** Keeps a block and its key within the local payload of a 4 KB index page. */
-  private static final int MAX_BYTES = 900;
+  /**
+   * Bounds a block and its key. A 4 KB index page then holds four without overflow: its limit is
+   * 1,002 bytes, of which the row's header and table id and the last entry's lengths take 12.
+   */
+  private static final int MAX_BYTES = 990;
 
   /** A table's first block has the empty key. */
   static final ClockBlock EMPTY = new ClockBlock(RowKey.MINIMUM, new byte[0]);
@@ -125,8 +128,9 @@ final class ClockBlock {
     }
 
     void appendEntry(RowKey key, byte[] record) {
+      int entryBytes = key.getBytes().length - key.countSharedBytes(previousKey) + record.length;
       if (output.getSize() > 0
-          && output.getSize() + key.getBytes().length + record.length > maxBytes) {
+          && (long) firstKey.getBytes().length + output.getSize() + entryBytes > maxBytes) {
         endBlock();
         firstKey = key;
       }
