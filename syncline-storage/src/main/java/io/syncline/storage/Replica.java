@@ -198,6 +198,13 @@ public final class Replica implements AutoCloseable {
     return outbox.isEmpty() ? List.of() : getMerger().sealEdits(sealPreparer, clockCheck);
   }
 
+  /** Runs {@link ReplicaSchema#applyPendingMigrations}, and checkpoints in the background. */
+  public void applyPendingMigrations() {
+    if (schema.applyPendingMigrations() > 0) {
+      checkpointer.scheduleDelayedCheckpoint();
+    }
+  }
+
   /** Returns how much to pass to {@link #merge}, and how long to pause after it or a replay. */
   public MergeBudget getMergeBudget() {
     return getMerger().getBudget();

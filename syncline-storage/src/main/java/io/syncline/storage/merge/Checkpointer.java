@@ -125,6 +125,16 @@ public final class Checkpointer implements AutoCloseable {
     }
   }
 
+  /** Call after a migration. The merge that usually follows it then shares its checkpoint. */
+  public void scheduleDelayedCheckpoint() {
+    lastTransactionNanos = clock.getMonotonicNanos();
+    if (!isCheckpointPending()
+        && readWalState().pendingFrameCount() >= MIN_BACKGROUND_FRAME_COUNT) {
+      deferredCheckpoint = DeferredCheckpoint.startPostponed(database.getFile(), clock);
+      deferredCheckpoint.startDelay();
+    }
+  }
+
   /** Call while idle. Merges reuse the WAL's space, so only this releases it. Never blocks. */
   public void trimWal() {
     if (database.getWalFile().toFile().length() <= Database.MAX_IDLE_WAL_BYTES

@@ -4,6 +4,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
+import io.syncline.storage.sqlite.WalPreallocator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -9,10 +9,13 @@ import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
+import io.syncline.storage.sqlite.WalPreallocator;
 import java.util.List;
 
 /** Executes a migration on a replica. The DDL runs without capture, so it generates no edits. */
 final class MigrationRunner {
+  private static final long MIN_PREALLOCATED_DATABASE_BYTES = 128 << 20;
+
   private final Database database;
   private final int siteId;
   private final Outbox outbox;
@@ -34,7 +37,7 @@ final class MigrationRunner {
     long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
     database.executeScript("PRAGMA foreign_keys = " + hasDataStatements);
     try {
-      database.runInTransaction(work);
+      database.runInTransaction(() -> runWithPreallocatedWal(work));
     } catch (RuntimeException | Error e) {
       SchemaObject.reloadSchema(database); // It may have been parsed while capture was suspended.
       throw e;
@@ -44,6 +47,14 @@ final class MigrationRunner {
               + foreignKeys
               + "; PRAGMA ignore_check_constraints = "
               + ignoresChecks);
+    }
+  }
+
+  /** A migration that rewrites or indexes a large table appends as much as a large merge. */
+  private void runWithPreallocatedWal(Runnable work) {
+    boolean isLarge = database.getFile().toFile().length() >= MIN_PREALLOCATED_DATABASE_BYTES;
+    try (WalPreallocator unused = isLarge ? WalPreallocator.start(database) : null) {
+      work.run();
     }
   }
 

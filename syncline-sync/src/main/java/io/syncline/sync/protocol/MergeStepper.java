@@ -64,7 +64,7 @@ final class MergeStepper implements AutoCloseable {
   /** Runs the pending migrations and one transaction; a merge only if {@code canMerge}. */
   Step runStep(Replica replica, boolean canMerge) {
     installControlRecords(replica);
-    replica.getSchema().applyPendingMigrations();
+    replica.applyPendingMigrations();
     if (!replica.getSchema().findDrift().isEmpty()) {
       return createStep(replica, new MergeResult(), 0, List.of());
     }

@@ -1,6 +1,5 @@
-package io.syncline.storage.merge;
+package io.syncline.storage.sqlite;
 
-import io.syncline.storage.sqlite.Database;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -19,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * replace a frame. SQLite ignores everything after the last valid frame, and holds no file lock on
  * the WAL that closing these descriptors could release.
  */
-final class WalPreallocator implements AutoCloseable {
+public final class WalPreallocator implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WalPreallocator.class);
   private static final int WRITE_BYTES = 64 << 10;
   private static final long LEAD_BYTES = 16 << 20;
@@ -38,7 +37,7 @@ final class WalPreallocator implements AutoCloseable {
   }
 
   /** Call inside a write transaction, and close the result before the transaction ends. */
-  static WalPreallocator start(Database database) {
+  public static WalPreallocator start(Database database) {
     WalPreallocator preallocator = new WalPreallocator(database);
     preallocator.thread.start();
     return preallocator;
