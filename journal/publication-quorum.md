@@ -26,7 +26,7 @@ A single reservation round also deadlocks: two copies each take one voter, and n
 Each position has one previous entry, so at most one copy may use the smaller quorum there. Half of the depots
 and a strict majority of them always intersect. A copy notices itself through a marker file that every
 operation replaces, and whose inode and change time are stored in `control.db`. A false alarm, such as `chown`,
-only demands the larger quorum once. A block-level rollback is not noticed; `docs/sites.md` has the procedure.
+only demands the larger quorum once. The last section covers block-level rollbacks.
 
 The reservation is single-decree Paxos. A voter's state is two ballots that headquarters signed, so depots
 relay it in their summaries and an emptied voter learns it back without a protocol of its own.
@@ -62,3 +62,25 @@ The process checker restored headquarters from a backup that named no voter, sec
 a depot to a backup just as old. Headquarters exchanged records with that depot, learned nothing, appointed
 it and so forked the chain; every other site then refused it. A restored copy without voters now waits for
 three depots, or all, before it appoints any, and `migrate` waits for that appointment.
+
+## Three depots are no witness either
+
+That rule left three forks: every answering depot equally stale; no depots, and only a stale device connected; and a
+disk image rolled back, which keeps the marker valid. The check also lived in the `migrate` command, not in the
+publisher. `HeadquartersRollbackTest` has each case.
+
+A headquarters that has forgotten a publication cannot differ from one that never made it, so only another site can
+tell, and any site may be the one. The complete rule is therefore "every site has answered". It is the fallback, and
+the cheaper rules are the cases in which fewer sites provably suffice, or nearly so.
+
+| Option | Result |
+|---|---|
+| Never count headquarters' own vote | Safe against every rollback, but with two depots one outage blocks every migration |
+| Chosen: count it only if this copy proposed the head and the origin of the monotonic clock has not moved | An image or VM rollback needs a restart or a clock step. It also covers a cloned VM, which shares the incarnation. A false alarm costs one publication the larger quorum |
+| Always wait for every site when there is no voter | Correct, but a fleet that is prepared on one machine and moved, as the process checker and the storm do, would have no voter until each of thousands of laptops had synced with headquarters itself |
+| Chosen: without voters, every earlier depot suffices if none is restored | Leaves the case in which only devices have the publication and the depots are new |
+| Count a device's sync with any depot, from the fleet status | Needs a comparison of two clocks and an order between status and control records. Not built |
+| Chosen: `restore` marks a depot, which then confirms nothing until it meets an unmarked one | Closes "the whole data centre is restored from last night". Clearing the mark only at headquarters would be stricter, and would block publishing whenever headquarters and one of two voters are restored |
+
+What remains is in `docs/sites.md`. In each case the holder of the lost entry is unknown to headquarters, or the
+rollback leaves no trace on the machine, or it is the price of one of the two choices above.

@@ -107,7 +107,7 @@ class RunbookTest {
   }
 
   @Test
-  void restoredHeadquartersWithoutVoterPublishesOnlyAfterPeerContact() throws IOException {
+  void restoredHeadquartersWithoutVoterPublishesOnlyAfterEverySiteHasSynced() throws IOException {
     String backupFile = root.resolve("headquarters.backup").toString();
     fleet.runCommand("backup", HEADQUARTERS, backupFile);
     fleet.publishMigration("ALTER TABLE job ADD hours REAL");
@@ -122,6 +122,9 @@ class RunbookTest {
     CommandResult refusal =
         fleet.tryCommand("migrate", HEADQUARTERS, otherDirectory.toString(), "--yes");
     assertThat(refusal.checkExitCode(ExitCode.FAILED).standardError()).contains("--assume-current");
+    fleet.syncDevices("ben");
+    refusal = fleet.tryCommand("migrate", HEADQUARTERS, otherDirectory.toString(), "--yes");
+    assertThat(refusal.checkExitCode(ExitCode.FAILED).standardError()).contains("lost: ana");
     fleet.syncDevices("ana");
     fleet.publishMigration("ALTER TABLE job ADD note TEXT");
     fleet.syncDevices("ben");

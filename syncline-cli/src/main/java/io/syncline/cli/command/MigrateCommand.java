@@ -45,7 +45,8 @@ final class MigrateCommand extends SiteCommand {
 
   @Option(
       names = "--assume-current",
-      description = "Publish from a restored headquarters that no other site has connected to.")
+      description =
+          "After a restore or a restart of the machine: do not wait for other sites to confirm that headquarters has every migration. If it lacks one, the fleet splits.")
   boolean isAssumedCurrent;
 
   @Mixin ReportOption reportOption;
@@ -61,14 +62,15 @@ final class MigrateCommand extends SiteCommand {
       List<MigrationPlan> plans = workflow.planDirectory(migrationDirectory);
       List<Report> reports = plans.stream().map(plan -> showPlan(workflow, plan)).toList();
       List<Path> archives = new ArrayList<>();
+      if (isAssumedCurrent && !isDryRun) {
+        Futures.awaitResult(headquarters.assumeChainIsCurrent());
+      }
       if (!plans.isEmpty() && isDryRun) {
         try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
           workflow.runOnCopy(plans, scratch.path());
         }
       } else if (!plans.isEmpty()) {
-        if (!isAssumedCurrent) {
-          Futures.awaitResult(headquarters.checkChainIsCurrent());
-        }
+        Futures.awaitResult(headquarters.checkChainIsCurrent());
         confirmPublishing(plans.size());
         try (ProgressBar bar = new ProgressBar(getContext())) {
           for (int index = 0; index < plans.size(); index++) {

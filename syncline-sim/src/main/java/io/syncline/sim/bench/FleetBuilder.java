@@ -76,6 +76,7 @@ public final class FleetBuilder implements AutoCloseable {
 
   /** Publishes the workload's migrations up to {@code version}. */
   public void publishMigrations(int version) {
+    Futures.awaitResult(createHeadquarters().assumeChainIsCurrent()); // It is a copy of a template.
     try (Replica replica = site.openReplica()) {
       ReplicaSchema schema = replica.getSchema();
       for (int nextVersion = schema.getVersion() + 1; nextVersion <= version; nextVersion++) {

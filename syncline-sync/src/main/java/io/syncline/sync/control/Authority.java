@@ -70,6 +70,7 @@ public final class Authority {
       setMigration(entry, migration);
       store.addRecords(List.of(authority.signChainEntry(entry.build())));
     }
+    new RollbackGuard(store, clock, random).assumeConfirmed();
   }
 
   /** Returns an entry that follows the chain and changes nothing but the incarnation. */
@@ -165,6 +166,8 @@ public final class Authority {
             SiteIdentity identity = new SiteIdentity(siteId, request.name(), request.role());
             files.add(enrollSite(identity, depotAddresses));
           }
+          new RollbackGuard(store, clock, random)
+              .recordEnrolments(files.stream().map(file -> file.getIdentity().siteId()).toList());
           return files;
         });
   }

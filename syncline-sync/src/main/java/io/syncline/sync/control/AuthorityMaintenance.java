@@ -77,10 +77,7 @@ final class AuthorityMaintenance {
                 incarnation ->
                     new ChainPublisher(service, authority, incarnation)
                         .publishChange(
-                            (entry, view) ->
-                                entry.getVoterIdsCount() > view.getVoterIds().size()
-                                    && entry.getVoterIdsCount()
-                                        >= Quorum.countRequiredWitnesses(view, incarnation))),
+                            (entry, view) -> entry.getVoterIdsCount() > view.getVoterIds().size())),
         unused -> scheduleRetry(),
         failure -> {
           service.logFailure("add voters", failure);

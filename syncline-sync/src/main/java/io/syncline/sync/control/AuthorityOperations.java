@@ -56,22 +56,20 @@ public final class AuthorityOperations {
     return runOperation((service, incarnation) -> spreadRecords(service));
   }
 
-  /**
-   * Fails if this is a restored copy that nothing keeps from publishing a version a second time: it
-   * has no voter, and it has depots that could be voters or no other site has returned its records.
-   */
+  /** Fails if a restore or a rollback may have lost chain entries; see {@link RollbackGuard}. */
   public CompletableFuture<Void> checkChainIsCurrent() {
+    return runOperation((service, incarnation) -> ChainPublisher.confirmChain(service));
+  }
+
+  /** Makes {@link #checkChainIsCurrent} succeed on the operator's word. */
+  public CompletableFuture<Boolean> assumeChainIsCurrent() {
     return runOperation(
         (service, incarnation) ->
-            service
-                .submitTask(() -> isChainCurrent(incarnation))
-                .thenAccept(
-                    isCurrent -> {
-                      if (!isCurrent) {
-                        throw new SynclineException(
-                            "this headquarters is a restored or copied directory without a voting depot, so it may lack published migrations; run 'syncline serve' until three depots (or all) have connected, and sync the site with the newest schema first, or pass --assume-current if no site has a newer one");
-                      }
-                    }));
+            service.submitTask(
+                () -> {
+                  service.createGuard().assumeConfirmed();
+                  return true;
+                }));
   }
 
   /** Revokes a site. Completes with the number of serving sites that have stored the record. */
@@ -82,15 +80,6 @@ public final class AuthorityOperations {
   /** Declares a batch lost. Completes like {@link #revokeSite}. */
   public CompletableFuture<Integer> skipPredecessor(SkippedPredecessor skipped) {
     return storeAndSpread(() -> authority.skipPredecessor(skipped));
-  }
-
-  private boolean isChainCurrent(long incarnation) {
-    return store.callInTransaction(
-        view ->
-            !view.getVoterIds().isEmpty()
-                || view.getChainHead().getIncarnation() == incarnation
-                || (Quorum.countRequiredWitnesses(view, incarnation) == 0
-                    && Incarnation.hasPeerContact(store)));
   }
 
   private CompletableFuture<Integer> storeAndSpread(Supplier<?> task) {
@@ -112,23 +101,28 @@ public final class AuthorityOperations {
     ChainPublisher.Change reservation =
         (entry, view) -> {
           authority.checkNames(requests, view);
-          if (entry.getVoterIdsCount() == 0
-              && view.getChainHead().getIncarnation() != incarnation) {
-            return false; // A restored headquarters without voters enrols without a reservation.
-          }
+
           int missingCount = requests.size() - authority.findFreeIds(entry).cardinality();
           SiteIdBlocks.reserveBlocks(entry, missingCount, environment.getRandom());
           return missingCount > 0;
         };
     return service
-        .submitTask(
-            () -> authority.findFreeIds(Authority.draftNextEntry(store.getView(), incarnation)))
+        .submitTask(() -> needsReservation(service, incarnation, requests.size()))
         .thenCompose(
-            freeIds ->
-                freeIds.cardinality() >= requests.size()
+            isNeeded ->
+                !isNeeded
                     ? CompletableFuture.completedFuture(null)
                     : new ChainPublisher(service, authority, incarnation)
                         .publishChange(reservation));
+  }
+
+  /** Without voters, a copy that may lack chain entries enrols without a reservation. */
+  private boolean needsReservation(ControlService service, long incarnation, int siteCount) {
+    FleetView view = store.getView();
+    boolean canReserve = !view.getVoterIds().isEmpty() || service.createGuard().isOwnHead(view);
+    return canReserve
+        && authority.findFreeIds(Authority.draftNextEntry(view, incarnation)).cardinality()
+            < siteCount;
   }
 
   private boolean addMigration(ChainEntry.Builder entry, Migration migration) {

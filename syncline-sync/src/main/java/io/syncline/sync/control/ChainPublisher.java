@@ -29,6 +29,7 @@ final class ChainPublisher {
   private final ControlService service;
   private final ControlStore store;
   private final Authority authority;
+  private final RollbackGuard guard;
   private final long incarnation;
   private final DepotSessions sessions;
   private long highestBallotNumber;
@@ -44,14 +45,49 @@ final class ChainPublisher {
     this.service = service;
     this.store = service.getStore();
     this.authority = authority;
+    this.guard = service.createGuard();
     this.incarnation = incarnation;
     this.sessions = new DepotSessions(service);
   }
 
+  /**
+   * Fails unless headquarters is known to have the whole chain, after asking the depots that can
+   * confirm that. It uses connections of its own, so that later ones announce the confirmation.
+   */
+  static CompletableFuture<Void> confirmChain(ControlService service) {
+    RollbackGuard guard = service.createGuard();
+    return service
+        .submitTask(guard::isConfirmed)
+        .thenCompose(
+            isConfirmed ->
+                isConfirmed ? CompletableFuture.completedFuture(null) : askDepots(service, guard));
+  }
+
+  private static CompletableFuture<Void> askDepots(ControlService service, RollbackGuard guard) {
+    return service
+        .submitTask(guard::listPendingDepotIds)
+        .thenCompose(
+            depotIds -> {
+              DepotSessions witnesses = new DepotSessions(service, depotIds);
+              return witnesses
+                  .connectDepots(witnesses::hasVoterMajority)
+                  .whenComplete((result, failure) -> witnesses.closeSessions());
+            })
+        .thenCompose(
+            unused ->
+                service.submitTask(
+                    () -> {
+                      guard.checkConfirmed();
+                      return true;
+                    }))
+        .thenAccept(unused -> {});
+  }
+
   /** Completes when the chain has the change and the reachable depots have stored it. */
   CompletableFuture<Void> publishChange(Change change) {
-    return attemptChange(change)
-        .thenCompose(unused -> sessions.flushRecords(siteIds -> getQuorum().isReachedBy(siteIds)))
+    return confirmChain(service)
+        .thenCompose(unused -> attemptChange(change))
+        .thenCompose(unused -> sessions.flushRecords(siteIds -> hasQuorum(siteIds, true)))
         .<Void>thenApply(siteIds -> null)
         .whenComplete((result, failure) -> sessions.closeSessions());
   }
@@ -61,8 +97,11 @@ final class ChainPublisher {
       throw new SynclineException(
           "another process or copy of headquarters keeps publishing; stop it and try again");
     }
-    return sessions
-        .connectDepots(() -> getQuorum().isReachedBy(sessions.getReachableDepotIds()))
+    return service
+        .submitTask(() -> guard.isOwnHead(store.refreshView()))
+        .thenCompose(
+            isOwnHead ->
+                sessions.connectDepots(() -> hasQuorum(sessions.getReachableDepotIds(), isOwnHead)))
         .thenCompose(unused -> draftProposal(change))
         .thenCompose(
             proposal ->
@@ -78,7 +117,7 @@ final class ChainPublisher {
     return service.submitTask(
         () -> {
           FleetView view = store.refreshView();
-          Quorum quorum = Quorum.createQuorum(view, incarnation);
+          Quorum quorum = new Quorum(view.getVoterIds(), guard.isOwnHead(view));
           ChainEntry.Builder entry =
               Authority.draftNextEntry(view, incarnation)
                   .clearVoterIds()
@@ -109,14 +148,23 @@ final class ChainPublisher {
               }
               Signed entry = findAcceptedEntry(promises).orElse(proposal.entry());
               return runPhase(request.toBuilder().setEntry(entry).build(), proposal.quorum())
-                  .thenCompose(votes -> commitIfAccepted(entry, votes));
+                  .thenCompose(votes -> commitIfAccepted(entry, votes, proposal));
             });
   }
 
-  private CompletableFuture<Boolean> commitIfAccepted(Signed entry, List<Vote> votes) {
+  private CompletableFuture<Boolean> commitIfAccepted(
+      Signed entry, List<Vote> votes, Proposal proposal) {
     return votes.isEmpty()
         ? CompletableFuture.completedFuture(false)
-        : service.submitTask(() -> store.addRecords(List.of(entry))).thenApply(sequences -> true);
+        : service.submitTask(() -> storeDecision(entry, proposal));
+  }
+
+  private boolean storeDecision(Signed entry, Proposal proposal) {
+    store.addRecords(List.of(entry));
+    if (entry.equals(proposal.entry())) {
+      guard.recordOwnHead(ControlRecord.fromSigned(entry));
+    }
+    return true;
   }
 
   /** Completes with this site's vote and those of a quorum, or with none if it was preempted. */
@@ -174,8 +222,9 @@ final class ChainPublisher {
     return delay;
   }
 
-  private Quorum getQuorum() {
-    return Quorum.createQuorum(service.getView(), incarnation);
+  /** Only decides when to stop waiting for further depots. */
+  private boolean hasQuorum(Set<Integer> siteIds, boolean isOwnVoteCounted) {
+    return new Quorum(service.getView().getVoterIds(), isOwnVoteCounted).isReachedBy(siteIds);
   }
 
   private void checkQuorum(Quorum quorum, Set<Integer> answeringIds) {

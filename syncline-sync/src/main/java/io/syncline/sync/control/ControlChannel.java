@@ -2,7 +2,7 @@ package io.syncline.sync.control;
 
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.control.ControlProto.ControlFrame;
-import io.syncline.sync.control.ControlProto.Vote;
+import io.syncline.sync.control.ControlProto.Summary;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;
@@ -217,9 +217,9 @@ final class ControlChannel implements Connection, ConnectionHandler {
     }
   }
 
-  private void startChannel(Vote vote) {
+  private void startChannel(Summary depotFields) {
     isAuthorized = true;
-    exchange.sendSummary(vote);
+    exchange.sendSummary(depotFields);
     if (handler != null) {
       handler.onOpen(this);
     } else {

@@ -1,6 +1,7 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
+import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;
@@ -10,6 +11,7 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Transport.Listener;
 import io.syncline.sync.runtime.Worker;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.snapshot.SnapshotServer;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
@@ -171,6 +173,25 @@ public final class ControlService implements AutoCloseable {
         failure -> logFailure("record a contact with a revoked depot", failure));
   }
 
+  /** Call once the exchange on {@code channel} is complete. Repeating it changes nothing. */
+  CompletableFuture<Boolean> recordExchange(ControlChannel channel) {
+    SiteIdentity peer = channel.getPeer();
+    Role role = store.getIdentity().role();
+    if (role != Role.HEADQUARTERS && !(role.isDepot() && peer.role().isDepot())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    RecordState peerState = channel.getExchange().getPeerState();
+    return submitTask(
+        () -> {
+          RecordStates.recordExchange(this, peer, peerState);
+          return true;
+        });
+  }
+
+  RollbackGuard createGuard() {
+    return new RollbackGuard(store, environment.getClock(), environment.getRandom());
+  }
+
   void removeChannel(ControlChannel channel) {
     channels.remove(channel);
   }
@@ -221,20 +242,17 @@ public final class ControlService implements AutoCloseable {
 
   private ControlChannel registerChannel(ControlChannel channel) {
     channels.add(channel);
-    if (store.getIdentity().role() == Role.HEADQUARTERS && view.getVoterIds().isEmpty()) {
-      var unused = channel.getExchange().getCompletion().thenRun(() -> recordPeerContact(channel));
-    }
+    var unused =
+        channel
+            .getExchange()
+            .getCompletion()
+            .thenRun(
+                () ->
+                    Futures.handleOutcome(
+                        recordExchange(channel),
+                        isRecorded -> {},
+                        failure -> logFailure("record an exchange with another site", failure)));
     return channel;
-  }
-
-  /** Without voters, only such a contact lets a restored headquarters publish. */
-  private void recordPeerContact(ControlChannel channel) {
-    if (channel.getPeer().role() != Role.HEADQUARTERS) {
-      Futures.handleOutcome(
-          submitTask(() -> Incarnation.recordPeerContact(store, environment.getRandom())),
-          result -> {},
-          failure -> logFailure("record a contact with another site", failure));
-    }
   }
 
   private Listener startServing(Listener socket) {

@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.control.ControlProto.Records;
 import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.files.DurableFiles;
@@ -132,6 +133,11 @@ public final class ControlStore implements AutoCloseable {
     addRecords(Messages.parseMessage(Records.parser(), encoded).getRecordsList());
   }
 
+  /** Records that the file came from a backup, and so may lack records that this site had. */
+  public void markRestored() {
+    RecordStates.writeOwnState(this, RecordState.RESTORED);
+  }
+
   @Override
   public synchronized void close() {
     database.close();
@@ -223,6 +229,7 @@ public final class ControlStore implements AutoCloseable {
       RecordTable.createTable(database);
       database.execute("CREATE TABLE local_state(name TEXT PRIMARY KEY, value BLOB NOT NULL)");
       database.execute("PRAGMA user_version = " + FORMAT_VERSION);
+      RecordStates.writeOwnState(this, RecordState.CREATED);
       table.appendRecord(ControlRecord.decodeRecord(identityFile.enrolmentRecord().toByteArray()));
     }
   }

@@ -26,10 +26,17 @@ final class DepotSessions {
 
   private final ControlService service;
   private final EventLoop eventLoop;
+  private final Set<Integer> requiredDepotIds;
   private final Map<Address, ControlChannel> channels = new LinkedHashMap<>();
   private final SortedMap<Integer, ControlChannel> readyChannels = new TreeMap<>();
 
   DepotSessions(ControlService service) {
+    this(service, Set.of());
+  }
+
+  /** Also connects to {@code requiredDepotIds}. */
+  DepotSessions(ControlService service, Set<Integer> requiredDepotIds) {
+    this.requiredDepotIds = requiredDepotIds;
     this.service = service;
     this.eventLoop = service.getEnvironment().getEventLoop();
   }
@@ -41,6 +48,11 @@ final class DepotSessions {
         siteId ->
             siteId == SiteIdentity.HEADQUARTERS_SITE_ID || service.getView().isRevoked(siteId));
     return siteIds;
+  }
+
+  boolean hasVoterMajority() {
+    List<Integer> voterIds = service.getView().getVoterIds();
+    return !voterIds.isEmpty() && new Quorum(voterIds, false).isReachedBy(getReachableDepotIds());
   }
 
   /** Connects, and again while the records that arrive name further depots. */
@@ -100,6 +112,7 @@ final class DepotSessions {
     return channel
         .getExchange()
         .getCompletion()
+        .thenCompose(unused -> service.recordExchange(channel))
         .thenApply(
             unused -> readyChannels.putIfAbsent(channel.getPeer().siteId(), channel) == null);
   }
@@ -112,6 +125,7 @@ final class DepotSessions {
     for (DepotInfo depot : view.getDepots()) {
       if (depot.address() != null
           && (voterIds.contains(depot.identity().siteId())
+              || requiredDepotIds.contains(depot.identity().siteId())
               || otherCount++ < MAX_OTHER_DEPOT_COUNT)) {
         addresses.add(depot.address());
       }

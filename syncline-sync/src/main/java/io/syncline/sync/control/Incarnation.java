@@ -24,26 +24,11 @@ final class Incarnation {
   private static final String ID_STATE_NAME = "incarnation_id";
   private static final String FINGERPRINT_STATE_NAME = "incarnation_fingerprint";
 
-  private static final String CONTACT_STATE_NAME = "incarnation_with_peer_contact";
-
   private Incarnation() {}
 
-  /** Records that this copy has exchanged control records with another site. */
-  static boolean recordPeerContact(ControlStore store, RandomGenerator random) {
-    return store.callInTransaction(
-        view -> {
-          if (!hasPeerContact(store)) {
-            confirmIncarnation(store, random);
-            store.writeLocalState(CONTACT_STATE_NAME, store.readLocalState(ID_STATE_NAME));
-          }
-          return true;
-        });
-  }
-
-  static boolean hasPeerContact(ControlStore store) {
-    return isMarkerCurrent(store)
-        && Arrays.equals(
-            store.readLocalState(CONTACT_STATE_NAME), store.readLocalState(ID_STATE_NAME));
+  /** Returns the id of this copy, and writes nothing unless it is a new one. */
+  static long readIncarnation(ControlStore store, RandomGenerator random) {
+    return isMarkerCurrent(store) ? readId(store) : confirmIncarnation(store, random);
   }
 
   /** Returns the id of this copy, and makes every copy taken earlier detectably stale. */
@@ -56,8 +41,12 @@ final class Incarnation {
           }
           DurableFiles.writePrivateFile(markerFile, output -> output.write(generateToken(random)));
           store.writeLocalState(FINGERPRINT_STATE_NAME, computeFingerprint(markerFile));
-          return ByteBuffer.wrap(store.readLocalState(ID_STATE_NAME)).getLong();
+          return readId(store);
         });
+  }
+
+  private static long readId(ControlStore store) {
+    return ByteBuffer.wrap(store.readLocalState(ID_STATE_NAME)).getLong();
   }
 
   private static Path getMarkerFile(ControlStore store) {

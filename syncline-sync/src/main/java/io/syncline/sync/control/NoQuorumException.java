@@ -15,7 +15,9 @@ public final class NoQuorumException extends SynclineException {
             .formatted(
                 quorum.getRequiredDepotCount(),
                 quorum.voterIds().size(),
-                quorum.isOwnVoteCounted() ? "" : " (this headquarters is a restored copy)",
+                quorum.isOwnVoteCounted()
+                    ? ""
+                    : " (this headquarters is a restored copy, or its machine has restarted since it last published)",
                 view.getDepots().stream()
                     .filter(depot -> quorum.voterIds().contains(depot.identity().siteId()))
                     .filter(depot -> !answeringIds.contains(depot.identity().siteId()))

@@ -1,5 +1,6 @@
 package io.syncline.sync.control;
 
+import io.syncline.sync.control.ControlProto.Summary;
 import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class PeerAuthorizer {
   private PeerAuthorizer() {}
 
-  /** Throws if the peer is refused, else returns the vote to relay to it. Blocks on the store. */
-  static Vote authorizePeer(
+  /**
+   * Throws if the peer is refused, else returns the fields of the summary that only depots
+   * exchange. Blocks on the store.
+   */
+  static Summary authorizePeer(
       SiteCertificate certificate, boolean isOutgoing, ControlService service) {
     ControlStore store = service.getStore();
     SiteIdentity peer = certificate.identity();
@@ -27,9 +31,13 @@ final class PeerAuthorizer {
       throw new TransportException(Reason.UNAUTHORIZED, refusal);
     }
     store.recordDepotContact(peer.siteId()); // Durable before the depot's first frame.
-    return peer.role().isDepot() && store.getIdentity().role().isDepot()
-        ? new Voter(store).readVote(store.getView())
-        : Vote.getDefaultInstance();
+    if (!peer.role().isDepot() || !store.getIdentity().role().isDepot()) {
+      return Summary.getDefaultInstance();
+    }
+    Summary.Builder summary =
+        Summary.newBuilder().setRecordState(RecordStates.readOwnState(service));
+    Vote vote = new Voter(store).readVote(store.getView());
+    return (vote.hasPromised() ? summary.setVote(vote) : summary).build();
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.syncline.sync.control;
 
-import io.syncline.sync.security.Role;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,35 +10,14 @@ import java.util.TreeSet;
  * Which sets of votes decide a chain position.
  *
  * <p>A majority of the depot voters always does. Headquarters' own vote completes a majority only
- * if this very copy proposed the previous entry. One copy at most can claim that, so any two
- * quorums share a depot or that copy, however many times headquarters was restored or cloned.
+ * if this very copy proposed the previous entry, which {@link RollbackGuard} knows. One copy at
+ * most can claim that, so any two quorums share a depot or that copy, however many times
+ * headquarters was restored or cloned.
  *
  * @param voterIds the unrevoked depot voters
  */
 record Quorum(List<Integer> voterIds, boolean isOwnVoteCounted) {
   static final int MAX_VOTER_COUNT = 4;
-  private static final int MAX_WITNESS_COUNT = 3;
-
-  static Quorum createQuorum(FleetView view, long incarnation) {
-    return new Quorum(view.getVoterIds(), view.getChainHead().getIncarnation() == incarnation);
-  }
-
-  /**
-   * Returns how many depots must have answered before the first voters are appointed. A restored
-   * copy cannot know whether it had appointed some, and one depot is no witness: it may be restored
-   * too.
-   */
-  static long countRequiredWitnesses(FleetView view, long incarnation) {
-    boolean isRestoredWithoutVoters =
-        view.getVoterIds().isEmpty() && view.getChainHead().getIncarnation() != incarnation;
-    return isRestoredWithoutVoters
-        ? Math.min(
-            MAX_WITNESS_COUNT,
-            view.getDepots().stream()
-                .filter(depot -> depot.identity().role() == Role.DEPOT)
-                .count())
-        : 0;
-  }
 
   int getRequiredDepotCount() {
     if (voterIds.isEmpty()) {

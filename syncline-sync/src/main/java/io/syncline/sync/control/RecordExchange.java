@@ -7,10 +7,10 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.control.ControlProto.BucketDigests;
 import io.syncline.sync.control.ControlProto.ControlFrame;
 import io.syncline.sync.control.ControlProto.RecordIds;
+import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.control.ControlProto.Records;
 import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.control.ControlProto.Summary;
-import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.runtime.Futures;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -44,6 +44,7 @@ final class RecordExchange {
   private final BitSet receivedSequences = new BitSet();
 
   private Summary ownSummary = Summary.getDefaultInstance();
+  private RecordState peerState = RecordState.RESTORED;
   private Phase phase = Phase.AWAITING_SUMMARY;
   private int forwardedSequence;
   private int unsentAcknowledgementRequestCount;
@@ -67,6 +68,10 @@ final class RecordExchange {
     return completion;
   }
 
+  RecordState getPeerState() {
+    return peerState;
+  }
+
   /** Completes once the peer has stored every record of the service's current view. */
   CompletableFuture<Boolean> flushRecords() {
     CompletableFuture<Boolean> acknowledgement = acknowledgements.expectReply();
@@ -75,22 +80,26 @@ final class RecordExchange {
     return acknowledgement;
   }
 
-  void sendSummary(Vote vote) {
+  void sendSummary(Summary depotFields) {
     FleetView view = service.getView();
     forwardedSequence = Math.toIntExact(view.getPosition().sequence());
-    Summary.Builder summary =
-        Summary.newBuilder()
+    ownSummary =
+        depotFields.toBuilder()
             .setProtocolVersion(PROTOCOL_VERSION)
             .setChainLength(view.getChainLength())
             .setChainHash(ByteString.copyFrom(view.getChainHash().toBytes()))
-            .setSetDigest(view.getPosition().setDigest());
-    ownSummary = (vote.hasPromised() ? summary.setVote(vote) : summary).build();
+            .setSetDigest(view.getPosition().setDigest())
+            .build();
     channel.sendControlFrame(ControlFrame.newBuilder().setSummary(ownSummary));
   }
 
   void onSummary(Summary peer) {
     checkPhase(Phase.AWAITING_SUMMARY);
     checkProtocolVersion(peer.getProtocolVersion());
+    peerState =
+        peer.getRecordState() == RecordState.UNRECOGNIZED
+            ? RecordState.RESTORED
+            : peer.getRecordState();
     if (peer.equals(ownSummary)) {
       phase = Phase.FORWARDING;
       completion.complete(null);

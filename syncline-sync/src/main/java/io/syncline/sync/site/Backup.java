@@ -5,6 +5,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
@@ -100,7 +101,12 @@ public final class Backup {
       Replica.open(setup.getLayout().getDatabaseFile(), clock).close(); // Checks the format.
       DropArchiveEntries.moveMissingFiles(
           stagingDirectory, setup.getLayout().getDropArchiveDirectory());
-      setup.commitSite(CredentialsFile.parse(identity, file), clock).close();
+      CredentialsFile credentials = CredentialsFile.parse(identity, file);
+      try (ControlStore store =
+          ControlStore.open(setup.getLayout().getControlFile(), credentials, clock)) {
+        store.markRestored();
+      }
+      setup.commitSite(credentials, clock).close();
     }
   }
 

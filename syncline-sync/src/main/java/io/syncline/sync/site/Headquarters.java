@@ -91,7 +91,15 @@ public final class Headquarters {
     return operations.exchangeRecords();
   }
 
-  /** Fails if this is a restored copy without voters that no other site has connected to. */
+  /**
+   * States that no site has a publication that this headquarters lacks, so that it publishes
+   * without their confirmation. If that is false, the fleet splits.
+   */
+  public CompletableFuture<Boolean> assumeChainIsCurrent() {
+    return operations.assumeChainIsCurrent();
+  }
+
+  /** Fails, as a publication would, if a restore or a rollback may have lost earlier ones. */
   public CompletableFuture<Void> checkChainIsCurrent() {
     return operations.checkChainIsCurrent();
   }

@@ -146,6 +146,7 @@ class PublicationTest extends ControlFleetTestBase {
     headquarters.publishMigration(ControlFleet.CREATE_JOB);
     ControlNode laptop = fleet.addDevice("laptop", headquarters.startServing());
     ControlNode restored = fleet.restoreNode(backupFile, "restored");
+    ControlFleet.awaitResult(restored.getHeadquarters().assumeChainIsCurrent());
     restored.publishMigration(CREATE_VAN);
     restored.startServing();
     assertThatThrownBy(() -> laptop.exchangeWith(restored))

@@ -35,6 +35,7 @@ class BackupTest extends ControlFleetTestBase {
     try (Replica replica = restored.site.openReplica()) {
       assertThat(replica.getStatus().pendingEditCount()).isEqualTo(1);
     }
+    ControlFleet.awaitResult(restored.getHeadquarters().assumeChainIsCurrent());
     restored.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
     assertThat(restored.getView().getSchemaVersion()).isEqualTo(2);
   }

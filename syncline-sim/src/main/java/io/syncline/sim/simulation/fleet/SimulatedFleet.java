@@ -164,7 +164,8 @@ public final class SimulatedFleet implements AutoCloseable {
   }
 
   /**
-   * Publishes one migration as {@code syncline migrate} does.
+   * Publishes one migration as {@code syncline migrate} does, with {@code --assume-current} if
+   * headquarters is the only depot.
    *
    * @param sqlFactory returns the DDL, given a replica at the newest known version
    */
@@ -176,7 +177,11 @@ public final class SimulatedFleet implements AutoCloseable {
           return authority
               .exchangeRecords()
               .thenCompose(
-                  depotCount -> authority.publishMigration(planMigration(site, sqlFactory)))
+                  depotCount ->
+                      getDepots().size() == 1
+                          ? authority.assumeChainIsCurrent()
+                          : CompletableFuture.completedFuture(false))
+              .thenCompose(unused -> authority.publishMigration(planMigration(site, sqlFactory)))
               .thenRun(() -> openMigratedReplica(site).close());
         });
   }

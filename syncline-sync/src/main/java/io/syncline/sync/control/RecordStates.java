@@ -1,0 +1,43 @@
+package io.syncline.sync.control;
+
+import io.syncline.sync.control.ControlProto.RecordState;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.security.SiteIdentity;
+
+/**
+ * Tracks whether a depot may have lost records, so that it does not confirm the chain of a
+ * headquarters that has lost the same ones. Every method blocks on the store.
+ */
+final class RecordStates {
+  private static final String STATE_NAME = "record_state";
+
+  private RecordStates() {}
+
+  /** Returns what this site reports to another depot. */
+  static RecordState readOwnState(ControlService service) {
+    ControlStore store = service.getStore();
+    if (store.getIdentity().role() == Role.HEADQUARTERS) {
+      return service.createGuard().isConfirmed() ? RecordState.CURRENT : RecordState.RESTORED;
+    }
+    byte[] stored = store.readLocalState(STATE_NAME);
+    return stored.length == 0 ? RecordState.CURRENT : RecordState.forNumber(stored[0]);
+  }
+
+  static void writeOwnState(ControlStore store, RecordState state) {
+    if (store.getIdentity().role() == Role.DEPOT) {
+      store.writeLocalState(STATE_NAME, new byte[] {(byte) state.getNumber()});
+    }
+  }
+
+  /** Call once this site has every record that {@code peer} had. */
+  static void recordExchange(ControlService service, SiteIdentity peer, RecordState peerState) {
+    ControlStore store = service.getStore();
+    if (store.getIdentity().role() == Role.HEADQUARTERS) {
+      if (peer.role() != Role.HEADQUARTERS) {
+        service.createGuard().recordAnswer(peer.siteId(), peerState);
+      }
+    } else if (peerState == RecordState.CURRENT && readOwnState(service) != RecordState.CURRENT) {
+      writeOwnState(store, RecordState.CURRENT);
+    }
+  }
+}
