@@ -55,3 +55,5 @@ A page copy also copies the unused bytes of each page. `strings` on a newly join
 had been deleted before `init --from`. Compacting only sites that had `local_*` tables, and filling only the free pages,
 missed both cases and any local table that had been dropped since. `VACUUM` for every snapshot would remove the slack that
 keeps the first merges from splitting pages. So `PageScrubber` zeroes the slack, the overflow tails and the freelist in place.
+It is also cheaper than the filler table that it replaces: `snapshot` of a 771 MB replica that had deleted 600 MB of rows
+took 4.0, 4.2 and 4.3 s against 6.0, 6.5 and 5.5 s (alternating, in memory, 4 cores), and wrote 165.6 MB against 170.5 MB.
