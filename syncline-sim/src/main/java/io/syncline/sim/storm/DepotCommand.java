@@ -50,6 +50,11 @@ final class DepotCommand implements Callable<Integer> {
       description = "Interface to listen on (default: that of the planned address).")
   private @Nullable String listenHost;
 
+  @Option(
+      names = "--build-only",
+      description = "Exits after the build, whose memory then does not count as the depot's.")
+  private boolean isBuildOnly;
+
   @Option(names = "--sample-millis", description = "Interval between samples (default: 2000).")
   private long sampleMillis = 2000;
 
@@ -58,9 +63,13 @@ final class DepotCommand implements Callable<Integer> {
     StormPlan plan = StormPlan.read(options.bundleDirectory);
     options.checkIndex(plan.depotAddresses().size());
     Path directory = options.siteRoot.resolve(Bundle.DEPOT);
-    boolean isFirstStart = !Files.exists(directory);
-    if (isFirstStart) {
+    LoneSyncDepots loneDepots = new LoneSyncDepots(plan, options);
+    if (!Files.exists(directory)) {
+      loneDepots.createSites();
       buildSite(plan, directory);
+    }
+    if (isBuildOnly) {
+      return 0;
     }
     Address address = Address.parse(plan.depotAddresses().get(options.index));
     Address listenAddress =
@@ -75,17 +84,15 @@ final class DepotCommand implements Callable<Integer> {
                     StormPlan.SETTINGS,
                     listenAddress,
                     address));
-        LoneSyncDepots loneDepots = new LoneSyncDepots(plan, options.siteRoot)) {
-      if (isFirstStart) {
-        loneDepots.startDepots(options.getBundle(), options.index, listenAddress.host(), runtime);
-      }
+        loneDepots) {
+      loneDepots.startDepots(listenAddress.host(), runtime);
       FutureTask<Void> observer = new FutureTask<>(() -> observeProgress(plan, site, depot));
       new Thread(observer, "observer").start();
       while (true) {
         DepotStats stats = depot.getStats();
         options.appendRecord(sampleDepot(stats));
         if (stats.counters().acceptedEditCount() > 0) {
-          loneDepots.stopDepots(); // The storm has begun.
+          loneDepots.deleteDepots(); // The storm has begun.
         }
         Timer.sleepMillis(sampleMillis);
         if (observer.isDone()) {

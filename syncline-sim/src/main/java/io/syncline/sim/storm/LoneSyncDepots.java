@@ -9,9 +9,11 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The depots that serve the lone syncs, one per laptop machine, on the machine of a real depot.
@@ -20,26 +22,34 @@ import java.util.List;
  */
 final class LoneSyncDepots implements AutoCloseable {
   private final StormPlan plan;
+  private final MachineOptions options;
   private final Path directory;
   private final List<Site> sites = new ArrayList<>();
   private final List<DepotNode> nodes = new ArrayList<>();
 
-  LoneSyncDepots(StormPlan plan, Path siteRoot) {
+  /** Takes the options of the real depot. */
+  LoneSyncDepots(StormPlan plan, MachineOptions options) {
     this.plan = plan;
-    directory = siteRoot.resolve("lone-depots");
+    this.options = options;
+    directory = options.siteRoot.resolve("lone-depots");
   }
 
-  /** Starts those that belong on the machine of {@code depotIndex}. */
-  void startDepots(Bundle bundle, int depotIndex, String listenHost, NettyRuntime runtime)
-      throws IOException {
-    Path template = bundle.getLoneBundle().getHeadquartersDirectory();
-    int depotCount = plan.depotAddresses().size();
-    for (int index = depotIndex; index < plan.machineCount(); index += depotCount) {
-      Path siteDirectory = directory.resolve(Bundle.DEPOT + index);
-      SiteFiles.restore(template, siteDirectory);
-      Site site = Site.open(siteDirectory, Clock.SYSTEM);
+  void createSites() throws IOException {
+    Path template = options.getBundle().getLoneBundle().getHeadquartersDirectory();
+    for (int machineIndex : listMachineIndexes()) {
+      SiteFiles.restore(template, directory.resolve(Bundle.DEPOT + machineIndex));
+    }
+  }
+
+  /** Does nothing after {@link #deleteDepots}, also in a later process. */
+  void startDepots(String listenHost, NettyRuntime runtime) {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    for (int machineIndex : listMachineIndexes()) {
+      Site site = Site.open(directory.resolve(Bundle.DEPOT + machineIndex), Clock.SYSTEM);
       sites.add(site);
-      Address address = plan.findLoneDepot(index);
+      Address address = plan.findLoneDepot(machineIndex);
       nodes.add(
           Futures.awaitResult(
               DepotNode.start(
@@ -51,17 +61,25 @@ final class LoneSyncDepots implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
-    stopDepots();
+  /** Idempotent. */
+  void deleteDepots() {
+    close();
+    DurableFiles.deleteRecursively(directory);
   }
 
-  /** Also deletes their files. Idempotent. */
-  void stopDepots() {
+  @Override
+  public void close() {
     nodes.forEach(DepotNode::close);
     nodes.clear();
     sites.forEach(Site::close);
     sites.clear();
-    DurableFiles.deleteRecursively(directory);
+  }
+
+  private List<Integer> listMachineIndexes() {
+    int depotCount = plan.depotAddresses().size();
+    return IntStream.iterate(
+            options.index, index -> index < plan.machineCount(), index -> index + depotCount)
+        .boxed()
+        .toList();
   }
 }

@@ -126,7 +126,7 @@ final class DeviceSession implements Link.Listener {
     SyncSettings settings = services.getSettings();
     int byteCount =
         isInRound
-            ? RangeCodec.choosePieceBytes(plan.backlogByteCount(), settings)
+            ? RangeCodec.chooseBacklogPieceBytes(plan.backlogByteCount(), settings)
             : settings.maxRangeBytes();
     return Math.min(byteCount, MAX_TOTAL_RANGE_BYTES / Math.max(1, depot.getDevices().size()));
   }

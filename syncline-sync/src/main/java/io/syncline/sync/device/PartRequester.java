@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartRequester {
   /** Later parts are larger, because a larger transaction costs less per edit. */
-  private static final int LATER_PART_FACTOR = 4;
+  private static final int LATER_PART_FACTOR = 10;
 
   private final NodeServices services;
   private final Link link;

@@ -86,17 +86,22 @@ final class StatusReporter {
             .setStatus(status.toBuilder().setDurationMillis(durationMillis))
             .setIsRoundEnd(isRoundEnd);
     link.send(Message.newBuilder().setReport(report));
-    LastSync lastSync = new LastSync(services.getClock().getEpochMillis(), link.getPeer().name());
-    return services
-        .getReplica()
-        .execute(lastSync::store)
-        .thenCombine(
-            reply,
-            (unused, received) ->
+    return reply
+        .thenApply(
+            received ->
                 VectorCodec.expandLowerBound(
                     received.getReplicated(), services.getLog().getHeads()))
-        .thenCompose(this::deleteReplicatedData)
+        .thenCompose(
+            replicated ->
+                CompletableFuture.allOf(
+                    status.getProblem().isEmpty() ? storeLastSync() : reply,
+                    deleteReplicatedData(replicated)))
         .thenApply(unused -> status);
+  }
+
+  private CompletableFuture<Boolean> storeLastSync() {
+    LastSync lastSync = new LastSync(services.getClock().getEpochMillis(), link.getPeer().name());
+    return services.getReplica().execute(lastSync::store);
   }
 
   private CompletableFuture<Boolean> deleteReplicatedData(VersionVector replicated) {

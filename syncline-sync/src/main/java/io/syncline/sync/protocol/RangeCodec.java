@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -22,7 +23,11 @@ public final class RangeCodec {
 
   private static final String SIGNATURE_PURPOSE = "stream";
   private static final int MIN_COMPRESSED_BYTES = 512;
-  private static final int COMPRESSION_LEVEL = 3;
+  private static final int COMPRESSION_LEVEL = 4;
+
+  /** Small batches repeat many short fields. */
+  private static final int MIN_MATCH_BYTES = 4;
+
   private static final int MIN_PIECE_BYTES = 4 << 10;
   private static final int PIECES_PER_TRANSFER = 32;
 
@@ -33,8 +38,21 @@ public final class RangeCodec {
    * interruption loses at most one piece, which is a small part of a small transfer too.
    */
   public static int choosePieceBytes(long totalByteCount, SyncSettings settings) {
-    long byteCount = Math.max(MIN_PIECE_BYTES, totalByteCount / PIECES_PER_TRANSFER);
-    return (int) Math.min(byteCount, settings.maxRangeBytes());
+    return divideTransfer(totalByteCount, settings.maxRangeBytes());
+  }
+
+  /**
+   * Like {@link #choosePieceBytes}, for the joined records of a device's backlog. They compress
+   * better in larger pieces, which stay below the 512 KiB from which the collector handles an array
+   * specially.
+   */
+  public static int chooseBacklogPieceBytes(long totalByteCount, SyncSettings settings) {
+    return divideTransfer(totalByteCount, settings.maxRangeBytes() * 15 / 8);
+  }
+
+  private static int divideTransfer(long totalByteCount, int maxByteCount) {
+    return (int)
+        Math.min(Math.max(MIN_PIECE_BYTES, totalByteCount / PIECES_PER_TRANSFER), maxByteCount);
   }
 
   /** Returns whether a batch travels and is stored as one entry, or else in fragments. */
@@ -48,7 +66,7 @@ public final class RangeCodec {
     boolean isCompressible =
         plain.length >= MIN_COMPRESSED_BYTES
             && entries.stream().anyMatch(entry -> entry.isFirst() && entry.isLast());
-    byte[] compressed = isCompressible ? Zstd.compress(plain, COMPRESSION_LEVEL) : plain;
+    byte[] compressed = isCompressible ? compress(plain) : plain;
     boolean isSmaller = compressed.length < plain.length;
     return Entries.newBuilder()
         .setData(UnsafeByteOperations.unsafeWrap(isSmaller ? compressed : plain))
@@ -130,6 +148,12 @@ public final class RangeCodec {
   private static boolean hasValidSignature(Range range, VerifyingKey depotKey) {
     return depotKey.verifySignature(
         SIGNATURE_PURPOSE, range.encodeSignedContent(), range.signature().toByteArray());
+  }
+
+  private static byte[] compress(byte[] plain) {
+    try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+      return context.setLevel(COMPRESSION_LEVEL).setMinMatch(MIN_MATCH_BYTES).compress(plain);
+    }
   }
 
   private static byte[] decompress(byte[] compressed, int plainCount) {

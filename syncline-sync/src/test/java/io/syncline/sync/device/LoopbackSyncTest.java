@@ -57,6 +57,22 @@ class LoopbackSyncTest {
   }
 
   @Test
+  void recordsOnlyACompleteRoundAsTheLastSync() {
+    Site site = fleet.joinSite("laptop", Role.DEVICE);
+    DeviceNode device = fleet.createDevice(site);
+    Database database = fleet.openDatabase(site);
+    try (Replica replica = site.openReplica()) {
+      database.executeScript("ALTER TABLE job ADD COLUMN extra");
+      assertThat(Futures.awaitResult(device.syncOnce()).pullProblem()).isNotNull();
+      assertThat(LastSync.findLastSync(replica)).isEmpty();
+
+      database.executeScript("ALTER TABLE job DROP COLUMN extra");
+      assertThat(Futures.awaitResult(device.syncOnce()).pullProblem()).isNull();
+      assertThat(LastSync.findLastSync(replica)).isPresent();
+    }
+  }
+
+  @Test
   void carriesLiveEditsThroughTwoDepots() {
     DepotNode depot = fleet.startDepot(fleet.joinSite("depot", Role.DEPOT));
     Site first = fleet.joinSite("first", Role.DEVICE);
