@@ -153,7 +153,7 @@ class TransactionTest extends FleetTestBase {
 
     List<Integer> commitCounts = new ArrayList<>();
     try (Replica replica = Replica.open(getDatabaseFile(), Clock.SYSTEM);
-        EditCursor edits = replica.getOutbox().readEdits(0, replica.getSchema().getCatalog())) {
+        EditCursor edits = replica.getOutbox().readEdits(replica.getSchema().getCatalog())) {
       for (int count = 1; edits.hasNext(); count++) {
         if (edits.next().isCommitPoint()) {
           commitCounts.add(count);
@@ -194,7 +194,7 @@ class TransactionTest extends FleetTestBase {
     }
 
     try (Replica replica = Replica.open(getDatabaseFile(), Clock.SYSTEM);
-        EditCursor edits = replica.getOutbox().readEdits(0, replica.getSchema().getCatalog())) {
+        EditCursor edits = replica.getOutbox().readEdits(replica.getSchema().getCatalog())) {
       assertThat(edits.next().change().insertTime().getEpochMillis())
           .isBetween(startMillis - 1_000, Clock.SYSTEM.getEpochMillis() + 1_000);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.row.Timestamp;
+import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.Restamping;
 import java.nio.file.Path;
 import java.util.List;
@@ -103,7 +104,7 @@ class SealTest {
   void sealsBodiesLargerThanTheHeapBufferInSeveralTransactions() {
     for (int index = 0; index < 5; index++) {
       insertRows(1 + index * 25_000, 25_000, "randomblob(60)");
-      author.getOutbox().recordCommitPoint();
+      author.getDatabase().execute(Outbox.RECORD_COMMIT_POINT_SQL);
     }
 
     assertThat(author.seal()).hasSize(5);

@@ -142,7 +142,7 @@ final class UnsealedEdits {
 
   private NavigableMap<Long, Edit> readOutbox(Replica replica) {
     NavigableMap<Long, Edit> edits = new TreeMap<>();
-    try (EditCursor cursor = replica.getOutbox().readEdits(0, replica.getSchema().getCatalog())) {
+    try (EditCursor cursor = replica.getOutbox().readEdits(replica.getSchema().getCatalog())) {
       while (cursor.hasNext()) {
         UnsealedEdit edit = cursor.next();
         Catalog catalog = schema.getMigration(edit.schemaVersion()).getCatalog();

@@ -34,13 +34,6 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
     nextWrite = readEditWrite(reader);
   }
 
-  /** Passes edits one by one, because each timestamp depends on the previous one. */
-  void skipThrough(long sequence) {
-    while (nextWrite != null && nextWrite.sequence() <= sequence) {
-      next();
-    }
-  }
-
   @Override
   public boolean hasNext() {
     return nextWrite != null;

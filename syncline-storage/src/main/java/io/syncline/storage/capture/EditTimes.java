@@ -3,6 +3,7 @@ package io.syncline.storage.capture;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockHistory;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

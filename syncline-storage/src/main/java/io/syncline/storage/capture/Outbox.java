@@ -117,14 +117,11 @@ public final class Outbox {
   }
 
   /**
-   * Returns the edits after {@code afterSequence}. Use it inside a transaction or a snapshot. The
-   * last edit, and the last one of each schema version, are commit points. The cost is that of the
-   * whole outbox.
+   * Returns every edit. Use it inside a transaction or a snapshot. The last edit, and the last one
+   * of each schema version, are commit points.
    */
-  public EditCursor readEdits(long afterSequence, Catalog catalog) {
-    EditCursor edits = readEdits(createPosition(null), Long.MAX_VALUE, catalog);
-    edits.skipThrough(afterSequence);
-    return edits;
+  public EditCursor readEdits(Catalog catalog) {
+    return readEdits(createPosition(null), Long.MAX_VALUE, catalog);
   }
 
   /**
@@ -198,17 +195,12 @@ public final class Outbox {
    * Appends an edit that no trigger saw, at the present time. The table already holds its values.
    */
   public void recordEdit(Table table, RowState change) {
-    new Reconciler(database, Catalog.EMPTY, 0, clock.getEpochMillis()).appendEdit(table, change);
+    new EditAppender(database, clock.getEpochMillis()).appendEdit(table, change);
   }
 
   /** Sets the version of later edits. Call it inside each migration transaction. */
   public void recordSchemaVersion(int schemaVersion) {
     commitPoints.recordSchemaVersion(schemaVersion);
-  }
-
-  /** Lets a batch end at the present end of the outbox. */
-  public void recordCommitPoint() {
-    database.execute(RECORD_COMMIT_POINT_SQL);
   }
 
   /**

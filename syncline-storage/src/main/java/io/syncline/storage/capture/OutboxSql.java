@@ -3,6 +3,7 @@ package io.syncline.storage.capture;
 import static io.syncline.storage.capture.RecordKind.KIND_SQL;
 import static io.syncline.storage.capture.RecordKind.SLOT_COUNT;
 
+import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,7 +1,6 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
@@ -10,7 +9,6 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,14 +31,14 @@ final class Reconciler {
   private final Database database;
   private final Catalog catalog;
   private final long afterSequence;
-  private final Value julianDay;
+  private final EditAppender appender;
 
   /** Appended edits take {@code lastEditMillis}, so that wall times do not run backward. */
   Reconciler(Database database, Catalog catalog, long afterSequence, long lastEditMillis) {
     this.database = database;
     this.catalog = catalog;
     this.afterSequence = afterSequence;
-    julianDay = Value.ofReal(JulianDay.fromEpochMillis(lastEditMillis));
+    appender = new EditAppender(database, lastEditMillis);
   }
 
   /** Returns the number of appended edits. */
@@ -154,11 +152,11 @@ final class Reconciler {
     }
     if (stored.isEmpty()) {
       if (expected.isExpectedToExist()) {
-        appendEdit(RecordKind.DELETE_END, table, key, List.of());
+        appender.appendEdit(RecordKind.DELETE_END, table, key, List.of());
       }
       return expected.isExpectedToExist();
     } else if (expected.isInsertMissing()) {
-      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+      appender.appendEdit(RecordKind.INSERT_END, table, key, stored.get());
       return true;
     }
     List<ColumnValue> unrecordedValues = expected.findUnrecordedValues(stored.get());
@@ -172,9 +170,9 @@ final class Reconciler {
                 column ->
                     unrecordedValues.stream().anyMatch(value -> value.columnId() == column.id()));
     if (isKeyRespelled) {
-      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+      appender.appendEdit(RecordKind.INSERT_END, table, key, stored.get());
     } else {
-      appendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
+      appender.appendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
     }
     return true;
   }
@@ -185,45 +183,5 @@ final class Reconciler {
         .getCellColumns()
         .forEach(column -> values.add(new ColumnValue(column.id(), row.getValue(values.size()))));
     return values;
-  }
-
-  void appendEdit(Table table, RowState change) {
-    RecordKind endKind =
-        change.insertTime() != null
-            ? RecordKind.INSERT_END
-            : change.deleteTime() != null ? RecordKind.DELETE_END : RecordKind.UPDATE_END;
-    appendEdit(
-        endKind,
-        table,
-        change.key().getValues(),
-        change.cells().stream()
-            .map(cell -> new ColumnValue(cell.columnId(), cell.requireValue()))
-            .toList());
-  }
-
-  private void appendEdit(
-      RecordKind endKind, Table table, List<Value> key, List<ColumnValue> cells) {
-    List<Value> startValues = new ArrayList<>(key);
-    startValues.add(0, julianDay);
-    appendRecord(endKind.getStartKind(), table.getId(), startValues);
-    List<Value> endValues = new ArrayList<>(key);
-    for (ColumnValue cell : cells) {
-      if (endKind == RecordKind.UPDATE_END) {
-        appendRecord(RecordKind.CELL, cell.columnId(), List.of(cell.value()));
-      } else {
-        endValues.add(cell.value());
-      }
-    }
-    appendRecord(endKind, table.getId(), endValues);
-  }
-
-  private void appendRecord(RecordKind kind, int id, List<Value> values) {
-    int start = 0;
-    for (String sql :
-        OutboxSql.createAppends(kind, id, Collections.nCopies(values.size(), "?"), "")) {
-      int end = Math.min(values.size(), start + RecordKind.SLOT_COUNT);
-      database.execute(sql, values.subList(start, end).toArray());
-      start = end;
-    }
   }
 }

@@ -8,6 +8,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.CapturedWrite.ColumnValue;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

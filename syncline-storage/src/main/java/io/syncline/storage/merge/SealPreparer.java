@@ -24,6 +24,7 @@ public final class SealPreparer implements AutoCloseable {
   private final int siteId;
   private final Clock clock;
   private @Nullable CompletableFuture<EncodedEdits> result;
+  private CompletableFuture<Void> readerClosed = CompletableFuture.completedFuture(null);
   private long maxSequence;
   private volatile boolean isCancelled;
 
@@ -46,12 +47,19 @@ public final class SealPreparer implements AutoCloseable {
       return;
     }
     close();
-    database.runWithoutFsync(() -> database.runInTransaction(this::reconcileOutbox));
-    long sequence = maxSequence;
-    result =
-        CompletableFuture.supplyAsync(
-            () -> encodeEdits(sealedPosition, sequence),
+    CompletableFuture<Long> reconciledSequence = new CompletableFuture<>();
+    CompletableFuture<EncodedEdits> encoded = new CompletableFuture<>();
+    readerClosed =
+        CompletableFuture.runAsync(
+            () -> runReader(sealedPosition, reconciledSequence, encoded),
             task -> new Thread(task, "syncline-seal").start());
+    try {
+      database.runWithoutFsync(() -> database.runInTransaction(this::reconcileOutbox));
+      reconciledSequence.complete(maxSequence);
+      result = encoded;
+    } finally {
+      reconciledSequence.cancel(false);
+    }
   }
 
   public boolean isEncoding() {
@@ -78,7 +86,11 @@ public final class SealPreparer implements AutoCloseable {
     maxSequence = outbox.getLastSequence();
   }
 
-  private EncodedEdits encodeEdits(@Nullable ReadPosition sealedPosition, long sequence) {
+  /** Opens the connection during the reconciliation, and closes it after passing the result on. */
+  private void runReader(
+      @Nullable ReadPosition sealedPosition,
+      CompletableFuture<Long> reconciledSequence,
+      CompletableFuture<EncodedEdits> encoded) {
     try (Database reader = Database.openReadOnly(database.getFile())) {
       EncodedEdits.Source source =
           new EncodedEdits.Source(
@@ -86,17 +98,23 @@ public final class SealPreparer implements AutoCloseable {
               new Outbox(reader, siteId, clock),
               new ReplicaSchema(reader, siteId, clock),
               siteId);
-      return reader.callInSnapshot(
-          () -> {
-            EncodedEdits encoded = new EncodedEdits(source, sealedPosition);
-            try {
-              encoded.encodeEdits(source, sequence, () -> isCancelled);
-              return encoded;
-            } catch (RuntimeException | Error e) {
-              encoded.close();
-              throw e;
-            }
-          });
+      source.schema().getCatalog(); // Makes SQLite parse the schema.
+      long sequence = reconciledSequence.join();
+      encoded.complete(reader.callInSnapshot(() -> encodeEdits(source, sealedPosition, sequence)));
+    } catch (RuntimeException | Error e) {
+      encoded.completeExceptionally(e);
+    }
+  }
+
+  private EncodedEdits encodeEdits(
+      EncodedEdits.Source source, @Nullable ReadPosition sealedPosition, long sequence) {
+    EncodedEdits encoded = new EncodedEdits(source, sealedPosition);
+    try {
+      encoded.encodeEdits(source, sequence, () -> isCancelled);
+      return encoded;
+    } catch (RuntimeException | Error e) {
+      encoded.close();
+      throw e;
     }
   }
 
@@ -109,5 +127,6 @@ public final class SealPreparer implements AutoCloseable {
       result = null;
       isCancelled = false;
     }
+    readerClosed.join();
   }
 }

@@ -92,7 +92,7 @@ final class RowRecovery {
 
   private Map<RowKey, RowState> readUnsealedRows(Catalog catalog) {
     Map<RowKey, RowState> states = new TreeMap<>();
-    try (EditCursor edits = outbox.readEdits(0, catalog)) {
+    try (EditCursor edits = outbox.readEdits(catalog)) {
       edits.forEachRemaining(
           edit -> {
             if (edit.tableId() == table.getId()) {

@@ -6,9 +6,6 @@ import java.sql.SQLException;
 
 /** Makes the capture triggers of a connection read an injected clock. */
 public final class SqlClock {
-  private static final double UNIX_EPOCH_JULIAN_DAY = 2440587.5;
-  private static final double MILLIS_PER_DAY = 86_400_000;
-
   private SqlClock() {}
 
   /**
@@ -24,7 +21,7 @@ public final class SqlClock {
         new org.sqlite.Function() {
           @Override
           protected void xFunc() throws SQLException {
-            result(UNIX_EPOCH_JULIAN_DAY + (double) clock.getEpochMillis() / MILLIS_PER_DAY);
+            result(JulianDay.fromEpochMillis(clock.getEpochMillis()));
           }
         };
     org.sqlite.Function.create(connection, "julianday", function, 0, 0);

@@ -214,7 +214,7 @@ class CaptureTest extends CapturedSiteTestBase {
         """
         CREATE TEMP TRIGGER touch AFTER INSERT ON job BEGIN UPDATE job SET n = 7; END;
         INSERT INTO job VALUES('j1', 'new', 0)""");
-    site.outbox.recordCommitPoint();
+    site.execute(Outbox.RECORD_COMMIT_POINT_SQL);
     site.assertEditsReproduceTables();
     assertThat(site.readEdits()).filteredOn(UnsealedEdit::isCommitPoint).hasSize(1);
   }

@@ -69,7 +69,7 @@ final class CapturedSite implements AutoCloseable {
   List<UnsealedEdit> readEdits() {
     database.runInTransaction(() -> outbox.reconcile(getCatalog()));
     List<UnsealedEdit> edits = new ArrayList<>();
-    try (EditCursor cursor = outbox.readEdits(0, getCatalog())) {
+    try (EditCursor cursor = outbox.readEdits(getCatalog())) {
       cursor.forEachRemaining(edits::add);
     }
     return edits;

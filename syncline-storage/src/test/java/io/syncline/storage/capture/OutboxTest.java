@@ -28,12 +28,17 @@ class OutboxTest extends CapturedSiteTestBase {
   @Test
   void keepsRemainingTimestampsAfterPartialSeal() {
     site.execute("INSERT INTO job(id) VALUES(1), (2); UPDATE job SET a = a");
-    site.outbox.recordCommitPoint();
+    site.execute(Outbox.RECORD_COMMIT_POINT_SQL);
     site.execute("INSERT INTO job(id) VALUES(3)");
     List<UnsealedEdit> edits = site.readEdits();
     UnsealedEdit sealed = edits.get(1);
     assertThat(sealed.isCommitPoint()).isTrue();
-    try (EditCursor rest = site.outbox.readEdits(sealed.sequence(), site.getCatalog())) {
+    ReadPosition position = site.outbox.createPosition(null);
+    try (EditCursor prefix =
+        site.outbox.readEdits(position, sealed.sequence(), site.getCatalog())) {
+      assertThat(prefix).toIterable().containsExactly(edits.get(0), sealed);
+    }
+    try (EditCursor rest = site.outbox.readEdits(position, Long.MAX_VALUE, site.getCatalog())) {
       assertThat(rest).toIterable().containsExactly(edits.get(2));
     }
 
@@ -46,7 +51,7 @@ class OutboxTest extends CapturedSiteTestBase {
     site.execute(
         "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 30000)"
             + " INSERT INTO job(id) SELECT i FROM n");
-    site.outbox.recordCommitPoint();
+    site.execute(Outbox.RECORD_COMMIT_POINT_SQL);
     long checkpointSequence = site.outbox.getLastSequence();
     site.outbox.checkpointEditCount();
     site.execute("UPDATE job SET a = a WHERE id = 1; DELETE FROM job WHERE id < 3");

@@ -507,7 +507,7 @@ class RestampingTest {
   private List<Long> sealEdits() {
     outbox.recordClockAccepted(0);
     List<Long> clocks = new ArrayList<>();
-    try (EditCursor edits = outbox.readEdits(0, site.getCatalog())) {
+    try (EditCursor edits = outbox.readEdits(site.getCatalog())) {
       edits.forEachRemaining(edit -> clocks.add(edit.change().getMaxClock()));
     }
     assertThat(clocks).isSorted().doesNotHaveDuplicates();

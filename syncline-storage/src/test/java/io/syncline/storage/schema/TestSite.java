@@ -89,7 +89,7 @@ final class TestSite implements AutoCloseable {
     database.runInTransaction(
         () -> {
           outbox.reconcile(schema.getCatalog());
-          try (EditCursor cursor = outbox.readEdits(0, schema.getCatalog())) {
+          try (EditCursor cursor = outbox.readEdits(schema.getCatalog())) {
             cursor.forEachRemaining(edit -> versions.add(edit.schemaVersion()));
           }
         });

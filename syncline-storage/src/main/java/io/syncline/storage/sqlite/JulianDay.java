@@ -1,22 +1,23 @@
-package io.syncline.storage.capture;
+package io.syncline.storage.sqlite;
 
 /** Converts the result of {@code julianday()}, whose precision is about 40 microseconds. */
-final class JulianDay {
+public final class JulianDay {
   private static final double UNIX_EPOCH = 2440587.5;
   private static final double MILLIS_PER_DAY = 86_400_000;
 
   private JulianDay() {}
 
-  static long toEpochMillis(double julianDay) {
+  public static long toEpochMillis(double julianDay) {
     return Math.round((julianDay - UNIX_EPOCH) * MILLIS_PER_DAY);
   }
 
-  static double fromEpochMillis(long epochMillis) {
+  public static double fromEpochMillis(long epochMillis) {
     return UNIX_EPOCH + (double) epochMillis / MILLIS_PER_DAY;
   }
 
   /** Returns an SQL expression for the conversion of {@code julianDay}, itself an expression. */
-  static String toEpochMillisSql(String julianDay) {
-    return "CAST(round((" + julianDay + " - 2440587.5) * 86400000) AS INTEGER)";
+  public static String toEpochMillisSql(String julianDay) {
+    return "CAST(round((%s - %s) * %d) AS INTEGER)"
+        .formatted(julianDay, UNIX_EPOCH, (long) MILLIS_PER_DAY);
   }
 }
