@@ -89,7 +89,7 @@ final class ChangeWriter implements AutoCloseable {
   private TableMerger getMerger(Table table, RowKey nextKey) {
     if (merger == null || !merger.canContinueWith(table, nextKey)) {
       finishTable();
-      merger = new TableMerger(stores.database, table, rowClocks.openCursor(table));
+      merger = new TableMerger(stores.database, table, rowClocks.openCursor(table), stores.clock);
     }
     return merger;
   }

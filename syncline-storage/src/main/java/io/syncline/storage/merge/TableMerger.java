@@ -1,11 +1,13 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.Clock;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.row.InsertBuffer;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.row.UnsealedRows;
@@ -28,12 +30,14 @@ final class TableMerger implements AutoCloseable {
   private final TableRows rows;
   private final RowClocks.Cursor clocks;
   private final boolean hadShadowedRows;
+  private final InsertBuffer inserts;
 
-  TableMerger(Database database, Table table, RowClocks.Cursor clocks) {
+  TableMerger(Database database, Table table, RowClocks.Cursor clocks, Clock clock) {
     this.database = database;
     this.table = table;
     this.rows = new TableRows(database, table);
     this.clocks = clocks;
+    inserts = new InsertBuffer(rows, clock, this::upsertRow);
     hadShadowedRows =
         database.queryLong(
                 "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId())
@@ -85,16 +89,14 @@ final class TableMerger implements AutoCloseable {
 
   /** Call after the last row. */
   void finish() {
+    inserts.flush();
     clocks.finish();
   }
 
   /** Without a clock, the row is either adopted or was never inserted; the write tells which. */
   private RowState mergeIntoUnedited(RowState change) {
     if (change.isVisible()) {
-      if (!rows.insertRow(change)) {
-        updateExistingRow(
-            change.key(), change.deleteTime() != null ? rows.addDefaults(change) : change.cells());
-      }
+      inserts.addRow(change);
     } else if (change.deleteTime() != null) {
       deleteRow(change.key());
     } else if (rows.updateRow(change.key(), change.cells())) {
@@ -103,6 +105,13 @@ final class TableMerger implements AutoCloseable {
       checkWritten(rows.findValues(change.key()) == null, change.key());
     }
     return change;
+  }
+
+  private void upsertRow(RowState change) {
+    if (!rows.insertRow(change)) {
+      updateExistingRow(
+          change.key(), change.deleteTime() != null ? rows.addDefaults(change) : change.cells());
+    }
   }
 
   private RowState mergeIntoEdited(RowState clock, RowState change) {

@@ -5,7 +5,6 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.ClockBlock.Replacement;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -63,7 +62,7 @@ public final class RowClocks {
     database.forEachRow(
         "SELECT first_key, block FROM _syncline_clock WHERE table_id = ? ORDER BY first_key",
         row -> {
-          ClockBlock.Reader reader = new ClockBlock.Reader(mapBlock(row));
+          ClockBlock.Reader reader = new ClockBlock.Reader(ClockBlockScanner.readBlock(row));
           for (RowState clock = reader.readClock(table);
               clock != null;
               clock = reader.readClock(table)) {
@@ -103,31 +102,27 @@ public final class RowClocks {
     pendingBytes = 0;
   }
 
-  private static ClockBlock mapBlock(Statement row) {
-    return new ClockBlock(RowKey.fromBytes(row.getBytes(0)), row.getBytes(1));
-  }
-
   /** Reads and replaces the clocks of one table in ascending key order. */
   public final class Cursor {
     private final Table table;
+    private final ClockBlockScanner scanner;
     private List<BlockChange> changes = new ArrayList<>();
     private List<Replacement> replacements = new ArrayList<>();
     private ClockBlock.@Nullable Reader reader;
-    private @Nullable RowKey nextBlockKey;
     private RowKey lastKey = RowKey.MINIMUM;
     private long taskBytes;
 
     private Cursor(Table table) {
       this.table = table;
+      scanner = new ClockBlockScanner(database, table.getId());
     }
 
     /** Returns the clock of {@code key}, or null if the row was never edited. Keys must ascend. */
     public @Nullable RowState findClock(RowKey key) {
       lastKey = key;
-      boolean isInBlock =
-          reader != null && (nextBlockKey == null || key.compareTo(nextBlockKey) < 0);
+      boolean isInBlock = reader != null && scanner.isInCurrentBlock(key);
       if (reader == null || !isInBlock || taskBytes >= MAX_TASK_BYTES) {
-        ClockBlock block = isInBlock ? splitLastBlock(key) : loadBlock(key);
+        ClockBlock block = isInBlock ? splitLastBlock(key) : scanner.seekBlock(key);
         if (taskBytes >= MAX_TASK_BYTES) {
           finish();
         }
@@ -184,24 +179,6 @@ public final class RowClocks {
       ClockBlock block = changes.remove(changes.size() - 1).block();
       changes.add(new BlockChange(block.selectRange(block.firstKey, key), replacements));
       return block.selectRange(key, null);
-    }
-
-    private ClockBlock loadBlock(RowKey key) {
-      nextBlockKey = null;
-      return database
-          .queryFirst(
-              """
-              SELECT first_key, block,
-                (SELECT min(first_key) FROM _syncline_clock WHERE table_id = ?1 AND first_key > ?2)
-              FROM _syncline_clock WHERE table_id = ?1 AND first_key <= ?2
-              ORDER BY first_key DESC LIMIT 1""",
-              row -> {
-                nextBlockKey = row.isNull(2) ? null : RowKey.fromBytes(row.getBytes(2));
-                return mapBlock(row);
-              },
-              table.getId(),
-              key.getBytes())
-          .orElse(ClockBlock.EMPTY);
     }
   }
 }

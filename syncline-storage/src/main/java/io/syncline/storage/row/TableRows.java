@@ -12,6 +12,7 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the application's rows of one table by key. Statements live until close. */
 public final class TableRows implements AutoCloseable {
+  static final int INSERT_GROUP_ROW_COUNT = 32;
   private static final int MAX_UPDATE_STATEMENT_COUNT = 1024;
 
   private final Database database;
@@ -34,6 +36,8 @@ public final class TableRows implements AutoCloseable {
   private final Map<BitSet, Statement> updates = new HashMap<>();
   private final BitSet columnIds = new BitSet();
   private @Nullable Statement insert;
+  private @Nullable Statement groupInsert;
+  private @Nullable Boolean hasLocalTriggers;
   private @Nullable Statement delete;
   private @Nullable Statement select;
 
@@ -98,21 +102,60 @@ public final class TableRows implements AutoCloseable {
   /** Inserts a row, with defaults for absent cells, and returns false if the key exists. */
   public boolean insertRow(RowState row) {
     if (insert == null) {
-      List<Column> columns =
-          Stream.concat(keyOnlyColumns.stream(), table.getCellColumns().stream()).toList();
-      insert =
-          database.prepare(
-              "INSERT INTO %s(%s) VALUES (%s) ON CONFLICT DO NOTHING"
-                  .formatted(
-                      tableName,
-                      joinColumns(columns, TableRows::quoteName, ", "),
-                      joinColumns(columns, column -> "?", ", ")));
+      insert = database.prepare("INSERT " + formatInsertion(1) + " ON CONFLICT DO NOTHING");
     }
-    int index = keyOnlyColumns.isEmpty() ? 1 : bindKey(insert, row.key(), 1);
-    for (Cell cell : addDefaults(row)) {
-      insert.bindValue(index++, cell.requireValue());
-    }
+    bindRow(insert, row, 1);
     return insert.executeUpdate() > 0;
+  }
+
+  /**
+   * Inserts {@link #INSERT_GROUP_ROW_COUNT} rows in one statement. Returns false if some or all of
+   * them were not inserted.
+   *
+   * <p>OR IGNORE avoids the statement journal where possible. It would also apply inside triggers,
+   * so nothing is inserted into a table that has one.
+   */
+  boolean tryInsertGroup(List<RowState> group) {
+    if (hasLocalTriggers == null) {
+      hasLocalTriggers =
+          database.queryLong(
+                  """
+                  SELECT 1 FROM sqlite_schema WHERE type = 'trigger'
+                    AND name LIKE 'local!_%' ESCAPE '!' AND tbl_name = ? COLLATE NOCASE""",
+                  table.getName())
+              != 0;
+    }
+    if (hasLocalTriggers) {
+      return false;
+    }
+    if (groupInsert == null) {
+      groupInsert = database.prepare("INSERT OR IGNORE " + formatInsertion(INSERT_GROUP_ROW_COUNT));
+    }
+    int index = 1;
+    for (RowState row : group) {
+      index = bindRow(groupInsert, row, index);
+    }
+    return groupInsert.executeUpdate() == group.size();
+  }
+
+  private String formatInsertion(int rowCount) {
+    List<Column> columns =
+        Stream.concat(keyOnlyColumns.stream(), table.getCellColumns().stream()).toList();
+    String parameters = "(" + joinColumns(columns, column -> "?", ", ") + ")";
+    return "INTO %s(%s) VALUES %s"
+        .formatted(
+            tableName,
+            joinColumns(columns, TableRows::quoteName, ", "),
+            String.join(", ", Collections.nCopies(rowCount, parameters)));
+  }
+
+  /** Returns the index of the next parameter. */
+  private int bindRow(Statement statement, RowState row, int firstIndex) {
+    int index = keyOnlyColumns.isEmpty() ? firstIndex : bindKey(statement, row.key(), firstIndex);
+    for (Cell cell : addDefaults(row)) {
+      statement.bindValue(index++, cell.requireValue());
+    }
+    return index;
   }
 
   /** Writes the cells that have values, and returns false if there is no such row. */
@@ -209,6 +252,6 @@ public final class TableRows implements AutoCloseable {
   @Override
   public void close() {
     closeUpdates();
-    Stream.of(insert, delete, select).filter(Objects::nonNull).forEach(Statement::close);
+    Stream.of(insert, groupInsert, delete, select).filter(Objects::nonNull).forEach(Statement::close);
   }
 }

@@ -67,6 +67,7 @@ public final class Database implements AutoCloseable {
   public static Database openWithoutSchema(Path file, Clock clock) {
     SQLiteConfig config = new SQLiteConfig();
     config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+    config.enableFullSync(true);
     config.resetOpenMode(SQLiteOpenMode.CREATE);
     return connect(file, toUri(file), clock, config);
   }
