@@ -29,11 +29,17 @@ final class BatchFolder {
 
   private final Catalog catalog;
   private final Consumer<TableChanges> consumer;
+  private final Consumer<TableChanges> lookaheadListener;
   private final Executor executor;
   private final TreeMap<Integer, List<Section>> sectionsByTable = new TreeMap<>();
   private @Nullable TableFolder tableFolder;
 
-  private BatchFolder(Catalog catalog, Consumer<TableChanges> consumer, Executor executor) {
+  private BatchFolder(
+      Catalog catalog,
+      Consumer<TableChanges> consumer,
+      Consumer<TableChanges> lookaheadListener,
+      Executor executor) {
+    this.lookaheadListener = lookaheadListener;
     this.catalog = catalog;
     this.consumer = consumer;
     this.executor = executor;
@@ -41,11 +47,24 @@ final class BatchFolder {
 
   /** Calls {@code consumer} on the calling thread. A table recurs if it exceeds one pass. */
   static void foldBatches(List<Batch> batches, Catalog catalog, Consumer<TableChanges> consumer) {
+    foldBatches(batches, catalog, consumer, block -> {});
+  }
+
+  /** Also calls {@code lookaheadListener}, on any thread, as soon as a block is folded. */
+  static void foldBatches(
+      List<Batch> batches,
+      Catalog catalog,
+      Consumer<TableChanges> consumer,
+      Consumer<TableChanges> lookaheadListener) {
     boolean isParallel =
         batches.stream().mapToLong(batch -> batch.header().editCount()).sum()
             >= MIN_PARALLEL_EDIT_COUNT;
     BatchFolder folder =
-        new BatchFolder(catalog, consumer, isParallel ? ForkJoinPool.commonPool() : Runnable::run);
+        new BatchFolder(
+            catalog,
+            consumer,
+            lookaheadListener,
+            isParallel ? ForkJoinPool.commonPool() : Runnable::run);
     for (FoldPass pass : FoldPass.planPasses(batches)) {
       pass.decodeSections(folder.executor, folder::addSection);
       folder.runPass();
@@ -86,7 +105,9 @@ final class BatchFolder {
       }
       tableFolder = new TableFolder(catalog.getTable(entry.getKey()), entry.getValue());
     }
-    return Optional.of(tableFolder.foldNextBlock());
+    TableChanges block = tableFolder.foldNextBlock();
+    lookaheadListener.accept(block);
+    return Optional.of(block);
   }
 
   static <T> T awaitResult(CompletableFuture<T> future) {

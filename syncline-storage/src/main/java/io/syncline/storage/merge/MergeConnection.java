@@ -14,7 +14,7 @@ final class MergeConnection implements AutoCloseable {
   /** Holds the pages that one large table dirties, so that none is spilled and changed again. */
   private static final int CACHE_KIBIBYTES = 128 << 10;
 
-  private static final long MMAP_BYTES = 1L << 40;
+  static final long MMAP_BYTES = 1L << 40;
 
   private final Database database;
   private final TriggerFilter triggerFilter;

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
 
-  private static final long MIN_PREALLOCATED_EDIT_COUNT = 50_000;
+  /** From this size on, a transaction gains from its background threads. */
+  private static final long MIN_LARGE_EDIT_COUNT = 50_000;
 
   private final MergeStores stores;
   private final Catalog catalog;
@@ -114,9 +115,10 @@ final class MergeTransaction {
   private void writeRows(List<Batch> batches, BooleanSupplier shouldYield) {
     boolean isLarge =
         batches.stream().mapToLong(batch -> batch.header().editCount()).sum()
-            >= MIN_PREALLOCATED_EDIT_COUNT;
+            >= MIN_LARGE_EDIT_COUNT;
     try (ChangeWriter writer = new ChangeWriter(stores, catalog);
-        WalPreallocator unused = isLarge ? WalPreallocator.start(stores.database) : null) {
+        WalPreallocator unused = isLarge ? WalPreallocator.start(stores.database) : null;
+        PagePrefetcher prefetcher = new PagePrefetcher(stores.database.getFile(), stores.clock)) {
       writer.prepareMerge();
       BatchFolder.foldBatches(
           batches,
@@ -125,9 +127,11 @@ final class MergeTransaction {
             if (shouldYield.getAsBoolean()) {
               throw new YieldException();
             }
+            prefetcher.removeBlock(changes);
             writer.writeReceivedRows(changes);
             result.addChangedKeys(changes);
-          });
+          },
+          isLarge ? prefetcher::addBlock : block -> {});
       writer.flush();
     }
   }

@@ -102,7 +102,7 @@ final class TableMerger implements AutoCloseable {
     } else if (rows.updateRow(change.key(), change.cells())) {
       return change.withInsertTime(Timestamp.ZERO);
     } else {
-      checkWritten(rows.findValues(change.key()) == null, change.key());
+      checkWritten(!rows.containsRow(change.key()), change.key());
     }
     return change;
   }
@@ -166,7 +166,7 @@ final class TableMerger implements AutoCloseable {
   }
 
   private void deleteRow(RowKey key) {
-    checkWritten(rows.deleteRow(key) || rows.findValues(key) == null, key);
+    checkWritten(rows.deleteRow(key) || !rows.containsRow(key), key);
   }
 
   private void checkWritten(boolean isWritten, RowKey key) {

@@ -54,8 +54,15 @@ public final class TableRows implements AutoCloseable {
     keyOnlyColumns = table.hasAmbiguousKey() ? List.of() : table.getKeyColumns();
   }
 
-  /** Returns the stored values of the table's cell columns, or null if there is no such row. */
-  public @Nullable List<Value> findValues(RowKey key) {
+  /** Reads the row's pages, but does not copy its values to the heap. */
+  public boolean containsRow(RowKey key) {
+    Statement select = bindSelect(key);
+    boolean hasRow = select.step();
+    select.reset();
+    return hasRow;
+  }
+
+  private Statement bindSelect(RowKey key) {
     if (select == null) {
       select =
           database.prepare(
@@ -66,6 +73,12 @@ public final class TableRows implements AutoCloseable {
                   + keyCondition);
     }
     bindKey(select, key, 1);
+    return select;
+  }
+
+  /** Returns the stored values of the table's cell columns, or null if there is no such row. */
+  public @Nullable List<Value> findValues(RowKey key) {
+    Statement select = bindSelect(key);
     if (!select.step()) {
       return null;
     }
@@ -167,7 +180,7 @@ public final class TableRows implements AutoCloseable {
       }
     }
     if (columnIds.isEmpty()) {
-      return findValues(key) != null;
+      return containsRow(key);
     }
     Statement update = getUpdateStatement();
     int index = 1;
@@ -252,6 +265,8 @@ public final class TableRows implements AutoCloseable {
   @Override
   public void close() {
     closeUpdates();
-    Stream.of(insert, groupInsert, delete, select).filter(Objects::nonNull).forEach(Statement::close);
+    Stream.of(insert, groupInsert, delete, select)
+        .filter(Objects::nonNull)
+        .forEach(Statement::close);
   }
 }
