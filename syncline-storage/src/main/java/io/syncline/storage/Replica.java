@@ -24,6 +24,8 @@ import io.syncline.storage.merge.MergeBudget;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.merge.SealPreparer;
+import io.syncline.storage.merge.WriterActivity;
+import io.syncline.storage.merge.WriterHandoff;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
@@ -52,6 +54,7 @@ public final class Replica implements AutoCloseable {
   private final SealedBatches sealedBatches;
   private final AppliedBatches appliedBatches;
   private final HeldBatches heldBatches;
+  private final WriterHandoff handoff;
   private final Checkpointer checkpointer;
   private final SealPreparer sealPreparer;
   private @Nullable Merger merger;
@@ -67,7 +70,12 @@ public final class Replica implements AutoCloseable {
     sealedBatches = new SealedBatches(database);
     appliedBatches = new AppliedBatches(database);
     heldBatches = new HeldBatches(database);
-    checkpointer = new Checkpointer(database, clock);
+    handoff =
+        new WriterHandoff(
+            database,
+            clock,
+            new WriterActivity(database.getFile(), clock, outbox::getLastEditMillis));
+    checkpointer = new Checkpointer(database, clock, handoff);
   }
 
   /**
@@ -198,14 +206,16 @@ public final class Replica implements AutoCloseable {
     return outbox.isEmpty() ? List.of() : getMerger().sealEdits(sealPreparer, clockCheck);
   }
 
-  /** Runs {@link ReplicaSchema#applyPendingMigrations}, and checkpoints in the background. */
+  /** Runs {@link ReplicaSchema#applyPendingMigrations}, paced and checkpointed like a merge. */
   public void applyPendingMigrations() {
-    if (schema.applyPendingMigrations() > 0) {
-      checkpointer.scheduleDelayedCheckpoint();
+    if (schema.isMigrationDue()) {
+      checkpointer.callMigration(schema::applyPendingMigrations);
+    } else {
+      schema.applyPendingMigrations(); // It also repairs the triggers' order and the key counters.
     }
   }
 
-  /** Returns how much to pass to {@link #merge}, and how long to pause after it or a replay. */
+  /** Returns how much to pass to {@link #merge}. */
   public MergeBudget getMergeBudget() {
     return getMerger().getBudget();
   }
@@ -335,7 +345,7 @@ public final class Replica implements AutoCloseable {
 
   private Merger getMerger() {
     if (merger == null) {
-      merger = new Merger(database.getFile(), siteId, clock, checkpointer, isServer);
+      merger = new Merger(database.getFile(), siteId, clock, checkpointer, handoff, isServer);
     }
     merger.refreshSchema();
     return merger;

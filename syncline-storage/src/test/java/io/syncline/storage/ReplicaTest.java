@@ -258,7 +258,7 @@ class ReplicaTest {
     }
     new WriterSignal(second.getDatabase().getFile(), fleet).signalWriter();
 
-    assertThat(second.getMergeBudget().pauseMillis()).isPositive();
+    assertThat(second.getMergeBudget().isContended()).isTrue();
     assertThat(second.tryMerge(batches, Map.of(1L, 3L))).isEmpty();
     assertThat(second.getAppliedVector()).isEmpty();
     assertThat(second.merge(batches, Map.of(1L, 3L)).getAppliedEditCount()).isEqualTo(30_000);

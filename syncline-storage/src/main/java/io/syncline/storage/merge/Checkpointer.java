@@ -2,7 +2,6 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -11,8 +10,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies the WAL into the database after merges, so that no application's commit has to. A series
- * of merges shares one checkpoint, which writes a page that several of them changed once.
+ * Copies the WAL into the database after merges, so that no application's commit has to.
+ *
+ * <p>Without an application, a series of merges shares one checkpoint, which writes a page that
+ * several of them changed once. Its fsync would stall an application's for seconds. So while one
+ * writes, each merge is copied during the next, when the application cannot commit anyway.
  */
 public final class Checkpointer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
@@ -34,50 +36,54 @@ public final class Checkpointer implements AutoCloseable {
 
   private final Database database;
   private final Clock clock;
+  private final WriterHandoff handoff;
   private long lastTransactionNanos;
   private @Nullable DeferredCheckpoint deferredCheckpoint;
 
   /** Takes over the automatic checkpoints of {@code database}. */
-  public Checkpointer(Database database, Clock clock) {
+  public Checkpointer(Database database, Clock clock, WriterHandoff handoff) {
     database.executeScript("PRAGMA wal_autocheckpoint = 0");
     this.database = database;
     this.clock = clock;
+    this.handoff = handoff;
     lastTransactionNanos = clock.getMonotonicNanos() - IDLE_NANOS;
   }
 
   private record WalState(long frameCount, long pendingFrameCount) {}
 
-  /** Makes room for {@code merge} in the WAL, and defers checkpoints until shortly after it. */
-  <T> T callMerge(long editCount, boolean isContended, Supplier<T> merge) {
-    if (editCount < MIN_DEFERRING_EDIT_COUNT) {
-      return merge.get();
-    }
-    limitWalSize(editCount / EDITS_PER_FRAME);
-    DeferredCheckpoint checkpoint = deferredCheckpoint;
-    if (checkpoint == null || !checkpoint.tryPostpone()) {
-      awaitCheckpoint();
-      if (isContended && readWalState().pendingFrameCount() == 0) {
-        appendFrame();
-      }
-      checkpoint = DeferredCheckpoint.startPostponed(database.getFile(), clock);
-      deferredCheckpoint = checkpoint;
-    }
+  /** Runs {@code merge} with room in the WAL, after the waiting writers. */
+  <T> T callMerge(long editCount, Supplier<T> merge) {
+    return editCount < MIN_DEFERRING_EDIT_COUNT
+        ? handoff.callAfterWriters(merge)
+        : callLargeTransaction(editCount / EDITS_PER_FRAME, merge);
+  }
+
+  /** Runs {@code migration} after the waiting writers. A following merge shares its checkpoint. */
+  public <T> T callMigration(Supplier<T> migration) {
+    return callLargeTransaction(0, migration);
+  }
+
+  private <T> T callLargeTransaction(long expectedFrameCount, Supplier<T> transaction) {
+    limitWalSize(expectedFrameCount);
+    DeferredCheckpoint checkpoint = postponeCheckpoint();
     try {
-      return merge.get();
+      return handoff.callAfterWriters(
+          () ->
+              handoff.getActivity().isActive()
+                  ? checkpoint.callWhileCopying(transaction)
+                  : transaction.get());
     } finally {
+      lastTransactionNanos = clock.getMonotonicNanos();
       checkpoint.startDelay();
     }
   }
 
-  /**
-   * A snapshot of an empty WAL blocks an application's checkpoint only after that has sorted all
-   * frames, at every commit. A snapshot with one frame blocks it before.
-   */
-  private void appendFrame() {
-    database.runWithoutFsync(
-        () ->
-            database.runInTransaction(
-                () -> new Metadata(database).addToCounter("wal_restart_count", 1)));
+  private DeferredCheckpoint postponeCheckpoint() {
+    if (deferredCheckpoint == null || !deferredCheckpoint.tryPostpone()) {
+      awaitCheckpoint();
+      deferredCheckpoint = DeferredCheckpoint.startPostponed(database.getFile(), clock);
+    }
+    return deferredCheckpoint;
   }
 
   /** Call before a transaction. */
@@ -122,16 +128,6 @@ public final class Checkpointer implements AutoCloseable {
       deferredCheckpoint = DeferredCheckpoint.startNow(database.getFile(), clock);
     } else if (pendingFrameCount >= MIN_FRAME_COUNT) {
       runCheckpoint(database::checkpointWal);
-    }
-  }
-
-  /** Call after a migration. The merge that usually follows it then shares its checkpoint. */
-  public void scheduleDelayedCheckpoint() {
-    lastTransactionNanos = clock.getMonotonicNanos();
-    if (!isCheckpointPending()
-        && readWalState().pendingFrameCount() >= MIN_BACKGROUND_FRAME_COUNT) {
-      deferredCheckpoint = DeferredCheckpoint.startPostponed(database.getFile(), clock);
-      deferredCheckpoint.startDelay();
     }
   }
 

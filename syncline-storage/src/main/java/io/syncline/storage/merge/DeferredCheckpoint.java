@@ -2,20 +2,29 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * One checkpoint, on its own thread and connection, that starts when merges have paused.
+ * One checkpoint, on its own thread and connections, that starts when merges have paused.
  *
  * <p>Until then it holds a read snapshot. No checkpoint copies frames beyond a snapshot, so an
  * application's automatic one returns at once and does not copy the merges' pages inside its
  * commit. The delay is real time, since it affects only speed. Thread-safe.
  */
 final class DeferredCheckpoint {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeferredCheckpoint.class);
+
   /** Exceeds the pause between two transactions of one backlog. */
-  private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long DELAY_MILLIS = 400;
 
   private enum State {
     POSTPONED,
@@ -23,9 +32,17 @@ final class DeferredCheckpoint {
     STARTED
   }
 
+  /** In order of priority. */
+  private enum Task {
+    COPY,
+    FSYNC_WAL,
+    FINISH
+  }
+
+  private final Set<Task> requestedTasks = EnumSet.noneOf(Task.class);
   private final CompletableFuture<Void> completion;
   private State state;
-  private long deadlineNanos;
+  private long postponementCount;
 
   private DeferredCheckpoint(Path file, Clock clock, State state) {
     this.state = state;
@@ -50,15 +67,26 @@ final class DeferredCheckpoint {
       return false;
     }
     state = State.POSTPONED;
+    postponementCount++;
     return true;
   }
 
   synchronized void startDelay() {
     if (state == State.POSTPONED) {
       state = State.DELAYED;
-      deadlineNanos = System.nanoTime() + DELAY_NANOS;
       notifyAll();
     }
+  }
+
+  /**
+   * Checkpoints the earlier transactions while {@code transaction} runs. Then starts the fsync of
+   * the WAL, so that it overlaps the sleep of a waiting application, whose commit needs it.
+   */
+  <T> T callWhileCopying(Supplier<T> transaction) {
+    requestTask(Task.COPY);
+    T result = transaction.get();
+    requestTask(Task.FSYNC_WAL);
+    return result;
   }
 
   boolean isDone() {
@@ -74,31 +102,59 @@ final class DeferredCheckpoint {
     completion.join();
   }
 
+  private synchronized void requestTask(Task task) {
+    requestedTasks.add(task);
+    notifyAll();
+  }
+
   private void awaitAndCheckpoint(Path file, Clock clock) {
-    try (Database database = Database.open(file, clock)) {
-      database.callInSnapshot(
-          () -> {
-            database.queryLong("PRAGMA data_version"); // The first read takes the snapshot.
-            awaitStart();
-            return true;
-          });
-      database.checkpointWal();
+    try (Database reader = Database.openWithoutSchema(file, clock)) {
+      takeSnapshot(reader);
+      try (Database database = Database.open(file, clock)) {
+        for (Task task = awaitTask(); task != Task.FINISH; task = awaitTask()) {
+          if (task == Task.COPY) {
+            reader.executeScript("COMMIT");
+            takeSnapshot(reader);
+            database.checkpointWal();
+          } else {
+            syncWal(database.getWalFile());
+          }
+        }
+        reader.executeScript("COMMIT");
+        database.checkpointWal();
+      }
     }
   }
 
-  private synchronized void awaitStart() {
+  private static void takeSnapshot(Database reader) {
+    reader.executeScript("BEGIN; PRAGMA data_version");
+  }
+
+  /** SQLite holds no file lock on the WAL that closing this descriptor could release. */
+  private static void syncWal(Path walFile) {
+    try (FileChannel channel = FileChannel.open(walFile, StandardOpenOption.WRITE)) {
+      channel.force(false);
+    } catch (IOException e) {
+      LOGGER.warn("cannot fsync {}: {}", walFile, e.toString());
+    }
+  }
+
+  private synchronized Task awaitTask() {
     try {
-      while (state != State.STARTED) {
-        if (state == State.POSTPONED) {
-          wait();
-        } else if (deadlineNanos - System.nanoTime() > 0) {
-          TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-        } else {
+      while (state != State.STARTED && requestedTasks.isEmpty()) {
+        boolean isDelayed = state == State.DELAYED;
+        long previousCount = postponementCount;
+        wait(isDelayed ? DELAY_MILLIS : 0);
+        if (isDelayed && postponementCount == previousCount) {
           state = State.STARTED;
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+      state = State.STARTED;
     }
+    Task task = state == State.STARTED ? Task.FINISH : requestedTasks.iterator().next();
+    requestedTasks.remove(task);
+    return task;
   }
 }

@@ -37,6 +37,13 @@ final class MergeConnection implements AutoCloseable {
     triggerFilter.refreshSchema();
   }
 
+  /**
+   * SQLite unmaps the file whenever another connection has committed, so reads are then cheaper.
+   */
+  void setMapped(boolean isMapped) {
+    database.executeScript("PRAGMA mmap_size = " + (isMapped ? MMAP_BYTES : 0));
+  }
+
   Database getDatabase() {
     return database;
   }

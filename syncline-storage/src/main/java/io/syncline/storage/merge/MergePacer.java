@@ -2,13 +2,11 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.WriterSignal;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Sizes merge transactions. Large ones write each page once and are fastest, but hold the write
- * lock; so they are large while no application writes, and short with pauses while one does.
+ * lock; so they are large while no application writes, and short while one does.
  *
  * <p>The cost per edit halves from one million to five million edits per transaction, so
  * transactions also grow with the time already spent on a backlog. See journal/merge-pacing.md.
@@ -16,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 final class MergePacer {
   private static final long MAX_EDIT_COUNT = 5_000_000;
   private static final long MIN_EDIT_COUNT = 2_000;
-  private static final long ACTIVITY_WINDOW_MILLIS = 2_000;
 
   /** Stays below the 3 s busy timeout that some clients default to. */
   private static final long IDLE_TRANSACTION_MILLIS = 2_500;
@@ -30,15 +27,10 @@ final class MergePacer {
   private static final long LIVE_REPLAY_TRANSACTION_MILLIS = 500;
   private static final long CONTENDED_TRANSACTION_MILLIS = 110;
 
-  /** Covers the waiting writer's wake-up. */
-  private static final long PAUSE_MARGIN_MILLIS = 3;
-
   private final Clock clock;
-  private final WriterSignal signal;
+  private final WriterActivity activity;
   private final long idleTransactionMillis;
-  private long lastEditMillis;
   private long lastLiveMergeMillis;
-  private long lastLockMillis;
 
   /** Grows by each transaction that used at least half of its budget, and halves with any other. */
   private long backlogMillis;
@@ -46,16 +38,10 @@ final class MergePacer {
   private double editsPerMillis = 210;
   private double contendedEditsPerMillis = 100;
 
-  MergePacer(Path databaseFile, Clock clock, boolean isServer) {
+  MergePacer(WriterActivity activity, Clock clock, boolean isServer) {
     this.clock = clock;
-    this.signal = new WriterSignal(databaseFile, clock);
+    this.activity = activity;
     this.idleTransactionMillis = isServer ? MAX_TRANSACTION_MILLIS : IDLE_TRANSACTION_MILLIS;
-  }
-
-  void recordLocalEdit(long editMillis) {
-    if (editMillis > 0) {
-      lastEditMillis = editMillis;
-    }
   }
 
   /** A small merge means that live edits arrive, which must not wait long behind a replay. */
@@ -67,9 +53,9 @@ final class MergePacer {
 
   /** Updates the merge rate from a transaction that was large enough to show it. */
   void recordTransaction(long editCount, long elapsedNanos, MergeBudget budget) {
-    lastLockMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
     boolean isFull = editCount * 2 >= budget.maxEditCount();
-    backlogMillis = isFull ? backlogMillis + lastLockMillis : backlogMillis / 2;
+    backlogMillis =
+        isFull ? backlogMillis + TimeUnit.NANOSECONDS.toMillis(elapsedNanos) : backlogMillis / 2;
     if (isFull && elapsedNanos > 0) {
       double rate = editCount * 1e6 / elapsedNanos;
       if (budget.isContended()) {
@@ -81,46 +67,32 @@ final class MergePacer {
   }
 
   MergeBudget getBudget(boolean isReplay) {
-    if (isRecent(lastEditMillis) || isWriterWaiting()) {
+    if (activity.isActive()) {
       return getContendedBudget();
     }
-    boolean isLive = isReplay && isRecent(lastLiveMergeMillis);
+    boolean isLive =
+        isReplay
+            && Math.abs(clock.getEpochMillis() - lastLiveMergeMillis)
+                < WriterActivity.WINDOW_MILLIS;
     return createBudget(
-        editsPerMillis * (isLive ? LIVE_REPLAY_TRANSACTION_MILLIS : getUncontendedMillis()), 0);
+        editsPerMillis * (isLive ? LIVE_REPLAY_TRANSACTION_MILLIS : getUncontendedMillis()), false);
   }
 
   /** A plain client gives no sign while it waits, so a recent write keeps transactions short. */
   private long getUncontendedMillis() {
-    long lastWriteMillis = Math.max(lastEditMillis, signal.getLastSignalMillis());
-    long quietMillis = Math.abs(clock.getEpochMillis() - lastWriteMillis);
-    long limitMillis = Math.min(MAX_TRANSACTION_MILLIS, quietMillis / QUIET_TIME_FACTOR);
+    long limitMillis =
+        Math.min(MAX_TRANSACTION_MILLIS, activity.getQuietMillis() / QUIET_TIME_FACTOR);
     return Math.max(
         IDLE_TRANSACTION_MILLIS,
         Math.min(limitMillis, Math.max(idleTransactionMillis, backlogMillis)));
   }
 
   MergeBudget getContendedBudget() {
-    return createBudget(
-        contendedEditsPerMillis * CONTENDED_TRANSACTION_MILLIS,
-        getRetryMillis(lastLockMillis) + PAUSE_MARGIN_MILLIS);
+    return createBudget(contendedEditsPerMillis * CONTENDED_TRANSACTION_MILLIS, true);
   }
 
-  boolean isWriterWaiting() {
-    return isRecent(signal.getLastSignalMillis());
-  }
-
-  /** Returns how long SQLite's busy handler sleeps once it has waited for {@code waitedMillis}. */
-  private static long getRetryMillis(long waitedMillis) {
-    return waitedMillis < 128 ? 25 : waitedMillis < 228 ? 50 : 100;
-  }
-
-  private boolean isRecent(long epochMillis) {
-    return epochMillis > 0
-        && Math.abs(clock.getEpochMillis() - epochMillis) < ACTIVITY_WINDOW_MILLIS;
-  }
-
-  private static MergeBudget createBudget(double editCount, long pauseMillis) {
+  private static MergeBudget createBudget(double editCount, boolean isContended) {
     return new MergeBudget(
-        Math.max(MIN_EDIT_COUNT, Math.min(MAX_EDIT_COUNT, (long) editCount)), pauseMillis);
+        Math.max(MIN_EDIT_COUNT, Math.min(MAX_EDIT_COUNT, (long) editCount)), isContended);
   }
 }

@@ -38,16 +38,24 @@ public final class Merger implements AutoCloseable {
   private final MergeStores stores;
   private final Checkpointer checkpointer;
   private final MergePacer pacer;
+  private final WriterHandoff handoff;
 
   /** The sites whose newest batch waits behind their own backlog; replay takes them first. */
   private final Set<Integer> liveSiteIds = new HashSet<>();
 
   private int liveSchemaVersion;
 
-  public Merger(Path file, int siteId, Clock clock, Checkpointer checkpointer, boolean isServer) {
+  public Merger(
+      Path file,
+      int siteId,
+      Clock clock,
+      Checkpointer checkpointer,
+      WriterHandoff handoff,
+      boolean isServer) {
     stores = new MergeStores(new MergeConnection(file, clock, checkpointer), siteId, clock);
     this.checkpointer = checkpointer;
-    pacer = new MergePacer(file, clock, isServer);
+    this.handoff = handoff;
+    pacer = new MergePacer(handoff.getActivity(), clock, isServer);
   }
 
   public static void createTables(Database database) {
@@ -67,12 +75,11 @@ public final class Merger implements AutoCloseable {
   }
 
   public MergeBudget getBudget() {
-    return getBudget(false);
+    return pacer.getBudget(false);
   }
 
   public List<BatchHeader> sealEdits(SealPreparer preparer, Runnable clockCheck) {
-    pacer.recordLocalEdit(stores.outbox.getLastEditMillis());
-    return new Sealer(stores, clockCheck).sealEdits(preparer);
+    return handoff.callAfterWriters(() -> new Sealer(stores, clockCheck).sealEdits(preparer));
   }
 
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
@@ -118,11 +125,6 @@ public final class Merger implements AutoCloseable {
     return result;
   }
 
-  private MergeBudget getBudget(boolean isReplay) {
-    pacer.recordLocalEdit(stores.outbox.getLastEditMillis());
-    return pacer.getBudget(isReplay);
-  }
-
   /** Takes each site's batches in chain order, and the sites by timestamp. */
   private List<Batch> selectReplayBatches() {
     int schemaVersion = trackSchemaVersion();
@@ -135,7 +137,7 @@ public final class Merger implements AutoCloseable {
                 .thenComparing(Batch::hash));
     heads.addAll(stores.held.listReadyBatches(schemaVersion, acceptableClock));
     List<Batch> batches = new ArrayList<>();
-    long remainingEditCount = getBudget(true).maxEditCount();
+    long remainingEditCount = pacer.getBudget(true).maxEditCount();
     while (!heads.isEmpty() && batches.size() < MAX_REPLAY_BATCH_COUNT) {
       Batch batch = heads.remove();
       remainingEditCount -= batch.header().editCount();
@@ -190,7 +192,7 @@ public final class Merger implements AutoCloseable {
 
   private MergeResult mergeInOneTransaction(
       List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, boolean canYield) {
-    MergeBudget budget = getBudget(isReplay);
+    MergeBudget budget = pacer.getBudget(isReplay);
     long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
     boolean isYielding = canYield && editCount > 2 * pacer.getContendedBudget().maxEditCount();
     if (editCount > 0 && !stores.outbox.isEmpty()) {
@@ -205,11 +207,11 @@ public final class Merger implements AutoCloseable {
               isReplay
                   ? selectStillHeld(batches)
                   : transaction.selectApplicableBatches(batches, liveSiteIds::add),
-              () -> isYielding && pacer.isWriterWaiting());
+              () -> isYielding && handoff.getActivity().isActive());
         };
+    stores.connection.setMapped(!budget.isContended());
     MergeResult result =
-        checkpointer.callMerge(
-            editCount, budget.isContended(), () -> runTransaction(streamOffsets, work));
+        checkpointer.callMerge(editCount, () -> runTransaction(streamOffsets, work));
     pacer.recordTransaction(
         result.getAppliedEditCount(), stores.clock.getMonotonicNanos() - startNanos[0], budget);
     return result;

@@ -32,6 +32,10 @@ final class PendingMigrations {
     clock = schema.getClock();
   }
 
+  boolean isDue() {
+    return schema.getVersion() < getTargetVersion() && isRetryDue();
+  }
+
   void applyAll() {
     boolean isProgressing = isRetryDue();
     while (isProgressing) {

@@ -103,6 +103,11 @@ public final class ReplicaSchema {
     return getVersion() - startVersion;
   }
 
+  /** Returns whether {@link #applyPendingMigrations} would try one. */
+  public boolean isMigrationDue() {
+    return pendingMigrations.isDue();
+  }
+
   public OptionalInt getPin() {
     return database
         .queryFirst(

@@ -45,6 +45,18 @@ class DeferredCheckpointTest {
   }
 
   @Test
+  void copiesEarlierTransactionsAndThenHoldsNewSnapshot() throws InterruptedException {
+    checkpoint.callWhileCopying(() -> true);
+    while (countPendingFrames() > 0) {
+      Thread.sleep(10);
+    }
+
+    application.executeScript("INSERT INTO job VALUES (zeroblob(8000000))");
+
+    assertThat(countPendingFrames()).isGreaterThan(1_000);
+  }
+
+  @Test
   void runsAfterDelay() throws InterruptedException {
     checkpoint.startDelay();
     while (!checkpoint.isDone()) {

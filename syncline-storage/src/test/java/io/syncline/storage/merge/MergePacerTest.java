@@ -14,11 +14,16 @@ class MergePacerTest {
   @TempDir Path directory;
   private ReplicaFixture clock;
   private MergePacer pacer;
+  private long lastEditMillis;
 
   @BeforeEach
   void createPacer() {
     clock = new ReplicaFixture(directory);
-    pacer = new MergePacer(directory.resolve("data.db"), clock, false);
+    pacer =
+        new MergePacer(
+            new WriterActivity(directory.resolve("data.db"), clock, () -> lastEditMillis),
+            clock,
+            false);
   }
 
   @Test
@@ -37,7 +42,7 @@ class MergePacerTest {
   @Test
   void recentLocalEditLimitsBudget() {
     recordFullTransactions();
-    pacer.recordLocalEdit(clock.getEpochMillis());
+    lastEditMillis = clock.getEpochMillis();
     assertThat(pacer.getBudget(false).isContended()).isTrue();
     assertThat(getMaxEditCount()).isLessThan(20_000);
 

@@ -4,20 +4,17 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link MergeStepper}'s steps on the replica's worker whenever there may be work. */
 public final class Applier {
 
-  private final Environment environment;
   private final LogService log;
   private final StorageWorker<Replica> replica;
   private final MergeStepper stepper;
@@ -38,12 +35,7 @@ public final class Applier {
     void onStep(MergeResult result, long byteCount, long heldEditCount);
   }
 
-  Applier(
-      Environment environment,
-      LogService log,
-      StorageWorker<Replica> replica,
-      MergeStepper stepper) {
-    this.environment = environment;
+  Applier(LogService log, StorageWorker<Replica> replica, MergeStepper stepper) {
     this.log = log;
     this.replica = replica;
     this.stepper = stepper;
@@ -118,10 +110,9 @@ public final class Applier {
     isRunning = true;
     boolean canMerge = !waiters.isEmpty() || mergeGate.getAsBoolean();
     List<Waiter> earlierWaiters = List.copyOf(waiters);
-    long startNanos = environment.getClock().getMonotonicNanos();
     Futures.handleOutcome(
         replica.submit(opened -> stepper.runStep(opened, canMerge)),
-        step -> finishStep(step, earlierWaiters, startNanos),
+        step -> finishStep(step, earlierWaiters),
         this::failStep);
   }
 
@@ -131,7 +122,7 @@ public final class Applier {
     return CompletableFuture.allOf(replica.close(stepper::close));
   }
 
-  private void finishStep(MergeStepper.Step step, List<Waiter> earlierWaiters, long startNanos) {
+  private void finishStep(MergeStepper.Step step, List<Waiter> earlierWaiters) {
     applied = step.applied();
     schemaVersion = step.schemaVersion();
     problem = step.problem();
@@ -145,26 +136,15 @@ public final class Applier {
         .filter(waiter -> waiter.isSatisfied(step.unapplied()))
         .forEach(this::completeWaiter);
     isRequested |= step.hasProgress();
-    long elapsedMillis =
-        TimeUnit.NANOSECONDS.toMillis(environment.getClock().getMonotonicNanos() - startNanos);
-    long pauseMillis = Math.min(step.pauseMillis(), elapsedMillis / 2);
-    if (pauseMillis > 0) {
-      environment.getEventLoop().schedule(pauseMillis, this::startNextStep);
-    } else {
-      startNextStep();
+    isRunning = false;
+    if (isRequested) {
+      requestStep();
     }
   }
 
   private void completeWaiter(Waiter waiter) {
     waiters.remove(waiter);
     waiter.future().complete(true);
-  }
-
-  private void startNextStep() {
-    isRunning = false;
-    if (isRequested) {
-      requestStep();
-    }
   }
 
   /** The next request tries again. */

@@ -89,12 +89,14 @@ final class BatchSelection {
     return true;
   }
 
+  /** Returns the offsets from the stream's last selected batch to the end of {@code logged}. */
+  Interval getInterval(LoggedBatch logged) {
+    return new Interval(
+        logged.streamId(), startOffsets.getOrDefault(logged.streamId(), 0L), logged.endOffset());
+  }
+
   private Batch releaseBody(Batch batch, LoggedBatch logged) {
-    Interval interval =
-        new Interval(
-            logged.streamId(),
-            startOffsets.getOrDefault(logged.streamId(), 0L),
-            logged.endOffset());
+    Interval interval = getInterval(logged);
     long size = logged.encoded().getSize();
     ByteSource encoded =
         ByteSource.of(size, (offset, length) -> reloadBatch(interval).read(offset, length));

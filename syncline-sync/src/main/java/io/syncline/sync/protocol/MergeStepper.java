@@ -28,7 +28,7 @@ final class MergeStepper implements AutoCloseable {
   private final Supplier<StreamLog> logOpener;
 
   /** Streams whose next batch this release cannot read, and why. The other streams go on. */
-  private final Map<Long, String> blockedStreams = new TreeMap<>();
+  private final Map<Long, UnreadableBatch> blockedStreams = new TreeMap<>();
 
   private @Nullable StreamLog log;
   private @Nullable FleetView installedView;
@@ -49,10 +49,18 @@ final class MergeStepper implements AutoCloseable {
       VersionVector applied,
       @Nullable List<Interval> unapplied,
       int schemaVersion,
-      long pauseMillis,
       @Nullable String problem) {
     boolean hasProgress() {
       return byteCount > 0 || result.hasProgress() || unapplied == null;
+    }
+  }
+
+  private record UnreadableBatch(Interval interval, String problem) {
+    /** A rollback or a rebuild of the replica can leave other batches to merge first. */
+    boolean isNextIn(Interval unapplied) {
+      return unapplied.streamId() == interval.streamId()
+          && unapplied.startOffset() == interval.startOffset()
+          && unapplied.endOffset() >= interval.endOffset();
     }
   }
 
@@ -112,6 +120,7 @@ final class MergeStepper implements AutoCloseable {
   private List<Interval> listUnapplied(Replica replica) {
     List<Interval> unapplied =
         new VersionVector(replica.getAppliedVector()).listMissing(getLog().getBatchHeads());
+    blockedStreams.values().removeIf(batch -> unapplied.stream().noneMatch(batch::isNextIn));
     unapplied.removeIf(interval -> blockedStreams.containsKey(interval.streamId()));
     return unapplied;
   }
@@ -127,13 +136,14 @@ final class MergeStepper implements AutoCloseable {
           break;
         }
       } catch (MalformedDataException e) {
-        blockedStreams.put(
-            logged.streamId(),
+        String problem =
             "cannot read stream=%s before offset=%d: %s"
                 .formatted(
                     StreamIds.formatStreamId(logged.streamId()),
                     logged.endOffset(),
-                    e.getMessage()));
+                    e.getMessage());
+        blockedStreams.put(
+            logged.streamId(), new UnreadableBatch(selection.getInterval(logged), problem));
         cursor.skipStream(logged.streamId());
       }
     }
@@ -142,7 +152,6 @@ final class MergeStepper implements AutoCloseable {
 
   private Step createStep(
       Replica replica, MergeResult result, long byteCount, @Nullable List<Interval> unapplied) {
-    long pauseMillis = result.hasProgress() ? replica.getMergeBudget().pauseMillis() : 0;
     VersionVector applied = new VersionVector(replica.getAppliedVector());
     long heldEditCount =
         byteCount == 0 && result.hasProgress() ? replica.getStatus().quarantinedEditCount() : 0;
@@ -153,7 +162,6 @@ final class MergeStepper implements AutoCloseable {
         applied,
         unapplied,
         replica.getSchema().getVersion(),
-        pauseMillis,
         findProblem(replica.getSchema()));
   }
 
@@ -164,7 +172,7 @@ final class MergeStepper implements AutoCloseable {
     }
     return schema
         .getMigrationFailure()
-        .or(() -> blockedStreams.values().stream().findFirst())
+        .or(() -> blockedStreams.values().stream().findFirst().map(UnreadableBatch::problem))
         .orElse(null);
   }
 

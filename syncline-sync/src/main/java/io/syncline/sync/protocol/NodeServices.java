@@ -46,7 +46,7 @@ public final class NodeServices {
     control = new ControlService(environment, site.getControlStore(), settings.heartbeatMillis());
     log = new LogService(environment, logOpener, settings.logReaderCount());
     replica = createReplicaWorker("replica");
-    applier = new Applier(environment, log, replica, new MergeStepper(site, logOpener));
+    applier = new Applier(log, replica, new MergeStepper(site, logOpener));
     clockRecorder = new ClockRecorder(environment.getClock(), replica);
   }
 
