@@ -1,5 +1,7 @@
 package io.syncline.storage;
 
+import java.util.function.BiConsumer;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
@@ -284,12 +286,17 @@ public final class Replica implements AutoCloseable {
 
   /** Writes a snapshot, and returns false, leaving no usable file, if there are unsealed edits. */
   public boolean tryWriteSnapshot(Path target) {
+    return tryWriteSnapshot(target, DatabaseFiles::copyPages);
+  }
+
+  /** Like {@link #tryWriteSnapshot(Path)}, with another way to copy the database to a file. */
+  public boolean tryWriteSnapshot(Path target, BiConsumer<Database, Path> copier) {
     List<Obstacle> drift = schema.findDrift();
     if (!drift.isEmpty()) {
       throw new SynclineException(
           "cannot write a snapshot: the schema was changed outside a migration: " + drift.get(0));
     }
-    return SnapshotWriter.tryWriteSnapshot(database, target, siteId, clock);
+    return SnapshotWriter.tryWriteSnapshot(file -> copier.accept(database, file), target, siteId, clock);
   }
 
   /** Seals the outbox and writes a snapshot, so call it only where the clock is trusted. */

@@ -1,5 +1,6 @@
 package io.syncline.storage;
 
+import java.util.function.Consumer;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.sql.SqlText;
@@ -26,15 +27,16 @@ final class SnapshotWriter {
    * site's first merges split a page for nearly every row. The slack can hold remnants of the
    * site's own tables and of rows deleted before adoption, so it is erased.
    */
-  static boolean tryWriteSnapshot(Database source, Path target, int siteId, Clock clock) {
+  static boolean tryWriteSnapshot(Consumer<Path> copier, Path target, int siteId, Clock clock) {
     try {
       Files.deleteIfExists(target);
     } catch (IOException e) {
       throw new SynclineException("cannot replace %s: %s".formatted(target, e), e);
     }
-    DatabaseFiles.copyPages(source, target);
+    copier.accept(target);
     List<Integer> rootPageNumbers;
     try (Database copy = Database.open(target, clock)) {
+      copy.executeScript("PRAGMA synchronous = OFF"); // No snapshot is used after a restart.
       Outbox outbox = new Outbox(copy, siteId, clock);
       if (!outbox.isEmpty() || copy.queryLong("SELECT count(*) FROM _syncline_shadowed") > 0) {
         return false;

@@ -45,7 +45,10 @@ public final class FleetBuilder implements AutoCloseable {
 
   private final Workload workload;
   private final Clock clock;
-  private final NettyRuntime runtime = new NettyRuntime(2);
+
+  /** A depot, an enrolment and a joining site each get an event loop, as separate processes do. */
+  private final NettyRuntime runtime = new NettyRuntime(3);
+
   private final Site site;
 
   /** Opens the headquarters in {@code directory}. */

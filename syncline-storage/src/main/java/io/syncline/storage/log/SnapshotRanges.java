@@ -28,6 +28,7 @@ public final class SnapshotRanges {
         replicated.intersectWith(log.getReader().findRecentStart(RECENT_BYTES, log.getHeads()));
     start.advanceTo(log.getFloors());
     try (Database snapshot = Database.open(snapshotFile, clock)) {
+      snapshot.executeScript("PRAGMA synchronous = OFF"); // No snapshot is served after a restart.
       VersionVector applied = new VersionVector(new AppliedBatches(snapshot).getVector());
       snapshot.runInTransaction(
           () ->

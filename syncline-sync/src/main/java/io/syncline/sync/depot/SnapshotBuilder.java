@@ -64,7 +64,7 @@ final class SnapshotBuilder {
                     replica ->
                         seals
                             ? sealAndWrite(replica, file, clockSteps)
-                            : isLogged(replica) && replica.tryWriteSnapshot(file)))
+                            : isLogged(replica) && tryWriteFile(replica, file)))
         .thenCompose(
             isWritten ->
                 isWritten
@@ -100,8 +100,12 @@ final class SnapshotBuilder {
         && replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty();
   }
 
-  private static boolean sealAndWrite(Replica replica, Path file, ClockStepDetector clockSteps) {
+  private boolean sealAndWrite(Replica replica, Path file, ClockStepDetector clockSteps) {
     replica.seal(clockSteps::checkNoStep);
-    return replica.tryWriteSnapshot(file);
+    return tryWriteFile(replica, file);
+  }
+
+  private boolean tryWriteFile(Replica replica, Path file) {
+    return replica.tryWriteSnapshot(file, services.getSite().getFileCopier()::copyDatabase);
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.sync.site;
 
+import io.syncline.storage.LiveFileCopier;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Migration;
@@ -25,12 +26,14 @@ public final class Site implements AutoCloseable {
   private final SiteLayout layout;
   private final Clock clock;
   private final ControlStore controlStore;
+  private final LiveFileCopier fileCopier;
   private @Nullable DownloadSlot downloadSlot;
 
   private Site(SiteLayout layout, Clock clock, ControlStore controlStore) {
     this.layout = layout;
     this.clock = clock;
     this.controlStore = controlStore;
+    fileCopier = new LiveFileCopier(clock);
   }
 
   /** Opens an existing site. It creates nothing if {@code directory} is not one. */
@@ -80,6 +83,11 @@ public final class Site implements AutoCloseable {
 
   public Path getSnapshotDirectory() {
     return layout.getSnapshotDirectory();
+  }
+
+  /** Its user must close the site after every connection of this process to {@code data.db}. */
+  public LiveFileCopier getFileCopier() {
+    return fileCopier;
   }
 
   /** Returns where to download a snapshot. No other open site uses the file until this closes. */
@@ -133,6 +141,7 @@ public final class Site implements AutoCloseable {
   @Override
   public synchronized void close() {
     controlStore.close();
+    fileCopier.close();
     if (downloadSlot != null) {
       downloadSlot.releaseSlot();
       downloadSlot = null;

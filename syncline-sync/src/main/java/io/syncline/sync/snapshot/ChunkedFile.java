@@ -3,7 +3,7 @@ package io.syncline.sync.snapshot;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -81,14 +81,21 @@ final class ChunkedFile {
     return content.length == 0 ? ByteString.EMPTY : computeHash(content);
   }
 
-  ByteString compressChunk(int index) {
-    return UnsafeByteOperations.unsafeWrap(Zstd.compress(readChunk(index), COMPRESSION_LEVEL));
+  Chunk encodeChunk(int index, boolean isCompressed) {
+    byte[] content = readChunk(index);
+    Chunk.Builder chunk = Chunk.newBuilder().setIndex(index);
+    return isCompressed
+        ? chunk.setCompressedBytes(unsafeWrap(Zstd.compress(content, COMPRESSION_LEVEL))).build()
+        : chunk.setUncompressedBytes(unsafeWrap(content)).build();
   }
 
   /** Writes a chunk if it decompresses to the expected length and hash. */
   void writeChunk(Chunk chunk, ByteString expectedHash) {
-    byte[] content = decompressChunk(chunk);
-    if (!computeHash(content).equals(expectedHash)) {
+    byte[] content =
+        chunk.hasUncompressedBytes()
+            ? chunk.getUncompressedBytes().toByteArray()
+            : decompressChunk(chunk);
+    if (content.length != getChunkLength(chunk.getIndex()) || !computeHash(content).equals(expectedHash)) {
       throw new MalformedDataException(
           "snapshot chunk " + chunk.getIndex() + " does not match its hash");
     }

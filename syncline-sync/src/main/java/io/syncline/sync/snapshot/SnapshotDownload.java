@@ -46,6 +46,7 @@ public final class SnapshotDownload {
   private final TransferProgress progress;
   private final Worker fileWorker;
   private final ChunkWorkers chunkWorkers;
+  private final CompressionChoice compression;
   private final CompletableFuture<Path> result = new CompletableFuture<>();
   private final Queue<Integer> missingIndexes = new ArrayDeque<>();
   private final Set<Integer> requestedIndexes = new HashSet<>();
@@ -72,6 +73,7 @@ public final class SnapshotDownload {
     this.progress = progress;
     this.fileWorker = environment.createWorker("snapshot");
     this.chunkWorkers = new ChunkWorkers(environment);
+    this.compression = new CompressionChoice(environment.getClock());
   }
 
   /** Completes, also with a failure, only when no task writes the file any more. */
@@ -163,7 +165,7 @@ public final class SnapshotDownload {
         && requestedIndexes.size() + writingCount < WINDOW_CHUNK_COUNT) {
       int index = missingIndexes.remove();
       requestedIndexes.add(index);
-      sendRequest(SnapshotRequest.newBuilder().setChunkIndex(index));
+      sendRequest(SnapshotRequest.newBuilder().setChunkIndex(index).setIsUncompressed(!compression.isCompressionUsed()));
     }
     if (requestedIndexes.isEmpty() && writingCount == 0) {
       finishRequests();
@@ -181,6 +183,7 @@ public final class SnapshotDownload {
     if (!requestedIndexes.remove(index)) {
       throw new MalformedDataException("snapshot chunk " + index + " was not requested");
     }
+    compression.recordChunk(chunk.hasCompressedBytes(), chunk.getSerializedSize());
     writingCount++;
     ChunkedFile target = getFile();
     ByteString expectedHash = getExpectedHash(index);

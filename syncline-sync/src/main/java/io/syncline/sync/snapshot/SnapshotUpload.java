@@ -25,10 +25,10 @@ public final class SnapshotUpload {
   private final SnapshotServer server;
   private final Connection connection;
   private final Consumer<SnapshotResponse> sender;
-  private final Queue<Integer> requestedIndexes = new ArrayDeque<>();
+  private final Queue<SnapshotRequest> chunkRequests = new ArrayDeque<>();
   private @Nullable ServedSnapshot snapshot;
   private Timer stallTimer = () -> {};
-  private int compressingCount;
+  private int encodingCount;
 
   /** Changes when a transfer ends, so that its late results are discarded. */
   private int transferNumber;
@@ -43,7 +43,7 @@ public final class SnapshotUpload {
   public void onRequest(SnapshotRequest request) {
     switch (request.getKindCase()) {
       case MANIFEST -> startTransfer(request.getManifest().getIsResuming());
-      case CHUNK_INDEX -> queueChunk(request.getChunkIndex());
+      case CHUNK_INDEX -> queueChunk(request);
       case IS_FINISHED -> releaseSnapshot();
       case IS_HEARTBEAT -> {
         if (connection.isWritable()) {
@@ -56,17 +56,17 @@ public final class SnapshotUpload {
 
   public void sendChunks() {
     while (snapshot != null
-        && !requestedIndexes.isEmpty()
-        && compressingCount < server.getUploadSlots().getChunkAllowance()
+        && !chunkRequests.isEmpty()
+        && encodingCount < server.getUploadSlots().getChunkAllowance()
         && connection.isWritable()) {
-      compressChunk(snapshot.file(), requestedIndexes.remove());
+      sendChunk(snapshot.file(), chunkRequests.remove());
     }
   }
 
   public void releaseSnapshot() {
     transferNumber++;
     stallTimer.cancel();
-    requestedIndexes.clear();
+    chunkRequests.clear();
     if (snapshot != null) {
       snapshot.uploads().remove(this);
       snapshot = null;
@@ -94,34 +94,32 @@ public final class SnapshotUpload {
         });
   }
 
-  private void queueChunk(int index) {
+  private void queueChunk(SnapshotRequest request) {
+    int index = request.getChunkIndex();
     if (snapshot == null) {
       return; // The request crossed this end's failure response.
     }
     if (index < 0
         || index >= snapshot.file().getChunkCount()
-        || requestedIndexes.size() >= SnapshotDownload.WINDOW_CHUNK_COUNT) {
+        || chunkRequests.size() >= SnapshotDownload.WINDOW_CHUNK_COUNT) {
       throw new MalformedDataException(
           "the request for snapshot chunk %d is outside the %d chunks or the window of %d"
               .formatted(
                   index, snapshot.file().getChunkCount(), SnapshotDownload.WINDOW_CHUNK_COUNT));
     }
-    requestedIndexes.add(index);
+    chunkRequests.add(request);
     sendChunks();
   }
 
-  private void compressChunk(ChunkedFile file, int index) {
-    compressingCount++;
+  private void sendChunk(ChunkedFile file, SnapshotRequest request) {
+    encodingCount++;
     handleIfCurrent(
         server
             .getChunkWorkers()
             .getNextWorker()
-            .submit(() -> file.compressChunk(index))
-            .whenComplete((compressed, failure) -> compressingCount--),
-        compressed -> {
-          Chunk.Builder chunk = Chunk.newBuilder().setIndex(index).setCompressedBytes(compressed);
-          sendProgress(SnapshotResponse.newBuilder().setChunk(chunk));
-        });
+            .submit(() -> file.encodeChunk(request.getChunkIndex(), !request.getIsUncompressed()))
+            .whenComplete((chunk, failure) -> encodingCount--),
+        chunk -> sendProgress(SnapshotResponse.newBuilder().setChunk(chunk)));
   }
 
   private void sendProgress(SnapshotResponse.Builder response) {
