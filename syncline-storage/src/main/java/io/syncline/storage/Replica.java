@@ -1,7 +1,5 @@
 package io.syncline.storage;
 
-import java.util.function.BiConsumer;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
@@ -31,12 +29,14 @@ import io.syncline.storage.merge.WriterHandoff;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -296,7 +296,8 @@ public final class Replica implements AutoCloseable {
       throw new SynclineException(
           "cannot write a snapshot: the schema was changed outside a migration: " + drift.get(0));
     }
-    return SnapshotWriter.tryWriteSnapshot(file -> copier.accept(database, file), target, siteId, clock);
+    return SnapshotWriter.tryWriteSnapshot(
+        file -> copier.accept(database, file), target, siteId, clock);
   }
 
   /** Seals the outbox and writes a snapshot, so call it only where the clock is trusted. */

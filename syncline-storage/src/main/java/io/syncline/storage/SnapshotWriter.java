@@ -1,6 +1,5 @@
 package io.syncline.storage;
 
-import java.util.function.Consumer;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.sql.SqlText;
@@ -8,12 +7,12 @@ import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Writes a copy of a replica without anything that belongs to its site. */
 final class SnapshotWriter {

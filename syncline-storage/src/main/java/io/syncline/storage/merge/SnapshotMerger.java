@@ -68,7 +68,7 @@ final class SnapshotMerger {
           copiedTables.add(table);
         }
       }
-      copiedTables.forEach(copier::copyTable);
+      copier.copyTables(copiedTables);
       copiedTables.forEach(table -> result.addReplacedTable(table.getName()));
       restoreOwnRows(copiedTables, snapshot, writer);
       stores.unsealedRows.updateIndex(catalog);

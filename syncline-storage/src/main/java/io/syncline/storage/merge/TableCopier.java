@@ -36,19 +36,25 @@ final class TableCopier implements AutoCloseable {
                 * database.queryLong("SELECT count(*) FROM snapshot." + quoteName(table));
   }
 
-  /** Discards this site's edits to {@code table}; the caller merges them again. */
-  void copyTable(Table table) {
+  /** Discards this site's edits to {@code tables}; the caller merges them again. */
+  void copyTables(List<Table> tables) {
+    // Deleting reads every page, and each read searches the WAL, so it precedes the writes.
+    for (Table table : tables) {
+      database.executeScript(
+          """
+          DELETE FROM main.%1$s; DELETE FROM main._syncline_shadowed WHERE table_id = %2$d;
+          DELETE FROM main._syncline_clock WHERE table_id = %2$d"""
+              .formatted(quoteName(table), table.getId()));
+    }
     // Unlike the default conflict clause, OR FAIL needs no statement journal.
-    database.executeScript(
-        "DELETE FROM main.%1$s; INSERT OR FAIL INTO main.%1$s SELECT %2$s FROM snapshot.%1$s"
-            .formatted(quoteName(table), listWritableColumns(table)));
-    database.executeScript(
-        """
-        DELETE FROM main._syncline_shadowed WHERE table_id = %1$d;
-        DELETE FROM main._syncline_clock WHERE table_id = %1$d;
-        INSERT OR FAIL INTO main._syncline_clock
-        SELECT * FROM snapshot._syncline_clock WHERE table_id = %1$d"""
-            .formatted(table.getId()));
+    for (Table table : tables) {
+      database.executeScript(
+          """
+          INSERT OR FAIL INTO main.%1$s SELECT %3$s FROM snapshot.%1$s;
+          INSERT OR FAIL INTO main._syncline_clock
+          SELECT * FROM snapshot._syncline_clock WHERE table_id = %2$d"""
+              .formatted(quoteName(table), table.getId(), listWritableColumns(table)));
+    }
   }
 
   @Override

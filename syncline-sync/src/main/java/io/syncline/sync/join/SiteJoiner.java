@@ -3,7 +3,10 @@ package io.syncline.sync.join;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.log.SnapshotRanges;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.files.DurableFiles;
@@ -95,6 +98,7 @@ public final class SiteJoiner {
       throw new SynclineException(site + " has been revoked; enrol it again");
     }
     Clock clock = environment.getClock();
+    moveRangesToLog(snapshot, clock);
     Site.installSnapshot(layout, snapshot, site.siteId(), clock);
     try (Replica replica = Replica.open(layout.getDatabaseFile(), clock)) {
       ReplicaSchema schema = replica.getSchema();
@@ -107,6 +111,19 @@ public final class SiteJoiner {
     }
     store.close();
     return setup.commitSite(identity, clock);
+  }
+
+  /** Otherwise the first sync would drop their table, and then verify the schema again. */
+  private void moveRangesToLog(Path snapshot, Clock clock) {
+    try (StreamLog log = StreamLog.open(layout.getLogFile(), clock);
+        Database database = Database.open(snapshot, clock)) {
+      log.callInTransaction(
+          () -> {
+            SnapshotRanges.importRanges(snapshot, log);
+            return true;
+          });
+      SnapshotRanges.deleteRanges(database);
+    }
   }
 
   private static void checkPin(int pin, int snapshotVersion) {

@@ -1,9 +1,9 @@
 package io.syncline.sync.site;
 
-import io.syncline.storage.LiveFileCopier;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Migration;
+import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.DatabaseFiles;

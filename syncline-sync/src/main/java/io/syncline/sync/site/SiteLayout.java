@@ -15,7 +15,7 @@ public record SiteLayout(Path directory) {
     return directory.resolve("data.db");
   }
 
-  Path getLogFile() {
+  public Path getLogFile() {
     return directory.resolve("log.db");
   }
 

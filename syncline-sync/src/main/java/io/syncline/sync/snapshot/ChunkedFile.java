@@ -1,9 +1,10 @@
 package io.syncline.sync.snapshot;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
-import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -95,7 +96,8 @@ final class ChunkedFile {
         chunk.hasUncompressedBytes()
             ? chunk.getUncompressedBytes().toByteArray()
             : decompressChunk(chunk);
-    if (content.length != getChunkLength(chunk.getIndex()) || !computeHash(content).equals(expectedHash)) {
+    if (content.length != getChunkLength(chunk.getIndex())
+        || !computeHash(content).equals(expectedHash)) {
       throw new MalformedDataException(
           "snapshot chunk " + chunk.getIndex() + " does not match its hash");
     }

@@ -165,7 +165,10 @@ public final class SnapshotDownload {
         && requestedIndexes.size() + writingCount < WINDOW_CHUNK_COUNT) {
       int index = missingIndexes.remove();
       requestedIndexes.add(index);
-      sendRequest(SnapshotRequest.newBuilder().setChunkIndex(index).setIsUncompressed(!compression.isCompressionUsed()));
+      sendRequest(
+          SnapshotRequest.newBuilder()
+              .setChunkIndex(index)
+              .setIsUncompressed(!compression.isCompressionUsed()));
     }
     if (requestedIndexes.isEmpty() && writingCount == 0) {
       finishRequests();

@@ -5,7 +5,6 @@ import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.snapshot.SnapshotProto.Chunk;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
 import java.util.ArrayDeque;

@@ -76,6 +76,22 @@ class SnapshotTransferTest extends ControlFleetTestBase {
   }
 
   @Test
+  void writesAnUncompressedChunkOnlyIfItMatchesItsHash() throws IOException {
+    ChunkedFile source = ChunkedFile.openForReading(Files.write(root.resolve("source"), content));
+    ChunkedFile copy = ChunkedFile.openForWriting(target, CONTENT_BYTES);
+    try {
+      copy.writeChunk(source.encodeChunk(0, false), source.hashChunk(0));
+
+      assertThat(copy.hashChunk(0)).isEqualTo(source.hashChunk(0));
+      assertThatThrownBy(() -> copy.writeChunk(source.encodeChunk(1, false), source.hashChunk(0)))
+          .hasMessageContaining("does not match its hash");
+    } finally {
+      source.closeFile();
+      copy.closeFile();
+    }
+  }
+
+  @Test
   void buildsAgainAfterInvalidationAndDeletesUnusedFiles() {
     downloadAndCountBytes();
     content[0] ^= 1;
