@@ -26,13 +26,13 @@ public final class JsonFormat {
     return text.toString();
   }
 
-  /**
-   * Writes what {@link #formatJson} returns, one value at a time, and leaves {@code output} open.
-   */
+  /** Writes what {@link #formatJson} returns, one value at a time, without flushing or closing. */
   public static void writeJson(Report report, Writer output) {
     try (JsonGenerator generator = FACTORY.createGenerator(output)) {
       // After a failure, the output must not look like a complete report.
       generator.disable(Feature.AUTO_CLOSE_TARGET).disable(Feature.AUTO_CLOSE_JSON_CONTENT);
+      // A reader may close the pipe after the last brace, so the caller's newline shares its write.
+      generator.disable(Feature.FLUSH_PASSED_TO_STREAM);
       writeValue(generator, report);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
