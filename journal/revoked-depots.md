@@ -44,6 +44,12 @@ The rebuild seals first and applies the device's own batches in its transaction,
 It refuses if the snapshot lacks a batch that the device has deleted, which a false `ReportReply` can cause after 30
 days. What it removes stays readable in a backup, since an honest edit among it can have no other copy.
 
+## Evidence
+
+`RevokedDepotTest` and `RebuildTest` have the single cases. The simulator's `STOLEN_DEPOT` fault revokes a depot and
+keeps it running. Its first 500 seeds found one hole: a depot that was enrolled after the revocation joined at the
+stolen one and took its snapshot. Credentials now carry the revocations of depots.
+
 ## Not solved
 
 Depots trust each other's ranges and snapshots. A stolen key that reaches two depots before they know can give them

@@ -114,7 +114,12 @@ final class EnrollCommand extends SiteCommand {
   }
 
   private void writeCredentials(CredentialsFile file, EnrolmentRow row) {
-    new CredentialsFile(file.credentials(), file.enrolmentRecord(), row.depots(), null)
+    new CredentialsFile(
+            file.credentials(),
+            file.enrolmentRecord(),
+            file.revocationRecords(),
+            row.depots(),
+            null)
         .write(getOutputFile(row));
   }
 

@@ -153,6 +153,15 @@ final class Simulation implements SiteListener {
     addToCounter(
         "edits with an observed clock error", history.observedErrorEditIds().cardinality());
     addToCounter("edits of unauthorized authors", history.unauthorizedEditIds().cardinality());
+    addToCounter("edits of stolen depots", history.forgedEditIds().cardinality());
+    addToCounter(
+        "observations of other sites with a stolen depot's edit",
+        history.observations().stream()
+            .filter(
+                item ->
+                    item.editIds().intersects(history.forgedEditIds())
+                        && !item.ownEditIds().intersects(history.forgedEditIds()))
+            .count());
     addToCounter("observations", history.observations().size());
     addToCounter("checked rounds", history.rounds().size());
     addToCounter(

@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
@@ -211,6 +212,17 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
     revokeStolenDepot();
 
     assertThat(syncDevice(device, headquarters).isSnapshotLoaded()).isTrue();
+  }
+
+  @Test
+  void doesNotJoinAtADepotThatWasRevokedBeforeTheEnrolment() {
+    revokeStolenDepot();
+    SimulatedSite replacement =
+        fleet.addHost(
+            "replacement", fleet.awaitResult(fleet.enrollSite("replacement", Role.DEPOT)));
+    fleet.stopSite(headquarters);
+
+    assertThatThrownBy(() -> fleet.startSite(replacement)).hasMessageContaining("has been revoked");
   }
 
   @Test

@@ -52,7 +52,8 @@ public final class Authority {
     Credentials credentials =
         new CertificateAuthority(signer).issueCredentials(identity, nowMillis, random);
     ControlRecord record = signCertificate(credentials.certificate(), nowMillis, signer);
-    return new CredentialsFile(credentials, record.signed().toByteString(), List.of(), signer);
+    return new CredentialsFile(
+        credentials, record.signed().toByteString(), List.of(), List.of(), signer);
   }
 
   /** Stores the first chain entries: the initial site ids, then the adopted schema's versions. */
@@ -159,12 +160,16 @@ public final class Authority {
         view -> {
           checkNames(requests, view);
           BitSet freeIds = selectSiteIds(view, incarnation, requests.size());
+          List<ByteString> revocations =
+              store.callWithTable(RecordTable::readDepotRevocations).stream()
+                  .map(record -> record.signed().toByteString())
+                  .toList();
           List<CredentialsFile> files = new ArrayList<>();
           int siteId = 0;
           for (EnrolmentRequest request : requests) {
             siteId = freeIds.nextSetBit(siteId + 1);
             SiteIdentity identity = new SiteIdentity(siteId, request.name(), request.role());
-            files.add(enrollSite(identity, depotAddresses));
+            files.add(enrollSite(identity, revocations, depotAddresses));
           }
           new RollbackGuard(store, clock, random)
               .recordEnrolments(files.stream().map(file -> file.getIdentity().siteId()).toList());
@@ -252,13 +257,15 @@ public final class Authority {
         .toList();
   }
 
-  private CredentialsFile enrollSite(SiteIdentity identity, List<Address> depotAddresses) {
+  private CredentialsFile enrollSite(
+      SiteIdentity identity, List<ByteString> revocations, List<Address> depotAddresses) {
     long nowMillis = getIssueMillis();
     Credentials credentials =
         new CertificateAuthority(signer).issueCredentials(identity, nowMillis, random);
     ControlRecord record = signCertificate(credentials.certificate(), nowMillis, signer);
     store.appendOwnRecord(record);
-    return new CredentialsFile(credentials, record.signed().toByteString(), depotAddresses, null);
+    return new CredentialsFile(
+        credentials, record.signed().toByteString(), revocations, depotAddresses, null);
   }
 
   /** A clock that has fallen back would issue certificates that peers see as expired. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A site's signed records, in {@code control.db}. Thread-safe, and safe across processes. Every
@@ -45,7 +46,9 @@ public final class ControlStore implements AutoCloseable {
     this.view = new FleetView(identityFile.credentials());
   }
 
-  /** Opens a store. A missing one starts with the site's own enrolment; peers supply the rest. */
+  /**
+   * Opens a store. A missing one starts with the records of the identity; peers supply the rest.
+   */
   public static ControlStore open(Path file, CredentialsFile identityFile, Clock clock) {
     Database database = Database.create(file, clock);
     try {
@@ -230,7 +233,10 @@ public final class ControlStore implements AutoCloseable {
       database.execute("CREATE TABLE local_state(name TEXT PRIMARY KEY, value BLOB NOT NULL)");
       database.execute("PRAGMA user_version = " + FORMAT_VERSION);
       RecordStates.writeOwnState(this, RecordState.CREATED);
-      table.appendRecord(ControlRecord.decodeRecord(identityFile.enrolmentRecord().toByteArray()));
+      Stream.concat(
+              Stream.of(identityFile.enrolmentRecord()), identityFile.revocationRecords().stream())
+          .forEach(
+              encoded -> table.appendRecord(ControlRecord.decodeRecord(encoded.toByteArray())));
     }
   }
 

@@ -32,12 +32,14 @@ import org.jspecify.annotations.Nullable;
  * CRC-32C followed by the {@link StoredCredentials} message that it covers.
  *
  * @param enrolmentRecord lets the site join at a depot that does not have this record yet
+ * @param revocationRecords those of depots, so that the site does not join at a revoked one
  * @param depotAddresses the depots to try first
  * @param authority the fleet's private key, at headquarters only
  */
 public record CredentialsFile(
     Credentials credentials,
     ByteString enrolmentRecord,
+    List<ByteString> revocationRecords,
     List<Address> depotAddresses,
     @Nullable Signer authority) {
   private static final String MAGIC = "syncline-credentials ";
@@ -114,6 +116,7 @@ public record CredentialsFile(
     return new CredentialsFile(
         credentials,
         stored.getEnrolmentRecord(),
+        stored.getRevocationRecordsList(),
         List.copyOf(addresses),
         stored.hasAuthority() ? Signer.fromProto(stored.getAuthority()) : null);
   }
@@ -125,7 +128,8 @@ public record CredentialsFile(
             .setCertificate(credentials.certificate().toProto())
             .setTlsPrivateKey(credentials.tlsPrivateKey())
             .setSigner(credentials.signer().toProto())
-            .setEnrolmentRecord(enrolmentRecord);
+            .setEnrolmentRecord(enrolmentRecord)
+            .addAllRevocationRecords(revocationRecords);
     depotAddresses.forEach(address -> stored.addDepotAddresses(address.toString()));
     if (authority != null) {
       stored.setAuthority(authority.toProto());

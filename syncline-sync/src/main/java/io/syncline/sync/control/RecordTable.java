@@ -119,6 +119,11 @@ final class RecordTable {
         row -> consumer.accept(row.getLong(0), row.getLong(1)));
   }
 
+  List<ControlRecord> readDepotRevocations() {
+    return queryRecords(
+        "kind = 'REVOCATION' AND subject IN (SELECT subject FROM records WHERE kind = 'DEPOT_CERTIFICATE')");
+  }
+
   BitSet readEnrolledSiteIds() {
     BitSet siteIds = new BitSet();
     database.forEachRow(

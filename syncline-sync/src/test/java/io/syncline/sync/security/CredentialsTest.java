@@ -101,7 +101,8 @@ class CredentialsTest {
 
   private Path writeFile() {
     Path file = root.resolve("laptop.credentials");
-    new CredentialsFile(credentials, ByteString.EMPTY, List.of(new Address("::1", 7400)), null)
+    new CredentialsFile(
+            credentials, ByteString.EMPTY, List.of(), List.of(new Address("::1", 7400)), null)
         .write(file);
     return file;
   }

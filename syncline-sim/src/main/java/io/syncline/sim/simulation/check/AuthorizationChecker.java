@@ -3,7 +3,10 @@ package io.syncline.sim.simulation.check;
 import io.syncline.sim.simulation.workload.Observation;
 import java.util.BitSet;
 
-/** P8: a revoked site neither writes nor reads, and no site writes as another. */
+/**
+ * P8: a revoked site neither writes nor reads, and no site writes as another. A stolen depot's
+ * edits reach no depot, and stay on no device.
+ */
 final class AuthorizationChecker implements PromiseChecker {
   @Override
   public String getPromiseName() {
@@ -18,6 +21,12 @@ final class AuthorizationChecker implements PromiseChecker {
           observation,
           history.confidentialEditIds().getOrDefault(observation.hostName(), new BitSet()),
           "made after its revocation");
+      if (history.depotHosts().contains(observation.hostName())) {
+        checkInvisible(observation, history.forgedEditIds(), "of a stolen depot");
+      }
+    }
+    for (Observation observation : history.finalObservations()) {
+      checkInvisible(observation, history.forgedEditIds(), "of a stolen depot");
     }
   }
 

@@ -25,6 +25,9 @@ import java.util.Set;
  * @param observedErrorEditIds edits made under a fast clock whose error Syncline could observe
  * @param clockFaultHosts hosts whose wall clock was wrong at some time
  * @param unauthorizedEditIds edits made by a revoked site or under another site's identity
+ * @param forgedEditIds in a run with a stolen depot, the edits of a site after every depot knew its
+ *     revocation
+ * @param depotHosts the unrevoked depots at the time of the last forged edit
  * @param confidentialEditIds by revoked host, the edits made after every depot knew its revocation
  * @param failures unexpected exceptions, and the reason why the fleet did not drain
  */
@@ -39,6 +42,8 @@ public record History(
     BitSet observedErrorEditIds,
     Set<String> clockFaultHosts,
     BitSet unauthorizedEditIds,
+    BitSet forgedEditIds,
+    Set<String> depotHosts,
     Map<String, BitSet> confidentialEditIds,
     List<String> failures) {
 
@@ -54,6 +59,8 @@ public record History(
         new BitSet(),
         new HashSet<>(),
         new BitSet(),
+        new BitSet(),
+        new HashSet<>(),
         new HashMap<>(),
         new ArrayList<>());
   }

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
-/** New sites, revoked devices and destroyed depots. */
+/** New sites, revoked devices, and destroyed or stolen depots. */
 final class MembershipFaults implements FaultGroup {
   private static final int MAX_JOIN_COUNT = 2;
 
@@ -30,6 +30,7 @@ final class MembershipFaults implements FaultGroup {
 
   private int knownDepotLossCount;
   private int joinCount;
+  private boolean hasStolenDepot;
 
   MembershipFaults(FaultContext context) {
     this.context = context;
@@ -51,7 +52,16 @@ final class MembershipFaults implements FaultGroup {
                     && fleet.getHeadquarters().isRunning()
                     && context.applyToSite(
                         site -> site.getCredentials().getIdentity().role() == Role.DEPOT,
-                        this::destroyDepot));
+                        this::destroyDepot),
+        Fault.STOLEN_DEPOT,
+            () ->
+                context.canLoseDepot()
+                    && fleet.getHeadquarters().isRunning()
+                    && context.applyToSite(
+                        site ->
+                            site.getCredentials().getIdentity().role() == Role.DEPOT
+                                && context.isMember(site),
+                        this::stealDepot));
   }
 
   /** An operator repeats a revocation that failed or that a restore has undone. */
@@ -79,7 +89,11 @@ final class MembershipFaults implements FaultGroup {
       if (context.impersonators.contains(site) || !isRevocationEnforced(site)) {
         continue;
       }
-      if (site.equals(author)) {
+      if (hasStolenDepot) {
+        if (site.equals(author)) {
+          recordForgery(transaction);
+        }
+      } else if (site.equals(author)) {
         revokedEditIds.or(transaction.getEditIds());
         history.unauthorizedEditIds().or(transaction.getEditIds());
       } else {
@@ -97,6 +111,8 @@ final class MembershipFaults implements FaultGroup {
       knownDepotLossCount = context.getDepotLossCount();
       context.recorder.getHistory().unauthorizedEditIds().andNot(revokedEditIds);
       context.recorder.getHistory().confidentialEditIds().clear();
+      context.recorder.getHistory().forgedEditIds().clear();
+      context.recorder.getHistory().depotHosts().clear();
       enforcedSiteNames.clear();
     }
   }
@@ -145,6 +161,25 @@ final class MembershipFaults implements FaultGroup {
     context.destroyedSites.add(depot);
     context.recordDepotLoss(depot);
     context.revokedSiteNames.add(depot.getName());
+  }
+
+  /** The depot keeps running, committing and serving the devices that still connect to it. */
+  private void stealDepot(SimulatedSite depot) {
+    context.recordStep(depot + " is stolen");
+    context.recordDepotLoss(depot);
+    hasStolenDepot = true;
+    revokeSite(depot);
+  }
+
+  /**
+   * A stolen depot exchanges edits with revoked devices and with those that lack its revocation.
+   */
+  private void recordForgery(Transaction transaction) {
+    History history = context.recorder.getHistory();
+    history.forgedEditIds().or(transaction.getEditIds());
+    fleet.getDepots().stream()
+        .filter(context::isMember)
+        .forEach(depot -> history.depotHosts().add(depot.getName()));
   }
 
   private void revokeSite(SimulatedSite site) {
