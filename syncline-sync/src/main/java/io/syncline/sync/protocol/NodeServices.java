@@ -15,6 +15,7 @@ import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.VerifyingKey;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -24,9 +25,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What every session of one node shares: its storage, control records and settings. */
 public final class NodeServices {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServices.class);
+
   private final Environment environment;
   private final Site site;
   private final SyncSettings settings;
@@ -175,8 +180,15 @@ public final class NodeServices {
                     .whenComplete((file, failure) -> connection.close()))
         .thenCompose(
             file -> environment.createWorker("restore").submit(() -> installSnapshot(file)))
-        .handle((unused, failure) -> depots.subList(1, depots.size()))
-        .thenCompose(remaining -> restoreMissingDatabase(remaining, progress));
+        .exceptionally(
+            failure -> {
+              LOGGER.warn(
+                  "cannot restore data.db from depot={}: {}",
+                  depots.get(0),
+                  Futures.unwrapFailure(failure).getMessage());
+              return false;
+            })
+        .thenCompose(unused -> restoreMissingDatabase(depots.subList(1, depots.size()), progress));
   }
 
   /** Runs the known migrations if a seal would otherwise wait for its encoding. */
