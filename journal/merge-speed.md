@@ -22,9 +22,9 @@ a disk this fast. The 0.55x goal lies below it.
 **Not built: writing pages in parallel.** Tables could be merged on separate connections against private
 WALs, and their frames spliced into the real one. That is the only route to 0.55x that we see. It needs
 our own page allocator, WAL writer and wal-index protocol beside live SQLite clients, and an error there
-corrupts the file. It would gain little on a two-core laptop.
-
-The whole sync measures 1.28x, so about 0.7 s above that floor remains.
+corrupts the file. Without a VFS of our own, the private views would have to be hard links to `data.db`, which
+SQLite documents as a cause of corruption, and the driver's build has no `sqlite_dbpage` through which to write the
+pages back. It would gain little on a two-core laptop.
 
 ## Changes, each by itself
 
@@ -64,20 +64,67 @@ made them just as noisy.
 
 Level 11 costs about 60 ms per 20,000 edits when sealing. Level 17 would save another byte for 400 ms.
 
-## Large yielding transactions against small fixed ones
+## The writer thread, by function
 
-Both are built, because the small ones are what an active application gets. In one quiet run the sync
-took 4.5 s in one transaction, and 11.1 and 12.5 s in 25 with a writer between them. So transactions are
-large until there is a sign of a writer. A plain client gives no sign while it waits, so the sign is its
-previous commit, or the signal file that the JDBC driver touches.
+A `perf` profile of the merge alone, with a copy of the driver's library that has symbols. The machine was half
+loaded, which stretched the merge from 2.5 to 3.8 s; the shares are what matters.
 
-With a fixed pause of 26 ms, commit p99 was 1.3 s through JDBC and 1.1 s from another process (loaded
-machine). After 228 ms of waiting SQLite's busy handler sleeps 100 ms at a time, so the pause now follows
-the time for which the lock was held. The quiet figures since are 0.48 s and 0.99 s: still a miss. One
-20,000-edit batch is indivisible and holds the lock for 0.2 s or more. We suspect that the rest is the
-application's own commit, which fsyncs the merge's pages and may run the checkpoint; that is not profiled.
-Keeping the checkpoint's connection open and repeating it, to get there before the application, changed
-little (p99 1.26 to 1.22 s and 1.09 to 1.01 s, one run each on a loaded machine) and was dropped.
+| Part | Share | Avoidable inside SQLite's API |
+|---|---|---|
+| Two `pwrite` calls per frame | 24% | No: only a VFS could batch them |
+| Fetching pages: copy, page faults, cache lookup | 13% | No |
+| Frame checksums | 7% | No |
+| Searching the WAL index, on each read and each spill | 7% | Only with a cache of 650 MB |
+| Bytecode and b-tree logic | About 33% | Partly, by grouping inserts |
+| Java, JNI and binding | About 13% | Partly |
+| Waiting for the collector and for the first block | 5% | Partly |
+
+Much of the user time is CPU-cache misses in the 128 MB page cache: with a 1 MB cache it fell from 2.7 to 1.8 s. But
+then pages are spilled twice, and the second checksum pass costs as much in system calls.
+
+## Attempts that gained nothing
+
+The merge alone on a quiet machine, alternating in one process, six runs each; seconds.
+
+| Variant | Median | Range | With `glibc.malloc.hugetlb=1` |
+|---|---|---|---|
+| As before | 2.52 | 2.43 to 2.82 | 2.58 |
+| Inserts in groups of 32, always | 2.53 | 2.39 to 3.13 | 2.58 |
+| The whole WAL preallocated while the cache fills | 2.62 | 2.40 to 3.10 | 2.49 |
+| And `SQLITE_OPEN_NOMUTEX` | 2.72 | 2.41 to 3.23 | 2.43 |
+| And fold blocks of 128 KB | 2.58 | 2.44 to 2.91 | 2.51 |
+| Or preallocation in 16 KB writes | 2.51 | 2.26 to 3.00 | 2.43 |
+| Or a cache of 8 MB | 2.87 | 2.61 to 3.25 | 2.87 |
+
+Only the last differs by more than the noise, and it is worse. The profile had promised 6% for early preallocation,
+because the writer spins on the inode lock while the other thread appends. On this virtual machine the appender
+is slowed by first-touch page faults, and in one profile it was still appending, and the writer spinning, after 1.2 s.
+
+## Other workloads
+
+These were timed on a half-loaded machine, the merge alone, alternating where two figures are given.
+
+| Change | Workload | Without | With |
+|---|---|---|---|
+| Insert 32 rows per statement | `narrow`, 7 runs each | 1.56 s (1.47 to 1.83) | 1.19 s (1.02 to 1.32) |
+| Read rows ahead on a second connection | Cold page cache, 4 runs each | 5.58 s (5.36 to 6.00) | 4.32 s (3.74 to 4.45) |
+| The same | Warm page cache, 4 runs each | 3.57 s (3.12 to 3.62) | 3.62 s (3.53 to 3.72) |
+| A lookahead of 10 blocks, not 4 (dropped) | Cold page cache | 4.32 s | 4.33 s |
+| Read clock blocks ahead, with one search and not two | A replica aged by 10 million edits; time in that function, one profile each | 0.91 s | 0.49 s |
+
+**Groups can lose.** With an `INTEGER PRIMARY KEY`, SQLite gives every multi-row `INSERT` a statement journal, even
+with `OR IGNORE`. On the reference workload, whose index entries are scattered, that added 76,000 write calls. No rule
+on the schema separates the two cases, so each table's first 14 groups are timed both ways.
+
+**An aged replica is slower,** about 1.5 times after 10 million edits, and no benchmark had shown it: the usual job
+starts with 20,000 row clocks. Clock blocks sit in a `WITHOUT ROWID` table with four per page, so its b-tree is eight
+or nine levels deep, and each level of a read searches the WAL index. A rowid table with an index would be shallow,
+but needs a search per block in dense merges; it was not built.
+
+**`wide`** spends 30% in index searches and 4% in preparing its many `UPDATE` statements. It was
+left alone.
+
+Transaction sizes, checkpoints and concurrent writers are in [merge-pacing.md](merge-pacing.md).
 
 ## Bugs
 
