@@ -97,6 +97,39 @@ public final class Section {
         tableId, rowCount, ownTimestamps, ownStreams, new int[STREAM_COUNT], ownEnds);
   }
 
+  /** Appends this section in a self-contained form that is kept only in memory. */
+  public void pack(ByteWriter writer) {
+    ByteWriter indexes = new ByteWriter();
+    timestamps.selectTimestamps(openStream(TIMESTAMPS), indexes).pack(writer);
+    writer.writeVarint(rowCount);
+    for (int index = 0; index < STREAM_COUNT; index++) {
+      if (index == TIMESTAMPS) {
+        writer.writeSizedBytes(indexes.toByteArray());
+      } else {
+        writer.writeVarint(ends[index] - starts[index]);
+        writer.writeBytes(chunkStreams[index], starts[index], ends[index] - starts[index]);
+      }
+    }
+  }
+
+  /** Passes each section that {@link #pack} wrote into {@code packed}, which they refer to. */
+  public static void unpackSections(int tableId, byte[] packed, Consumer<Section> consumer) {
+    byte[][] streams = new byte[STREAM_COUNT][];
+    Arrays.fill(streams, packed);
+    for (ByteReader reader = new ByteReader(packed); reader.hasRemaining(); ) {
+      TimestampDictionary timestamps = TimestampDictionary.unpack(reader);
+      int rowCount = reader.readInt("rowCount");
+      int[] starts = new int[STREAM_COUNT];
+      int[] ends = new int[STREAM_COUNT];
+      for (int index = 0; index < STREAM_COUNT; index++) {
+        int length = reader.readSlice(reader.readInt("streamLength")).getRemaining();
+        ends[index] = packed.length - reader.getRemaining();
+        starts[index] = ends[index] - length;
+      }
+      consumer.accept(new Section(tableId, rowCount, timestamps, streams, starts, ends));
+    }
+  }
+
   private ByteReader openStream(int index) {
     return new ByteReader(chunkStreams[index], starts[index], ends[index]);
   }

@@ -117,6 +117,28 @@ final class TimestampDictionary {
     return selected;
   }
 
+  /** Appends the site id, the count and each clock's signed difference from the previous one. */
+  void pack(ByteWriter writer) {
+    writer.writeVarint(siteId);
+    writer.writeVarint(clocks.length);
+    long previousClock = 0;
+    for (long clock : clocks) {
+      writer.writeSignedVarint(clock - previousClock);
+      previousClock = clock;
+    }
+  }
+
+  static TimestampDictionary unpack(ByteReader reader) {
+    int siteId = reader.readInt("siteId");
+    long[] clocks = new long[reader.readInt("timestampCount")];
+    long clock = 0;
+    for (int index = 0; index < clocks.length; index++) {
+      clock += reader.readSignedVarint();
+      clocks[index] = clock;
+    }
+    return new TimestampDictionary(clocks, siteId);
+  }
+
   int readIndex(int previousIndex, ByteReader stream) {
     return (previousIndex + (int) stream.readFixed(getIndexByteCount())) % clocks.length;
   }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchFolder {
   private static final long MIN_PARALLEL_EDIT_COUNT = 4_000;
+  private static final long MAX_SORTED_ROW_BYTES = 48 << 20;
   private static final int LOOKAHEAD_BLOCK_COUNT = 4;
 
   private final Catalog catalog;
@@ -32,6 +33,7 @@ final class BatchFolder {
   private final Consumer<TableChanges> lookaheadListener;
   private final Executor executor;
   private final TreeMap<Integer, List<Section>> sectionsByTable = new TreeMap<>();
+  private final SmallBatchRows smallRows;
   private @Nullable TableFolder tableFolder;
 
   private BatchFolder(
@@ -43,6 +45,7 @@ final class BatchFolder {
     this.catalog = catalog;
     this.consumer = consumer;
     this.executor = executor;
+    smallRows = new SmallBatchRows(executor);
   }
 
   /** Calls {@code consumer} on the calling thread. A table recurs if it exceeds one pass. */
@@ -65,16 +68,22 @@ final class BatchFolder {
             consumer,
             lookaheadListener,
             isParallel ? ForkJoinPool.commonPool() : Runnable::run);
-    for (FoldPass pass : FoldPass.planPasses(batches)) {
-      pass.decodeSections(folder.executor, folder::addSection);
+    List<FoldPass> passes = FoldPass.planPasses(folder.smallRows.packSmallBatches(batches));
+    for (int index = 0; index < passes.size(); index++) {
+      passes
+          .get(index)
+          .decodeSections(
+              folder.executor, section -> folder.scheduleTable(section.getTableId()).add(section));
+      if (index == passes.size() - 1) {
+        folder.smallRows.getTableIds().forEach(folder::scheduleTable);
+      }
       folder.runPass();
     }
   }
 
-  private void addSection(Section section) {
-    sectionsByTable
-        .computeIfAbsent(section.getTableId(), tableId -> new ArrayList<>())
-        .add(section);
+  /** Gives the table a turn in this pass, and returns its sections. */
+  private List<Section> scheduleTable(int tableId) {
+    return sectionsByTable.computeIfAbsent(tableId, unused -> new ArrayList<>());
   }
 
   /**
@@ -103,7 +112,15 @@ final class BatchFolder {
         tableFolder = null;
         return Optional.empty();
       }
-      tableFolder = new TableFolder(catalog.getTable(entry.getKey()), entry.getValue());
+      int tableId = entry.getKey();
+      tableFolder =
+          new TableFolder(
+              catalog.getTable(tableId),
+              entry.getValue(),
+              smallRows.takeSortedRows(tableId, MAX_SORTED_ROW_BYTES));
+      if (smallRows.getTableIds().contains(tableId)) {
+        sectionsByTable.put(tableId, List.of());
+      }
     }
     TableChanges block = tableFolder.foldNextBlock();
     lookaheadListener.accept(block);

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 
 /**
  * Merges the sorted sections of one table into blocks of folded rows. Used by one thread at a time.
@@ -36,12 +37,13 @@ final class TableFolder {
     }
   }
 
-  TableFolder(Table table, List<Section> sections) {
+  /** Takes rows in key order besides the sections. */
+  TableFolder(Table table, List<Section> sections, List<RowState> sortedRows) {
     this.table = table;
     heads =
         new PriorityQueue<>(
-            sections.stream()
-                .map(Section::readRows)
+            Stream.concat(
+                    sections.stream().map(Section::readRows), Stream.of(sortedRows.iterator()))
                 .filter(Iterator::hasNext)
                 .map(Head::new)
                 .toList());

@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
  * would cost.
  */
 final class PullProgress {
-  private static final long MAX_WAIT_MILLIS = 500;
-  private static final double MIN_MERGED_FRACTION = 0.125;
+  private static final long MAX_WAIT_MILLIS = 1_000;
+  private static final double MIN_MERGED_FRACTION = 1.0 / 6;
 
   private final Clock clock;
   private final long maxByteCount;

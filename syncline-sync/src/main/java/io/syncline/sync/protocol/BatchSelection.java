@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchSelection {
   private static final int MAX_BATCH_COUNT = 150_000;
-  private static final long MAX_RETAINED_BYTES = 48 << 20;
+  private static final long MAX_RETAINED_BYTES = 64 << 20;
   private static final long RELOAD_THRESHOLD_BYTES = 16 << 20;
 
   /** A smaller batch shares its log record with others, so reading it alone costs too much. */
