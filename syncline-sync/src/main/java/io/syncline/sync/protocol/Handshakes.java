@@ -8,16 +8,12 @@ import io.syncline.sync.runtime.TransportException;
 
 /** Builds and checks the messages that open or end a connection. */
 public final class Handshakes {
-  static final int PROTOCOL_VERSION = 2;
-
-  /** Version 2 only adds messages that a peer asks for, so depots can be upgraded first. */
-  private static final int MIN_PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 1;
 
   private Handshakes() {}
 
   public static void checkProtocolVersion(Hello hello) {
-    if (hello.getProtocolVersion() < MIN_PROTOCOL_VERSION
-        || hello.getProtocolVersion() > PROTOCOL_VERSION) {
+    if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
       throw new ProtocolException(
           "protocolVersion=%d is not supported (the depot speaks %d); upgrade the older Syncline"
               .formatted(hello.getProtocolVersion(), PROTOCOL_VERSION));
