@@ -47,6 +47,42 @@ Reading those 20,000 edits (69,509 rows), warm, best and median of 60 under the 
 the first three take about 250 ms together. Selecting two slots and not 16, with reuse of the start's encoded key, took
 decoding from medians of 72 and 57 ms to 61 and 53 ms in alternated runs. The rest is about five JNI calls per row.
 
+## Single statements over many rows
+
+`bench local` now times them with the commit. On a disk, with 30,000 rows: UPDATE 3.3x, INSERT … SELECT 2.6x to 2.7x, and
+3.9x with assigned keys before the change below, 2.9x after it. All three miss 2.5x. To see why, variants of the
+triggers ran alternately on one table of ten columns and one index, over 100,000 rows on a disk, median of seven:
+
+| Triggers | UPDATE of one column | Of three | INSERT … SELECT |
+|---|---|---|---|
+| As shipped | 3.76x | 4.38x | 2.66x |
+| The same with empty bodies | 2.01x | 2.07x | 1.49x (tmpfs, where shipped is 2.23x) |
+| Without the size checks | 3.76x | 4.65x | 2.38x |
+| Without `julianday()` | 3.80x | 4.86x | |
+| Without the start record | 3.15x | 4.59x | 2.43x |
+| An outbox of two value columns | 3.33x | 4.00x | |
+| One record with every changed column | 4.20x | 4.04x | |
+| AFTER INSERT alone | | | 1.77x |
+
+Having triggers at all doubles an UPDATE, because SQLite then makes two passes and reloads each row. Each record adds about
+0.5x, so 2.5x allows one record per row, and the three gaps above need a start and an end. The narrow outbox is a new stored
+format in which inserts need a second table or five records, and it would still miss. For inserts, a cheaper size test, a
+prefilter for it, and a separate trigger for the prior row were all within 3% of the shipped triggers in 41 alternated runs.
+
+What did help was `EXPLAIN`: some trigger statements opened a temporary table for every row.
+
+| Change | Before | After |
+|---|---|---|
+| `id = 1` in each UPDATE of the key state, 20,000 narrow rows with assigned keys | 7.7 to 8.4 µs a row | 4.2 to 4.9 µs |
+| The same, in a process where the tables' memory kept returning to the kernel | 11.0x | 2.7x |
+| A scalar subquery for `1 IN` in the size check, updates to 800-byte text | 12.4, 13.5 µs | 8.5, 11.2 µs |
+| A rowid condition in the probe's UPDATE, inserts under a partial UNIQUE index | 11.9, 7.7 µs | 11.2, 6.7 µs |
+
+The narrower the table, the worse the ratio: plain SQLite inserts those three-column rows in 0.5 µs.
+
+The first pending count after a bulk write takes 275 ms for 2.1 million records. Looking up the previous record by its
+sequence took 260 ms, and a bare scan takes 83 ms, so it was left.
+
 ## Smaller decisions
 
 - `atan2` would tell 0.0 from -0.0, but math functions are optional, and a client without them could not update the

@@ -67,6 +67,8 @@ final class FilesBenchmark extends BenchmarkCommand {
       Path file = FleetBuilder.getDatabaseFile(directory.resolve(name));
       checkEqualRows(workload, plainFile, file);
       line.add(name + "_all_edited_size_ratio", (double) Files.size(file) / Files.size(plainFile));
+      line.add(
+          name + "_all_edited_used_ratio", (double) readUsedBytes(file) / Files.size(plainFile));
     }
     print(line.add("contents", "ok"));
   }
@@ -110,6 +112,14 @@ final class FilesBenchmark extends BenchmarkCommand {
         client.execute("UPDATE " + table.name() + " SET updated_at = updated_at + 1");
       }
       client.insertProbe(1);
+    }
+  }
+
+  /** Excludes free pages, which an author's outbox leaves behind and later writes reuse. */
+  private static long readUsedBytes(Path file) {
+    try (Database database = Database.open(file, Clock.SYSTEM)) {
+      return database.queryLong(
+          "SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size");
     }
   }
 
