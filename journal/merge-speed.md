@@ -82,6 +82,21 @@ loaded, which stretched the merge from 2.5 to 3.8 s; the shares are what matters
 Much of the user time is CPU-cache misses in the 128 MB page cache: with a 1 MB cache it fell from 2.7 to 1.8 s. But
 then pages are spilled twice, and the second checksum pass costs as much in system calls.
 
+## Before the first row
+
+One traced sync on a quiet machine at `d1264a9`: 3.08 s against a baseline of 2.62 s.
+
+| From, in ms | Step on the replica's thread | In parallel |
+|---|---|---|
+| 0 | Opening the replica and starting the seal, 50 | Handshake and control records |
+| 53 | Two migrations, 193 | Encoding the outbox, 159; the download |
+| 253 | The seal's durable commit, 44 | |
+| 297 | Reading and verifying the log, 37 | The push |
+| 334 | Decompressing, 30; the rows, 2,420; the row clocks, 54; the commit, 227 | The depot's own merge, on the same disk |
+
+About half of the migrations' time is the DDL, which the baseline runs too, and a quarter is SQLite parsing the schema
+again. A 32 MB cache for them saved 5 ms, and `mmap` 8 ms more (medians of 15); neither was kept.
+
 ## Attempts that gained nothing
 
 The merge alone on a quiet machine, alternating in one process, six runs each; seconds.
