@@ -50,7 +50,7 @@ final class BackgroundSync implements AutoCloseable {
   synchronized void startWatching() {
     if (!isWatching) {
       isWatching = true;
-      getNode().watch(List.of());
+      getNode().watchDepots(List.of());
     }
   }
 

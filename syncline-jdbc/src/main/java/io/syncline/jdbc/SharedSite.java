@@ -120,7 +120,7 @@ final class SharedSite {
       schema.applyPendingMigrations();
       MergeResult result;
       do {
-        result = replica.replay();
+        result = replica.replayBatches();
       } while (result.hasProgress());
     }
   }

@@ -76,7 +76,7 @@ final class TestFleet implements AutoCloseable {
                     List.of(new EnrolmentRequest(name, Role.DEVICE)), List.of(depot.getAddress())));
     Path directory = root.resolve(name);
     Futures.awaitResult(
-            SiteJoiner.join(
+            SiteJoiner.joinFleet(
                 createEnvironment(), directory, credentials.get(0), JoinOptions.DEFAULT))
         .close();
     return directory;

@@ -84,7 +84,7 @@ public final class Replica implements AutoCloseable {
    * Makes {@code file} a replica at schema version 0. It is new, or a copy that is being adopted.
    */
   public static Replica create(Path file, int siteId, Clock clock) {
-    return initialize(
+    return initializeDatabase(
         Database.create(file, clock),
         clock,
         database ->
@@ -106,7 +106,7 @@ public final class Replica implements AutoCloseable {
 
   /** Turns the snapshot in {@code file} into the replica of {@code siteId}, in place. */
   public static Replica createFromSnapshot(Path file, int siteId, Clock clock) {
-    return initialize(
+    return initializeDatabase(
         Database.open(file, clock),
         clock,
         database -> {
@@ -124,10 +124,10 @@ public final class Replica implements AutoCloseable {
   }
 
   public static Replica open(Path file, Clock clock) {
-    return initialize(Database.open(file, clock), clock, ReplicaFormat::checkFormat);
+    return initializeDatabase(Database.open(file, clock), clock, ReplicaFormat::checkFormat);
   }
 
-  private static Replica initialize(
+  private static Replica initializeDatabase(
       Database database, Clock clock, Consumer<Database> preparation) {
     try {
       preparation.accept(database);
@@ -193,9 +193,9 @@ public final class Replica implements AutoCloseable {
     return sealPreparer.isEncoding();
   }
 
-  /** Seals without a clock check of its own. See {@link #seal(Runnable)}. */
-  public List<BatchHeader> seal() {
-    return seal(() -> {});
+  /** Seals without a clock check of its own. See {@link #sealEdits(Runnable)}. */
+  public List<BatchHeader> sealEdits() {
+    return sealEdits(() -> {});
   }
 
   /**
@@ -204,7 +204,7 @@ public final class Replica implements AutoCloseable {
    *
    * @param clockCheck runs after the outbox was read and before the commit; throws to cancel
    */
-  public List<BatchHeader> seal(Runnable clockCheck) {
+  public List<BatchHeader> sealEdits(Runnable clockCheck) {
     return outbox.isEmpty() ? List.of() : getMerger().sealEdits(sealPreparer, clockCheck);
   }
 
@@ -217,7 +217,7 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  /** Returns how much to pass to {@link #merge}. */
+  /** Returns how much to pass to {@link #mergeBatches}. */
   public MergeBudget getMergeBudget() {
     return getMerger().getBudget();
   }
@@ -225,15 +225,15 @@ public final class Replica implements AutoCloseable {
   /**
    * Applies or holds each batch, in any order and with any duplicates, then raises the applied
    * vector. It does not fsync: the caller keeps the batches until {@link #makeDurable}. Held
-   * batches that this call unblocks wait for {@link #replay}.
+   * batches that this call unblocks wait for {@link #replayBatches}.
    */
-  public MergeResult merge(List<Batch> batches, Map<Long, Long> streamOffsets) {
+  public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
     return getMerger().mergeBatches(batches, streamOffsets);
   }
 
   /**
-   * Like {@link #merge}, but rolls a long transaction back and returns empty if an application
-   * starts to wait for the write lock. {@link #getMergeBudget} is then small.
+   * Like {@link #mergeBatches}, but rolls a long transaction back and returns empty if an
+   * application starts to wait for the write lock. {@link #getMergeBudget} is then small.
    */
   public Optional<MergeResult> tryMerge(List<Batch> batches, Map<Long, Long> streamOffsets) {
     return getMerger().tryMergeBatches(batches, streamOffsets);
@@ -243,7 +243,7 @@ public final class Replica implements AutoCloseable {
    * Applies a bounded part of the quarantine. Repeat it while the result has progress, and now and
    * then while idle: it also releases the space of an idle WAL.
    */
-  public MergeResult replay() {
+  public MergeResult replayBatches() {
     checkpointer.trimWal();
     return heldBatches.isEmpty() ? new MergeResult() : getMerger().replayBatches();
   }
@@ -303,7 +303,7 @@ public final class Replica implements AutoCloseable {
   /** Seals the outbox and writes a snapshot, so call it only where the clock is trusted. */
   public void writeSnapshot(Path target) {
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPT_COUNT; attempt++) {
-      seal();
+      sealEdits();
       if (tryWriteSnapshot(target)) {
         return;
       }
@@ -322,10 +322,10 @@ public final class Replica implements AutoCloseable {
    * Seals, then makes the tables equal to a snapshot of this schema version plus the site's own
    * batches. Own batches that the snapshot lacks lose their receipts. Local objects stay.
    *
-   * @param clockCheck as in {@link #seal(Runnable)}
+   * @param clockCheck as in {@link #sealEdits(Runnable)}
    */
   public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable clockCheck) {
-    return getMerger().rebuildFromSnapshot(snapshotFile, () -> seal(clockCheck));
+    return getMerger().rebuildFromSnapshot(snapshotFile, () -> sealEdits(clockCheck));
   }
 
   /** Returns a row's merged and sealed timestamps with the values that the table holds. */

@@ -37,8 +37,8 @@ class LargeValueTest {
         fleet.executeSql(
             author, "INSERT INTO document VALUES (%d, randomblob(30000000))".formatted(id));
       }
-      author.seal();
-      receiver.merge(author.getSealedBatches().listBatches(0, 9), Map.of());
+      author.sealEdits();
+      receiver.mergeBatches(author.getSealedBatches().listBatches(0, 9), Map.of());
 
       assertThat(receiver.computeDigest().tables()).isEqualTo(author.computeDigest().tables());
     }

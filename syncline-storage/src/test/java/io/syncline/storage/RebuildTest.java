@@ -75,7 +75,7 @@ class RebuildTest {
   @Test
   void sendsOwnEditsAgainDespiteAFalseReceipt() {
     Batch own = fleet.commitBatch(device, "UPDATE job SET state = 'own' WHERE id = 'a'");
-    device.getSealedBatches().acknowledge(1, 1, 7, 1);
+    device.getSealedBatches().recordReceipt(1, 1, 7, 1);
     mergeBatches(device, fleet.commitBatch(forger, "DELETE FROM job"));
 
     rebuildDevice();

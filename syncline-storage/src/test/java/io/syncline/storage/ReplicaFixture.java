@@ -77,7 +77,7 @@ public final class ReplicaFixture implements Clock, AutoCloseable {
 
   static Batch sealBatch(Replica replica) {
     long sequence = replica.getSealedBatches().getChainHead().sequence();
-    assertThat(replica.seal()).hasSize(1);
+    assertThat(replica.sealEdits()).hasSize(1);
     Batch batch =
         Batch.decode(
             replica.getSealedBatches().listBatches(sequence, 1).get(0).getEncoded().readAll());
@@ -86,7 +86,7 @@ public final class ReplicaFixture implements Clock, AutoCloseable {
   }
 
   static MergeResult mergeBatches(Replica replica, Batch... batches) {
-    return replica.merge(List.of(batches), Map.of());
+    return replica.mergeBatches(List.of(batches), Map.of());
   }
 
   static List<String> queryRows(Replica replica, String sql) {

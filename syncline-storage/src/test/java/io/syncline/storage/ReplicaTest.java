@@ -104,9 +104,9 @@ class ReplicaTest {
         .satisfies(
             entry ->
                 assertThat(entry.edit().values()).containsEntry("note", Value.ofText("later")));
-    assertThat(second.replay().hasProgress()).isFalse();
+    assertThat(second.replayBatches().hasProgress()).isFalse();
     fleet.applyMigrations(second);
-    assertThat(second.replay().getAppliedEditCount()).isEqualTo(2);
+    assertThat(second.replayBatches().getAppliedEditCount()).isEqualTo(2);
     assertThat(queryRows(second, SELECT_JOBS)).containsExactly("1,'open','later',3");
     assertThat(second.getStatus().quarantinedEditCount()).isZero();
   }
@@ -117,7 +117,7 @@ class ReplicaTest {
     fleet.executeSql(
         second,
         "CREATE TRIGGER local_guard BEFORE INSERT ON job WHEN NEW.id = 2 BEGIN SELECT RAISE(ABORT, 'no twos'); END");
-    second.merge(
+    second.mergeBatches(
         List.of(
             fleet.commitBatch(first, "INSERT INTO job(id) VALUES (2)"),
             fleet.commitBatch(first, "INSERT INTO job(id) VALUES (3)"),
@@ -127,9 +127,9 @@ class ReplicaTest {
     assertThat(queryRows(second, "SELECT id FROM job")).containsExactly("1", "4");
     assertThat(second.getAppliedVector()).containsEntry(5L, 3L);
     assertThat(second.getQuarantine().listGroups().get(0).error()).contains("no twos");
-    assertThat(second.replay().hasProgress()).isFalse();
+    assertThat(second.replayBatches().hasProgress()).isFalse();
     fleet.executeSql(second, "DROP TRIGGER local_guard");
-    second.replay();
+    second.replayBatches();
     assertThat(queryRows(second, "SELECT id FROM job")).containsExactly("1", "2", "3", "4");
   }
 
@@ -140,9 +140,9 @@ class ReplicaTest {
     fleet.advanceClock(-600_000);
 
     assertThat(mergeBatches(second, early).getHeldEditCount()).isEqualTo(1);
-    assertThat(second.replay().hasProgress()).isFalse();
+    assertThat(second.replayBatches().hasProgress()).isFalse();
     fleet.advanceClock(600_000);
-    assertThat(second.replay().getAppliedEditCount()).isEqualTo(1);
+    assertThat(second.replayBatches().getAppliedEditCount()).isEqualTo(1);
   }
 
   @Test
@@ -150,7 +150,7 @@ class ReplicaTest {
     Batch lost = fleet.commitBatch(first, "UPDATE job SET state = 'lost'");
     mergeBatches(second, fleet.commitBatch(first, "UPDATE job SET note = 'kept'"));
     second.skipPredecessor(first.getSiteId(), lost.hash());
-    second.replay();
+    second.replayBatches();
     second.pruneHistory(fleet.getEpochMillis() + 1);
     mergeBatches(second, fleet.commitBatch(first, "INSERT INTO job(id) VALUES (2)"));
 
@@ -261,7 +261,8 @@ class ReplicaTest {
     assertThat(second.getMergeBudget().isContended()).isTrue();
     assertThat(second.tryMerge(batches, Map.of(1L, 3L))).isEmpty();
     assertThat(second.getAppliedVector()).isEmpty();
-    assertThat(second.merge(batches, Map.of(1L, 3L)).getAppliedEditCount()).isEqualTo(30_000);
+    assertThat(second.mergeBatches(batches, Map.of(1L, 3L)).getAppliedEditCount())
+        .isEqualTo(30_000);
     assertThat(second.computeDigest().hash()).isEqualTo(first.computeDigest().hash());
     assertThat(second.getAppliedVector()).containsEntry(1L, 3L);
   }

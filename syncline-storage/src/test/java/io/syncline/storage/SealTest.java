@@ -51,7 +51,9 @@ class SealTest {
     fleet.applyMigrations(peer);
     fleet.executeSql(author, "DELETE FROM job WHERE id = 1");
 
-    assertThat(author.seal()).extracting(BatchHeader::editCount).containsExactly(3_000L, 2L, 1L);
+    assertThat(author.sealEdits())
+        .extracting(BatchHeader::editCount)
+        .containsExactly(3_000L, 2L, 1L);
     assertPeerConverges();
   }
 
@@ -63,7 +65,7 @@ class SealTest {
     insertRows(1, 3_000, "'new'");
     author.prepareSeal();
 
-    assertThat(author.seal()).extracting(BatchHeader::editCount).containsExactly(3_000L);
+    assertThat(author.sealEdits()).extracting(BatchHeader::editCount).containsExactly(3_000L);
     assertPeerConverges();
   }
 
@@ -79,7 +81,7 @@ class SealTest {
     fleet.advanceClock(60_000 - TWO_HOURS_MILLIS);
     author.getOutbox().recordClockAccepted(0);
 
-    assertThat(Timestamp.toEpochMillis(author.seal().get(0).maxClock()))
+    assertThat(Timestamp.toEpochMillis(author.sealEdits().get(0).maxClock()))
         .isEqualTo(fleet.getEpochMillis() - 60_000);
     assertThat(author.getOutbox().listRestampings())
         .extracting(Restamping::editCount)
@@ -92,11 +94,11 @@ class SealTest {
     insertRows(1, 3_000, "'new'");
     author.prepareSeal();
     try (Replica other = Replica.open(author.getDatabase().getFile(), fleet)) {
-      assertThat(other.seal()).hasSize(1);
+      assertThat(other.sealEdits()).hasSize(1);
     }
     fleet.executeSql(author, "DELETE FROM job WHERE id = 1");
 
-    assertThat(author.seal()).extracting(BatchHeader::editCount).containsExactly(1L);
+    assertThat(author.sealEdits()).extracting(BatchHeader::editCount).containsExactly(1L);
     assertPeerConverges();
   }
 
@@ -107,7 +109,7 @@ class SealTest {
       author.getDatabase().execute(Outbox.RECORD_COMMIT_POINT_SQL);
     }
 
-    assertThat(author.seal()).hasSize(5);
+    assertThat(author.sealEdits()).hasSize(5);
     assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
     assertPeerConverges();
   }
@@ -129,7 +131,7 @@ class SealTest {
     mergeBatches(author, second);
     assertThat(author.getStatus().quarantinedEditCount()).isEqualTo(2);
     fleet.executeSql(author, "DROP TRIGGER local_reject");
-    author.replay();
+    author.replayBatches();
 
     assertThat(queryRows(author, "SELECT * FROM job"))
         .containsExactly("1,'own','peer'", "2,'own','peer'");
@@ -148,7 +150,7 @@ class SealTest {
         "CREATE TRIGGER local_reject BEFORE UPDATE ON job BEGIN SELECT RAISE(ROLLBACK, 'no'); END");
     fleet.advanceClock(-TWO_HOURS_MILLIS); // The own edit now loses, so its row needs a refresh.
 
-    assertThat(author.seal()).hasSize(1);
+    assertThat(author.sealEdits()).hasSize(1);
     assertThat(queryRows(author, "SELECT state FROM job")).containsExactly("'own'");
     fleet.executeSql(author, "DROP TRIGGER local_reject");
     mergeBatches(author, fleet.commitBatch(peer, "INSERT INTO job(id) VALUES (2)"));
@@ -167,7 +169,7 @@ class SealTest {
         () -> {
           throw new IllegalStateException("the clock stepped");
         };
-    assertThatThrownBy(() -> author.seal(failingCheck)).hasMessage("the clock stepped");
+    assertThatThrownBy(() -> author.sealEdits(failingCheck)).hasMessage("the clock stepped");
     assertThat(author.getSealedBatches().listBatches(0, 1)).isEmpty();
   }
 
@@ -177,7 +179,7 @@ class SealTest {
         author.getSealedBatches().listBatches(0, 100).stream()
             .map(batch -> Batch.decode(batch.getEncoded().readAll()))
             .toList();
-    peer.merge(batches, Map.of());
+    peer.mergeBatches(batches, Map.of());
     assertThat(peer.computeDigest().hash()).isEqualTo(author.computeDigest().hash());
   }
 }

@@ -61,7 +61,7 @@ class SnapshotMergeTest {
 
     assertThat(queryRows(laptop, SELECT_JOBS))
         .containsExactly("1,'b','own'", "3,'b','n'", "4,'own','own'");
-    laptop.seal();
+    laptop.sealEdits();
     mergeBatches(depot, laptop.getSealedBatches().listBatches(0, 10).toArray(Batch[]::new));
     assertThat(laptop.computeDigest().hash()).isEqualTo(depot.computeDigest().hash());
   }

@@ -59,7 +59,7 @@ final class JoinCommand extends BaseCommand {
       JoinOptions options =
           new JoinOptions(pinnedVersion, snapshotFile, bar::updateSnapshotProgress);
       return Futures.awaitResult(
-          SiteJoiner.join(runtime.getEnvironment(), directory, credentials, options));
+          SiteJoiner.joinFleet(runtime.getEnvironment(), directory, credentials, options));
     }
   }
 }

@@ -73,7 +73,7 @@ final class SyncCommand extends SiteCommand {
     try (ShutdownSignal shutdown = new ShutdownSignal();
         NodeRuntime runtime = new NodeRuntime(getContext());
         DeviceNode device = runtime.createDevice(site, new WatchListener())) {
-      device.watch(depots);
+      device.watchDepots(depots);
       shutdown.awaitRequest();
     }
     return ExitCode.DONE;

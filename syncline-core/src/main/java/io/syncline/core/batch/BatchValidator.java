@@ -52,10 +52,11 @@ public final class BatchValidator {
   public static void validateBatch(Batch batch, Catalog catalog) {
     BatchHeader header = batch.header();
     BatchValidator validator = new BatchValidator(header, catalog);
-    validator.check(header.schemaVersion() <= catalog.getVersion(), "its schemaVersion is unknown");
-    validator.check(
+    validator.checkCondition(
+        header.schemaVersion() <= catalog.getVersion(), "its schemaVersion is unknown");
+    validator.checkCondition(
         header.siteId() > 0 && header.sequence() > 0, "siteId and sequence must be positive");
-    validator.check(
+    validator.checkCondition(
         (header.sequence() == 1) == header.predecessor().equals(Hash.ZERO),
         "only sequence 1 has no predecessor");
     batch.forEachChunk(validator::validateChunk);
@@ -64,47 +65,51 @@ public final class BatchValidator {
 
   private void validateChunk(Chunk chunk) {
     decodedByteCount += chunk.getDecodedByteCount();
-    check(decodedByteCount <= header.decodedByteCount(), "the body exceeds decodedByteCount");
+    checkCondition(
+        decodedByteCount <= header.decodedByteCount(), "the body exceeds decodedByteCount");
     long expectedCellCount = cellCount + chunk.getCellCount();
     for (Section section : chunk.decodeSections()) {
       Table table = catalog.getTable(section.getTableId());
-      check(table.existsAt(header.schemaVersion()), "a table does not exist at its schemaVersion");
+      checkCondition(
+          table.existsAt(header.schemaVersion()), "a table does not exist at its schemaVersion");
       List<Column> cellColumns = table.getCellColumnsAt(header.schemaVersion());
       BitSet cellColumnIds = new BitSet();
       cellColumns.forEach(column -> cellColumnIds.set(column.id()));
       section.forEachRow(row -> validateRow(table, cellColumnIds, row));
     }
-    check(cellCount == expectedCellCount, "a chunk's cellCount is wrong");
+    checkCondition(cellCount == expectedCellCount, "a chunk's cellCount is wrong");
   }
 
   private void validateTotals() {
-    check(
+    checkCondition(
         rowCount > 0 && rowCount <= header.editCount(),
         "editCount is below the row count, or it is empty");
-    check(
+    checkCondition(
         cellCount == header.cellCount() && decodedByteCount == header.decodedByteCount(),
         "cellCount or decodedByteCount is wrong");
-    check(maxClock == header.maxClock(), "maxClock is not the greatest clock");
-    check(
+    checkCondition(maxClock == header.maxClock(), "maxClock is not the greatest clock");
+    checkCondition(
         requiredVersion.getVersion() == header.requiredVersion(),
         "requiredVersion does not match the edits");
   }
 
   private void validateRow(Table table, BitSet cellColumnIds, RowState row) {
     validateKey(table, row.key());
-    check(
+    checkCondition(
         row.insertTime() != null || row.deleteTime() != null || !row.cells().isEmpty(),
         "a row has no edit");
-    check(isPositive(row.insertTime()) && isPositive(row.deleteTime()), "a clock is not positive");
-    check(
+    checkCondition(
+        isPositive(row.insertTime()) && isPositive(row.deleteTime()), "a clock is not positive");
+    checkCondition(
         !row.isVisible() || row.cells().size() == cellColumnIds.cardinality(),
         "an INSERT omits columns");
     for (Cell cell : row.cells()) {
-      check(cellColumnIds.get(cell.columnId()), "a column does not exist at its schemaVersion");
-      check(
+      checkCondition(
+          cellColumnIds.get(cell.columnId()), "a column does not exist at its schemaVersion");
+      checkCondition(
           isPositive(cell.timestamp()) && cell.timestamp().isAfter(row.deleteTime()),
           "a write precedes the row's DELETE");
-      check(
+      checkCondition(
           !row.isVisible() || !Objects.requireNonNull(row.insertTime()).isAfter(cell.timestamp()),
           "a write precedes the row's INSERT");
       validateValue(
@@ -122,7 +127,7 @@ public final class BatchValidator {
   /** A key that SQLite would convert or fold would give one row two row clocks. */
   private void validateKey(Table table, RowKey key) {
     List<Value> values = key.getValues();
-    check(
+    checkCondition(
         values.size() == table.getKeyColumns().size() && RowKey.of(table, values).equals(key),
         "a key is not canonical");
     for (int index = 0; index < values.size(); index++) {
@@ -130,13 +135,14 @@ public final class BatchValidator {
       Value value = values.get(index);
       if (column.affinity() == Affinity.REAL && value instanceof Value.IntegerValue integer) {
         value = Value.ofReal((double) integer.value());
-        check(
+        checkCondition(
             (double) integer.value() < 0x1p63 && (long) (double) integer.value() == integer.value(),
             "a REAL key is not exact");
       }
-      check(!(value instanceof RealValue real && Double.isNaN(real.value())), "a key is NaN");
+      checkCondition(
+          !(value instanceof RealValue real && Double.isNaN(real.value())), "a key is NaN");
       boolean isNumeric = column.affinity() != Affinity.TEXT && column.affinity() != Affinity.BLOB;
-      check(
+      checkCondition(
           !(isNumeric
               && value instanceof TextValue text
               && NUMERIC_TEXT.matcher(text.toObject()).matches()),
@@ -153,7 +159,8 @@ public final class BatchValidator {
         values.set(index, cell.requireValue());
       }
     }
-    check(RowKey.of(table, values).equals(row.key()), "a key cell differs from the row's key");
+    checkCondition(
+        RowKey.of(table, values).equals(row.key()), "a key cell differs from the row's key");
   }
 
   private void validateValue(Table table, Column column, Value value) {
@@ -174,7 +181,7 @@ public final class BatchValidator {
     return timestamp == null || timestamp.clock() > 0;
   }
 
-  private void check(boolean isValid, String violation) {
+  private void checkCondition(boolean isValid, String violation) {
     if (!isValid) {
       throw createError(violation);
     }

@@ -106,7 +106,7 @@ public final class Chunk {
 
   /** Encodes rows that are already folded and sorted, keyed by table id. */
   static byte[] encode(SortedMap<Integer, List<RowState>> rowsByTable) {
-    TimestampDictionary timestamps = TimestampDictionary.collect(rowsByTable.values());
+    TimestampDictionary timestamps = TimestampDictionary.collectTimestamps(rowsByTable.values());
     byte[] dictionary = timestamps.encode();
     ByteWriter[] streams = new ByteWriter[Section.STREAM_COUNT];
     Arrays.setAll(streams, index -> new ByteWriter());

@@ -34,7 +34,7 @@ final class TimestampDictionary {
   }
 
   /** Collects the clocks of at most {@link Chunk#MAX_ROW_COUNT} edits. The site id is left 0. */
-  static TimestampDictionary collect(Collection<List<RowState>> tables) {
+  static TimestampDictionary collectTimestamps(Collection<List<RowState>> tables) {
     LongStream.Builder builder = LongStream.builder();
     for (List<RowState> rows : tables) {
       for (RowState row : rows) {

@@ -23,7 +23,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     }
   }
 
-  final void print(ResultLine line) {
+  final void printLine(ResultLine line) {
     line.print(specification.commandLine().getOut());
   }
 }

@@ -48,7 +48,7 @@ final class CatchUpBenchmark extends BenchmarkCommand {
     }
     int editCount = options.getEditCount();
     Fixture fixture =
-        Fixture.prepare(
+        Fixture.prepareFiles(
             options,
             new Fixture.Configuration(Fixture.Backlog.BALANCED, writerCount, editCount, editCount),
             isReuseAllowed);
@@ -62,11 +62,12 @@ final class CatchUpBenchmark extends BenchmarkCommand {
         }
       }
     }
-    ResultLine line = new ResultLine("catch_up").add("edits", (long) writerCount * editCount);
+    ResultLine line = new ResultLine("catch_up").addField("edits", (long) writerCount * editCount);
     secondsBySource.forEach(
         (source, seconds) ->
-            line.add(formatName(source) + "_s", ResultLine.computeMedian(seconds, value -> value)));
-    print(line.add("contents", "ok"));
+            line.addField(
+                formatName(source) + "_s", ResultLine.computeMedian(seconds, value -> value)));
+    printLine(line.addField("contents", "ok"));
   }
 
   private double runSync(Testbed testbed, CatchUp source) throws Exception {
@@ -83,14 +84,15 @@ final class CatchUpBenchmark extends BenchmarkCommand {
     SyncResult result = Objects.requireNonNull(sample.result());
     ResultLine line =
         new ResultLine("run " + formatName(source))
-            .add("seconds", sample.seconds())
-            .add("checkpoint_s", sample.checkpointSeconds())
-            .add("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
-            .add("received_mb", result.receivedByteCount() / 1_000_000)
-            .add("private_mb", sample.privateBytes() / 1_000_000)
-            .add("replica_mb", Files.size(testbed.getDatabaseFile(Fixture.LAPTOP)) / 1_000_000);
-    sample.secondsByEvent().forEach(line::add);
-    print(line);
+            .addField("seconds", sample.seconds())
+            .addField("checkpoint_s", sample.checkpointSeconds())
+            .addField("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
+            .addField("received_mb", result.receivedByteCount() / 1_000_000)
+            .addField("private_mb", sample.privateBytes() / 1_000_000)
+            .addField(
+                "replica_mb", Files.size(testbed.getDatabaseFile(Fixture.LAPTOP)) / 1_000_000);
+    sample.secondsByEvent().forEach(line::addField);
+    printLine(line);
     testbed.checkContents(Fixture.LAPTOP);
     return sample.seconds();
   }
@@ -98,7 +100,7 @@ final class CatchUpBenchmark extends BenchmarkCommand {
   private static SyncSample syncLaptop(Testbed testbed, Address depot, CatchUp source)
       throws IOException {
     String directory = testbed.getDirectory(Fixture.LAPTOP).toString();
-    return testbed.laptop.call(
+    return testbed.laptop.sendRequest(
         new Request(Action.SYNC, directory, depot, source, false), SyncSample.class);
   }
 

@@ -48,12 +48,12 @@ final class ConnectionsBenchmark extends BenchmarkCommand {
     }
     int editCount = options.getEditCount();
     Fixture fixture =
-        Fixture.prepare(
+        Fixture.prepareFiles(
             options,
             new Fixture.Configuration(Fixture.Backlog.OFFLINE, writerCount, editCount, editCount),
             false);
     Path depotDirectory = options.recreateDirectory("run").resolve(Fixture.DEPOT);
-    SiteFiles.restore(
+    SiteFiles.restoreFiles(
         options.getDirectory().resolve(Fixture.TEMPLATES).resolve(Fixture.DEPOT), depotDirectory);
     try {
       createDevices(options.createWorkload(fixture.weekStartMillis()), depotDirectory);
@@ -61,12 +61,12 @@ final class ConnectionsBenchmark extends BenchmarkCommand {
       for (int runIndex = 0; runIndex < options.repeatCount; runIndex++) {
         peakBytes = Math.max(peakBytes, measurePeakBytes(depotDirectory));
       }
-      print(
+      printLine(
           new ResultLine("connections")
-              .add("devices", deviceCount)
-              .add("edits", (long) writerCount * editCount)
-              .add("depot_peak_mb", peakBytes / 1_000_000)
-              .add("contents", "ok"));
+              .addField("devices", deviceCount)
+              .addField("edits", (long) writerCount * editCount)
+              .addField("depot_peak_mb", peakBytes / 1_000_000)
+              .addField("contents", "ok"));
     } finally {
       devices.forEach(Site::close);
     }
@@ -98,7 +98,7 @@ final class ConnectionsBenchmark extends BenchmarkCommand {
         ProcessMemory memory = new ProcessMemory(depot.getHandle());
         NettyRuntime runtime = new NettyRuntime(CLIENT_THREAD_COUNT)) {
       Address address =
-          depot.call(
+          depot.sendRequest(
               new NodeWorker.Request(
                   NodeWorker.Action.SERVE, depotDirectory.toString(), null, CatchUp.LOG, false),
               Address.class);
@@ -111,13 +111,13 @@ final class ConnectionsBenchmark extends BenchmarkCommand {
               .thenApply(unused -> connectionCount.get());
       long byteCount = pulls.stream().mapToLong(Futures::awaitResult).sum();
       long residentBytes = ProcessMemory.readPeakResidentBytes(depot.getHandle());
-      print(
+      printLine(
           new ResultLine("run")
-              .add("seconds", Timer.getSecondsSince(startNanos))
-              .add("connected_at_first_completion", concurrentCount.join())
-              .add("sent_mb", byteCount / 1_000_000)
-              .add("private_mb", memory.getPeakBytes() / 1_000_000)
-              .add("resident_mb", residentBytes / 1_000_000));
+              .addField("seconds", Timer.getSecondsSince(startNanos))
+              .addField("connected_at_first_completion", concurrentCount.join())
+              .addField("sent_mb", byteCount / 1_000_000)
+              .addField("private_mb", memory.getPeakBytes() / 1_000_000)
+              .addField("resident_mb", residentBytes / 1_000_000));
       return residentBytes;
     }
   }

@@ -48,29 +48,29 @@ final class FilesBenchmark extends BenchmarkCommand {
               Timer.measureSeconds(
                   () -> FleetBuilder.adoptDatabase(headquarters, baseFile, Clock.SYSTEM)),
               joinLaptop(workload, directory));
-      print(
+      printLine(
           new ResultLine("run")
-              .add("copy_s", run.copySeconds())
-              .add("adopt_s", run.adoptSeconds())
-              .add("join_s", run.joinSeconds()));
+              .addField("copy_s", run.copySeconds())
+              .addField("adopt_s", run.adoptSeconds())
+              .addField("join_s", run.joinSeconds()));
       runs.add(run);
     }
     double copySeconds = ResultLine.computeMedian(runs, Run::copySeconds);
     ResultLine line =
         new ResultLine("files")
-            .add("copy_s", copySeconds)
-            .add("adopt_ratio", ResultLine.computeMedian(runs, Run::adoptSeconds) / copySeconds);
-    line.add("join_ratio", ResultLine.computeMedian(runs, Run::joinSeconds) / copySeconds);
+            .addField("copy_s", copySeconds)
+            .addField("adopt_ratio", ResultLine.computeMedian(runs, Run::adoptSeconds) / copySeconds);
+    line.addField("join_ratio", ResultLine.computeMedian(runs, Run::joinSeconds) / copySeconds);
     syncEditOfEveryRow(workload, directory);
     editEveryRow(workload, plainFile);
     for (String name : List.of("headquarters", "laptop")) {
       Path file = FleetBuilder.getDatabaseFile(directory.resolve(name));
       checkEqualRows(workload, plainFile, file);
-      line.add(name + "_all_edited_size_ratio", (double) Files.size(file) / Files.size(plainFile));
-      line.add(
+      line.addField(name + "_all_edited_size_ratio", (double) Files.size(file) / Files.size(plainFile));
+      line.addField(
           name + "_all_edited_used_ratio", (double) readUsedBytes(file) / Files.size(plainFile));
     }
-    print(line.add("contents", "ok"));
+    printLine(line.addField("contents", "ok"));
   }
 
   /** Returns the seconds of a join, which include writing the depot's snapshot. */
@@ -94,7 +94,7 @@ final class FilesBenchmark extends BenchmarkCommand {
         Site laptop = Site.open(directory.resolve("laptop"), Clock.SYSTEM);
         DeviceNode device = fleet.createDevice(laptop);
         SqlClient reader = SqlClient.open(laptop.getDatabaseFile())) {
-      device.watch(List.of(depot.getAddress()));
+      device.watchDepots(List.of(depot.getAddress()));
       editEveryRow(workload, fleet.getSite().getDatabaseFile());
       Timer.waitUntil(
           "the laptop had every edit",

@@ -51,7 +51,7 @@ record Fixture(
       Backlog backlog, int writerCount, int writerEditCount, int laptopEditCount) {}
 
   /** Builds the files, unless {@code isReuseAllowed} and an earlier run has built the same. */
-  static Fixture prepare(
+  static Fixture prepareFiles(
       WorkloadOptions options, Configuration configuration, boolean isReuseAllowed)
       throws Exception {
     Path file = options.getDirectory().resolve(TEMPLATES).resolve(FILE_NAME);
@@ -93,7 +93,7 @@ record Fixture(
     }
     fixture.loadBacklog(workload, directory.resolve(DEPOT));
     Path plainFile = FleetBuilder.getDatabaseFile(Files.createDirectory(directory.resolve(PLAIN)));
-    BaseDatabase.migrate(workload, Files.copy(baseFile, plainFile), Workload.LAPTOP_VERSION);
+    BaseDatabase.runMigrations(workload, Files.copy(baseFile, plainFile), Workload.LAPTOP_VERSION);
     for (Path file : List.of(plainFile, FleetBuilder.getDatabaseFile(directory.resolve(LAPTOP)))) {
       EditWriter.writeEdits(workload, fixture.createLaptopAuthor(workload), file, Duration.ZERO);
     }

@@ -137,7 +137,7 @@ public final class FleetBuilder implements AutoCloseable {
     CredentialsFile credentials =
         enrollSites(directory.getFileName().toString(), 1, role, depot.getAddress()).get(0);
     return Futures.awaitResult(
-        SiteJoiner.join(
+        SiteJoiner.joinFleet(
             runtime.createEnvironment(clock), directory, credentials, JoinOptions.DEFAULT));
   }
 

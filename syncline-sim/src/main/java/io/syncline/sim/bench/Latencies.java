@@ -32,9 +32,9 @@ public final class Latencies {
     if (getCount() == 0) {
       return line;
     }
-    return line.add(name + "_count", getCount())
-        .add(name + "_p50_ms", getSecondsAt(50) * 1000)
-        .add(name + "_p99_ms", getSecondsAt(99) * 1000)
-        .add(name + "_max_ms", getSecondsAt(100) * 1000);
+    return line.addField(name + "_count", getCount())
+        .addField(name + "_p50_ms", getSecondsAt(50) * 1000)
+        .addField(name + "_p99_ms", getSecondsAt(99) * 1000)
+        .addField(name + "_max_ms", getSecondsAt(100) * 1000);
   }
 }

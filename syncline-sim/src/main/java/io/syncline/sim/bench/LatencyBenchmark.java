@@ -47,14 +47,15 @@ final class LatencyBenchmark extends BenchmarkCommand {
           Duration.ofMillis(10),
           () -> secondDepot.getStats().isReady() && !secondDepot.getStats().isIsolated());
       ResultLine line =
-          new ResultLine("latency").add("database_bytes", Files.size(targetSite.getDatabaseFile()));
+          new ResultLine("latency")
+              .addField("database_bytes", Files.size(targetSite.getDatabaseFile()));
       measureIdleSyncs(source, firstDepot.getAddress()).addPercentiles(line, "idle_sync");
-      source.watch(List.of(firstDepot.getAddress()));
-      target.watch(List.of(secondDepot.getAddress()));
+      source.watchDepots(List.of(firstDepot.getAddress()));
+      target.watchDepots(List.of(secondDepot.getAddress()));
       measureLiveEdits(sourceSite, targetSite).addPercentiles(line, "live_edit");
       new ContentsChecker(ExpectedContents.of(workload, List.of()), 1)
           .checkContents(targetSite.getDatabaseFile());
-      print(line.add("contents", "ok"));
+      printLine(line.addField("contents", "ok"));
     }
   }
 

@@ -52,7 +52,7 @@ final class LocalBenchmark extends BenchmarkCommand {
     Workload workload = options.createWorkload(FleetBuilder.computeWeekStartMillis());
     Path directory = options.recreateDirectory("run");
     Path plainFile = directory.resolve("plain.db");
-    SiteFiles.restore(options.getBaseFile(workload), plainFile);
+    SiteFiles.restoreFiles(options.getBaseFile(workload), plainFile);
     FleetBuilder.adoptDatabase(directory.resolve("replica"), plainFile, Clock.SYSTEM);
     FleetBuilder.adoptDatabase(directory.resolve("driver"), plainFile, Clock.SYSTEM);
     Path replicaFile = FleetBuilder.getDatabaseFile(directory.resolve("replica"));
@@ -146,9 +146,9 @@ final class LocalBenchmark extends BenchmarkCommand {
       target.client().execute("PRAGMA wal_checkpoint(TRUNCATE)");
       double seconds = Timer.measureSeconds(() -> work.run(target.client()));
       target.secondsByWork().computeIfAbsent(name, absent -> new ArrayList<>()).add(seconds);
-      line.add(target.name() + "_s", seconds);
+      line.addField(target.name() + "_s", seconds);
     }
-    print(line);
+    printLine(line);
   }
 
   private void printSummary(List<Target> targets) {
@@ -156,11 +156,11 @@ final class LocalBenchmark extends BenchmarkCommand {
     Target plain = targets.get(0);
     for (Target target : targets.subList(1, targets.size())) {
       for (String work : plain.secondsByWork().keySet()) {
-        line.add(
+        line.addField(
             target.name() + "_" + work + "_ratio",
             target.computeMedianSeconds(work) / plain.computeMedianSeconds(work));
       }
     }
-    print(line.add("contents", "ok"));
+    printLine(line.addField("contents", "ok"));
   }
 }

@@ -76,7 +76,7 @@ final class NodeWorker implements Callable<Integer> {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         Request request = Json.parse(line, Request.class);
         Environment environment = runtime.createEnvironment(Clock.SYSTEM);
-        respond(
+        printResponse(
             request.action() == Action.SERVE
                 ? serveDepot(environment, request)
                 : syncLaptop(environment, request));
@@ -97,7 +97,7 @@ final class NodeWorker implements Callable<Integer> {
           Duration.ofMinutes(5),
           Duration.ofMillis(10),
           () -> depot.getStats().isReady());
-      respond(depot.getAddress());
+      printResponse(depot.getAddress());
       input.readLine();
       return depot.getAddress();
     }
@@ -137,12 +137,12 @@ final class NodeWorker implements Callable<Integer> {
       return null;
     }
     if (request.action() == Action.WATCH) {
-      device.watch(List.of(request.depot()));
+      device.watchDepots(List.of(request.depot()));
     }
     return Futures.awaitResult(device.syncOnce(List.of(request.depot())));
   }
 
-  private static void respond(Object response) throws IOException {
+  private static void printResponse(Object response) throws IOException {
     System.out.println(Json.format(response));
   }
 

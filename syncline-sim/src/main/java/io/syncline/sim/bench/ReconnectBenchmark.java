@@ -97,15 +97,15 @@ final class ReconnectBenchmark extends BenchmarkCommand {
             options.getEditCount() * factor,
             options.getEditCount());
     long startNanos = System.nanoTime();
-    Fixture fixture = Fixture.prepare(options, configuration, isReuseAllowed);
+    Fixture fixture = Fixture.prepareFiles(options, configuration, isReuseAllowed);
     Stream.concat(Stream.of(Variant.WARM), variants.stream())
         .forEach(variant -> samplesByVariant.put(variant, new ArrayList<>()));
     try (Testbed testbed = new Testbed(options, fixture, LAPTOP_HEAP_MEGABYTES)) {
       Baseline baseline = createBaseline(testbed, fixture);
-      print(
+      printLine(
           new ResultLine("setup")
-              .add("seconds", Timer.getSecondsSince(startNanos))
-              .add("checked_row_interval", testbed.expected.getSamplingInterval()));
+              .addField("seconds", Timer.getSecondsSince(startNanos))
+              .addField("checked_row_interval", testbed.expected.getSamplingInterval()));
       for (int runIndex = isWarmUpSkipped ? 1 : 0; runIndex <= options.repeatCount; runIndex++) {
         if (baseline != null) {
           runBaseline(testbed, baseline, runIndex);
@@ -134,7 +134,7 @@ final class ReconnectBenchmark extends BenchmarkCommand {
   private void runBaseline(Testbed testbed, Baseline baseline, int runIndex) throws Exception {
     Path file = testbed.restoreDatabase(Fixture.PLAIN);
     prepareMemory(file);
-    Baseline.Timing timing = baseline.apply(file);
+    Baseline.Timing timing = baseline.applyChanges(file);
     if (runIndex > 0) {
       baselineTimings.add(timing);
     }
@@ -142,13 +142,13 @@ final class ReconnectBenchmark extends BenchmarkCommand {
       testbed.checkContents(Fixture.PLAIN);
       plainByteCount = (double) Files.size(file);
     }
-    print(
+    printLine(
         new ResultLine(runIndex == 0 ? "warm_up baseline" : "run baseline")
-            .add("seconds", timing.getSeconds())
-            .add("sql_s", timing.sqlSeconds())
-            .add("commit_s", timing.commitSeconds())
-            .add("checkpoint_s", timing.checkpointSeconds())
-            .add("rows", baseline.getRowCount()));
+            .addField("seconds", timing.getSeconds())
+            .addField("sql_s", timing.sqlSeconds())
+            .addField("commit_s", timing.commitSeconds())
+            .addField("checkpoint_s", timing.checkpointSeconds())
+            .addField("rows", baseline.getRowCount()));
   }
 
   private void runSync(Testbed testbed, Variant variant, int runIndex) throws Exception {
@@ -158,11 +158,11 @@ final class ReconnectBenchmark extends BenchmarkCommand {
     testbed.stopDepot();
     ResultLine line =
         new ResultLine((runIndex == 0 ? "warm_up " : "run ") + formatName(variant))
-            .add("seconds", sample.seconds());
-    sample.secondsByEvent().forEach(line::add);
-    print(
-        line.add("checkpoint_s", sample.checkpointSeconds())
-            .add("peak_private_mb", sample.privateBytes() / 1_000_000));
+            .addField("seconds", sample.seconds());
+    sample.secondsByEvent().forEach(line::addField);
+    printLine(
+        line.addField("checkpoint_s", sample.checkpointSeconds())
+            .addField("peak_private_mb", sample.privateBytes() / 1_000_000));
     if (runIndex > 0) {
       checkPush(testbed, sample);
       testbed.checkContents(Fixture.LAPTOP);
@@ -176,17 +176,20 @@ final class ReconnectBenchmark extends BenchmarkCommand {
         address ->
             new Request(Action.SYNC, directory, address, catchUp, variant == Variant.JDBC_WRITER);
     return switch (variant) {
-      case WARM, JDBC_WRITER -> testbed.laptop.call(createRequest.apply(depot), SyncSample.class);
+      case WARM, JDBC_WRITER ->
+          testbed.laptop.sendRequest(createRequest.apply(depot), SyncSample.class);
       case COLD -> ColdSync.measureSync(directory, depot);
       case THROTTLED -> {
         try (ThrottlingProxy proxy = new ThrottlingProxy(depot, ThrottlingProxy.Link.DSL)) {
-          yield testbed.laptop.call(createRequest.apply(proxy.getAddress()), SyncSample.class);
+          yield testbed.laptop.sendRequest(
+              createRequest.apply(proxy.getAddress()), SyncSample.class);
         }
       }
       case PROCESS_WRITER -> {
         ProbeWriter writer =
             ProbeWriter.startOnPlainConnection(testbed.getDatabaseFile(Fixture.LAPTOP));
-        SyncSample sample = testbed.laptop.call(createRequest.apply(depot), SyncSample.class);
+        SyncSample sample =
+            testbed.laptop.sendRequest(createRequest.apply(depot), SyncSample.class);
         yield new SyncSample(
             sample.seconds(),
             sample.checkpointSeconds(),
@@ -223,25 +226,26 @@ final class ReconnectBenchmark extends BenchmarkCommand {
           double seconds = ResultLine.computeMedian(samples, SyncSample::seconds);
           ResultLine line =
               new ResultLine("median " + formatName(variant))
-                  .add("seconds", seconds)
-                  .add("over_baseline", seconds / baselineSeconds)
-                  .add("over_warm", seconds / warmSeconds);
+                  .addField("seconds", seconds)
+                  .addField("over_baseline", seconds / baselineSeconds)
+                  .addField("over_warm", seconds / warmSeconds);
           if (variant == Variant.COLD) {
             addColdRatios(line, seconds);
           }
-          print(Latencies.of(samples, SyncSample::commitSeconds).addPercentiles(line, "commit"));
+          printLine(
+              Latencies.of(samples, SyncSample::commitSeconds).addPercentiles(line, "commit"));
         });
     SyncResult result = Objects.requireNonNull(getSamples(Variant.WARM).get(0).result());
     printLaptopState(testbed, result);
     long editCount = testbed.writers.stream().mapToLong(Author::editCount).sum();
-    print(
+    printLine(
         new ResultLine("reconnect")
-            .add("edits", editCount)
-            .add("sync_s", warmSeconds)
-            .add("baseline_s", baselineSeconds)
-            .add("ratio", warmSeconds / baselineSeconds)
-            .add("bytes_per_edit", (double) result.receivedByteCount() / editCount)
-            .add("contents", "ok"));
+            .addField("edits", editCount)
+            .addField("sync_s", warmSeconds)
+            .addField("baseline_s", baselineSeconds)
+            .addField("ratio", warmSeconds / baselineSeconds)
+            .addField("bytes_per_edit", (double) result.receivedByteCount() / editCount)
+            .addField("contents", "ok"));
   }
 
   private double computeBaselineMedian(ToDoubleFunction<Baseline.Timing> figure) {
@@ -257,9 +261,9 @@ final class ReconnectBenchmark extends BenchmarkCommand {
             getSamples(Variant.COLD), sample -> sample.seconds() - sample.checkpointSeconds());
     double checkpointedSeconds =
         computeBaselineMedian(timing -> timing.getSeconds() + timing.checkpointSeconds());
-    line.add("over_checkpointed_baseline", exitSeconds / checkpointedSeconds)
-        .add(ColdSync.QUERYABLE_EVENT, queryableSeconds)
-        .add(
+    line.addField("over_checkpointed_baseline", exitSeconds / checkpointedSeconds)
+        .addField(ColdSync.QUERYABLE_EVENT, queryableSeconds)
+        .addField(
             "queryable_over_baseline",
             queryableSeconds / computeBaselineMedian(Baseline.Timing::getSeconds));
   }
@@ -272,12 +276,12 @@ final class ReconnectBenchmark extends BenchmarkCommand {
             .max()
             .orElseThrow();
     long replicaByteCount = Files.size(testbed.getDatabaseFile(Fixture.LAPTOP));
-    print(
+    printLine(
         new ResultLine("laptop")
-            .add("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
-            .add("peak_private_mb", privateBytes / 1_000_000)
-            .add("replica_bytes", replicaByteCount)
-            .add("over_plain", replicaByteCount / plainByteCount));
+            .addField("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
+            .addField("peak_private_mb", privateBytes / 1_000_000)
+            .addField("replica_bytes", replicaByteCount)
+            .addField("over_plain", replicaByteCount / plainByteCount));
   }
 
   private List<SyncSample> getSamples(Variant variant) {

@@ -39,7 +39,7 @@ final class ReplayBenchmark extends BenchmarkCommand {
   void runBenchmark() throws Exception {
     int editCount = options.getEditCount();
     Fixture fixture =
-        Fixture.prepare(
+        Fixture.prepareFiles(
             options,
             new Fixture.Configuration(
                 Fixture.Backlog.NEWER_SCHEMA, WRITER_COUNT, editCount, editCount),
@@ -51,11 +51,11 @@ final class ReplayBenchmark extends BenchmarkCommand {
         Run run =
             measureLoadedReplay(
                 testbed, measureDirectMerge(testbed), measureOfflineReplay(testbed));
-        print(summarizeRuns("run", List.of(run)));
+        printLine(summarizeRuns("run", List.of(run)));
         runs.add(run);
       }
     }
-    print(summarizeRuns("replay", runs).add("contents", "ok"));
+    printLine(summarizeRuns("replay", runs).addField("contents", "ok"));
   }
 
   private static double measureDirectMerge(Testbed testbed) throws IOException {
@@ -106,7 +106,7 @@ final class ReplayBenchmark extends BenchmarkCommand {
   private static SyncSample syncLaptop(Testbed testbed, Action action, @Nullable Address depot)
       throws IOException {
     String directory = testbed.getDirectory(Fixture.LAPTOP).toString();
-    return testbed.laptop.call(
+    return testbed.laptop.sendRequest(
         new Request(action, directory, depot, CatchUp.LOG, action == Action.WATCH),
         SyncSample.class);
   }
@@ -121,11 +121,11 @@ final class ReplayBenchmark extends BenchmarkCommand {
     double replaySeconds = ResultLine.computeMedian(runs, Run::replaySeconds);
     ResultLine line =
         new ResultLine(name)
-            .add("held_edits", heldEditCount)
-            .add("replay_s", replaySeconds)
-            .add("direct_s", directSeconds)
-            .add("ratio", replaySeconds / directSeconds)
-            .add(
+            .addField("held_edits", heldEditCount)
+            .addField("replay_s", replaySeconds)
+            .addField("direct_s", directSeconds)
+            .addField("ratio", replaySeconds / directSeconds)
+            .addField(
                 "loaded_replay_s",
                 ResultLine.computeMedian(runs, run -> run.loadedReplay().seconds()));
     Latencies.of(runs, run -> run.loadedReplay().commitSeconds()).addPercentiles(line, "commit");

@@ -13,15 +13,15 @@ public final class ResultLine {
     text = new StringBuilder(name);
   }
 
-  public ResultLine add(String key, double value) {
-    return add(key, String.format(Locale.ROOT, "%.3f", value));
+  public ResultLine addField(String key, double value) {
+    return addField(key, String.format(Locale.ROOT, "%.3f", value));
   }
 
-  public ResultLine add(String key, long value) {
-    return add(key, Long.toString(value));
+  public ResultLine addField(String key, long value) {
+    return addField(key, Long.toString(value));
   }
 
-  public ResultLine add(String key, String value) {
+  public ResultLine addField(String key, String value) {
     text.append(' ').append(key).append('=').append(value);
     return this;
   }

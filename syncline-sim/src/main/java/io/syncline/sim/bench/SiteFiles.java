@@ -29,7 +29,7 @@ public final class SiteFiles {
    * Makes {@code target} equal to the file or directory {@code template}, in the page cache and on
    * the disk, so that no write-back overlaps the next measurement.
    */
-  public static void restore(Path template, Path target) throws IOException {
+  public static void restoreFiles(Path template, Path target) throws IOException {
     if (!Files.isDirectory(template)) {
       restoreFile(template, target);
       return;
@@ -41,7 +41,7 @@ public final class SiteFiles {
       }
     }
     for (Path entry : DurableFiles.listDirectory(template)) {
-      restore(entry, target.resolve(entry.getFileName()));
+      restoreFiles(entry, target.resolve(entry.getFileName()));
     }
   }
 

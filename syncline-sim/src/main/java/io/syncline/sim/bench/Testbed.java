@@ -46,7 +46,7 @@ final class Testbed implements AutoCloseable {
 
   /** Restores one of the fixture's directories, and returns its database. */
   Path restoreDatabase(String name) throws IOException {
-    SiteFiles.restore(templateDirectory.resolve(name), getDirectory(name));
+    SiteFiles.restoreFiles(templateDirectory.resolve(name), getDirectory(name));
     return getDatabaseFile(name);
   }
 
@@ -54,7 +54,7 @@ final class Testbed implements AutoCloseable {
   Address startRun(CatchUp catchUp) throws IOException {
     restoreDatabase(Fixture.DEPOT);
     restoreDatabase(Fixture.LAPTOP);
-    return depot.call(
+    return depot.sendRequest(
         new NodeWorker.Request(
             NodeWorker.Action.SERVE, getDirectory(Fixture.DEPOT).toString(), null, catchUp, false),
         Address.class);

@@ -36,7 +36,7 @@ final class WorkerProcess implements AutoCloseable {
     return Pattern.compile("\\s+").splitAsStream(options).filter(word -> !word.isEmpty()).toList();
   }
 
-  <T> T call(NodeWorker.Request request, Class<T> responseType) throws IOException {
+  <T> T sendRequest(NodeWorker.Request request, Class<T> responseType) throws IOException {
     sendLine(Json.format(request));
     return readResponse(responseType);
   }

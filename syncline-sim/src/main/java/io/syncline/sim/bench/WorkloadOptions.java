@@ -88,7 +88,7 @@ final class WorkloadOptions implements AutoCloseable {
     Path file = getDirectory(profile.getBaseProfile()).resolve("base.db");
     if (!Files.exists(file)) {
       Path partialFile = recreateDirectory("partial").resolve("base.db");
-      BaseDatabase.write(workload, partialFile, pageSize);
+      BaseDatabase.writeDatabase(workload, partialFile, pageSize);
       DurableFiles.publishFile(partialFile, file);
     }
     return file;

@@ -220,7 +220,8 @@ final class ModeledSite implements AutoCloseable {
     if (hadStatements) {
       replica
           .getDatabase()
-          .runInTransaction(() -> replica.getOutbox().reconcile(replica.getSchema().getCatalog()));
+          .runInTransaction(
+              () -> replica.getOutbox().reconcileRows(replica.getSchema().getCatalog()));
     }
   }
 

@@ -49,7 +49,7 @@ final class ReplicaDriver implements AutoCloseable {
   /** Seals the outbox and returns the new batches with bodies in memory. */
   List<Batch> sealEdits() {
     long previousSequence = replica.getSealedBatches().getChainHead().sequence();
-    replica.seal();
+    replica.sealEdits();
     return replica.getSealedBatches().listBatches(previousSequence, Integer.MAX_VALUE).stream()
         .map(Batch::getEncoded)
         .map(encoded -> Batch.decode(encoded.read(0, Math.toIntExact(encoded.getSize()))))
@@ -57,13 +57,13 @@ final class ReplicaDriver implements AutoCloseable {
   }
 
   void mergeBatches(List<Batch> batches) {
-    replica.merge(batches, Map.of());
+    replica.mergeBatches(batches, Map.of());
   }
 
   void replayQuarantine() {
     boolean hasProgress = true;
     while (hasProgress) {
-      hasProgress = replica.replay().hasProgress();
+      hasProgress = replica.replayBatches().hasProgress();
     }
   }
 

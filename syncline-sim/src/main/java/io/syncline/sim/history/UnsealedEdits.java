@@ -133,7 +133,7 @@ final class UnsealedEdits {
     return database.callInTransaction(
         () -> {
           database.execute("SAVEPOINT audit");
-          replica.getOutbox().reconcile(replica.getSchema().getCatalog());
+          replica.getOutbox().reconcileRows(replica.getSchema().getCatalog());
           NavigableMap<Long, Edit> edits = readOutbox(replica);
           database.execute("ROLLBACK TO audit");
           return edits;

@@ -100,7 +100,7 @@ final class LaptopsCommand implements Callable<Integer> {
     Path directory = options.siteRoot.resolve("lone-run");
     List<Double> seconds = new ArrayList<>();
     while (seconds.size() < LONE_SYNC_COUNT) {
-      SiteFiles.restore(template, directory);
+      SiteFiles.restoreFiles(template, directory);
       seconds.add(StormLaptop.measureLoneSync(context, directory));
     }
 

@@ -37,7 +37,7 @@ final class LoneSyncDepots implements AutoCloseable {
   void createSites() throws IOException {
     Path template = options.getBundle().getLoneBundle().getHeadquartersDirectory();
     for (int machineIndex : listMachineIndexes()) {
-      SiteFiles.restore(template, directory.resolve(Bundle.DEPOT + machineIndex));
+      SiteFiles.restoreFiles(template, directory.resolve(Bundle.DEPOT + machineIndex));
     }
   }
 

@@ -103,7 +103,7 @@ final class PlanCommand implements Callable<Integer> {
       fleet.appendBacklog(plan.createBacklogAuthors(), Integer.MAX_VALUE);
       try (StreamLog log = StreamLog.open(fleet.getSite().getLogFile(), Clock.SYSTEM);
           Replica replica = fleet.getSite().openReplica()) {
-        replica.merge(List.of(), log.getHeads().getOffsets());
+        replica.mergeBatches(List.of(), log.getHeads().getOffsets());
       }
     }
   }

@@ -78,8 +78,8 @@ final class PrepareCommand implements Callable<Integer> {
     Path file = options.siteRoot.resolve("plain.db");
     double seconds = Double.MAX_VALUE;
     for (int runIndex = 0; runIndex < BASELINE_RUN_COUNT; runIndex++) {
-      SiteFiles.restore(builder.getBaseFile(), file);
-      seconds = Math.min(seconds, baseline.apply(file).getSeconds());
+      SiteFiles.restoreFiles(builder.getBaseFile(), file);
+      seconds = Math.min(seconds, baseline.applyChanges(file).getSeconds());
     }
     Files.delete(file);
     return seconds;

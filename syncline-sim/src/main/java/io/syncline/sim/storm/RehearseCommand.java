@@ -101,7 +101,7 @@ final class RehearseCommand implements Callable<Integer> {
             directory.resolve("output"),
             isDepotKilled ? Set.of(depotCount - 1) : Set.of());
     Files.writeString(directory.resolve("storm.svg"), report.renderPlot());
-    return report.print(specification.commandLine().getOut()) ? 0 : 1;
+    return report.printFigures(specification.commandLine().getOut()) ? 0 : 1;
   }
 
   private void killProcesses() {

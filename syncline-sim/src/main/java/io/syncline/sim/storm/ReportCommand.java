@@ -50,6 +50,6 @@ final class ReportCommand implements Callable<Integer> {
     if (plotFile != null) {
       Files.writeString(plotFile, report.renderPlot());
     }
-    return report.print(specification.commandLine().getOut()) ? 0 : 1;
+    return report.printFigures(specification.commandLine().getOut()) ? 0 : 1;
   }
 }

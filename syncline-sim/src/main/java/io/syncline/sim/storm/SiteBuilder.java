@@ -38,7 +38,7 @@ final class SiteBuilder implements AutoCloseable {
     scratchDirectory = siteRoot.resolve("scratch");
     DurableFiles.deleteRecursively(scratchDirectory);
     baseFile = Files.createDirectories(scratchDirectory).resolve("base.db");
-    BaseDatabase.write(workload, baseFile, BaseDatabase.DEFAULT_PAGE_SIZE);
+    BaseDatabase.writeDatabase(workload, baseFile, BaseDatabase.DEFAULT_PAGE_SIZE);
   }
 
   Path getBaseFile() {
@@ -46,7 +46,7 @@ final class SiteBuilder implements AutoCloseable {
   }
 
   void buildHeadquarters(Bundle bundle, Path directory, StormPlan plan) throws IOException {
-    SiteFiles.restore(bundle.getHeadquartersDirectory(), directory);
+    SiteFiles.restoreFiles(bundle.getHeadquartersDirectory(), directory);
     try (FleetBuilder fleet = new FleetBuilder(workload, directory, CLOCK)) {
       replaceDatabase(fleet.getSite(), Workload.LAPTOP_VERSION);
       fleet.publishMigrations(Workload.LATEST_VERSION);
@@ -61,7 +61,7 @@ final class SiteBuilder implements AutoCloseable {
     JoinOptions options = new JoinOptions(null, bundle.getSnapshotFile(), TransferProgress.NONE);
     try (Site site =
         Futures.awaitResult(
-            SiteJoiner.join(
+            SiteJoiner.joinFleet(
                 runtime.createEnvironment(CLOCK),
                 directory,
                 bundle.readCredentials(name),

@@ -128,7 +128,7 @@ final class StormLaptop {
   /** Stays connected under the pin until enough of the storm's edits are held, then unpins. */
   private void fillQuarantine() throws Exception {
     try (Session session = new Session()) {
-      session.device.watch(plan.listDepots(index));
+      session.device.watchDepots(plan.listDepots(index));
       session.waitUntil(
           "the quarantine was full",
           SLOW_POLL_INTERVAL,
@@ -208,7 +208,7 @@ final class StormLaptop {
     double pullBacklog(List<Address> depots) throws Exception {
       try (Visibility visibility = openVisibility(plan.createBacklogAuthors())) {
         long startNanos = System.nanoTime();
-        device.watch(depots);
+        device.watchDepots(depots);
         waitUntil("it had the backlog", POLL_INTERVAL, visibility::isComplete);
         waitUntil(
             "its edits were acknowledged",

@@ -82,7 +82,7 @@ final class StormReport {
   }
 
   /** Prints the figures, and returns whether every site finished with the right contents. */
-  boolean print(PrintWriter output) {
+  boolean printFigures(PrintWriter output) {
     Collection<MachineRecord> machines = machinesByIndex.values();
     printRange(output, "processors", machines, MachineRecord::processorCount);
     printRange(output, "baseline_s", machines, MachineRecord::baselineSeconds);
@@ -106,10 +106,10 @@ final class StormReport {
     problems.forEach(problem -> output.println("problem: " + problem));
     summarizeSyncs(
             "storm", syncsByGroup.getOrDefault("no_fault", List.of()), SyncRecord::backlogSeconds)
-        .add("depots", plan.depotAddresses().size())
-        .add("laptops", plan.laptopCount())
-        .add("machines", plan.machineCount())
-        .add("contents", problems.isEmpty() ? "ok" : "failed")
+        .addField("depots", plan.depotAddresses().size())
+        .addField("laptops", plan.laptopCount())
+        .addField("machines", plan.machineCount())
+        .addField("contents", problems.isEmpty() ? "ok" : "failed")
         .print(output);
     return problems.isEmpty();
   }
@@ -126,12 +126,12 @@ final class StormReport {
                     / Objects.requireNonNull(machinesByIndex.get(sync.machineIndex()))
                         .loneSeconds());
     return new ResultLine(name)
-        .add("count", times.getCount())
-        .add("p50_s", times.getSecondsAt(50))
-        .add("p99_s", times.getSecondsAt(99))
-        .add("max_s", times.getSecondsAt(100))
-        .add("p50_over_lone", ratios.getSecondsAt(50))
-        .add("p99_over_lone", ratios.getSecondsAt(99));
+        .addField("count", times.getCount())
+        .addField("p50_s", times.getSecondsAt(50))
+        .addField("p99_s", times.getSecondsAt(99))
+        .addField("max_s", times.getSecondsAt(100))
+        .addField("p50_over_lone", ratios.getSecondsAt(50))
+        .addField("p99_over_lone", ratios.getSecondsAt(99));
   }
 
   private static Latencies collectLatencies(
@@ -142,7 +142,9 @@ final class StormReport {
   }
 
   private void printConvergence(PrintWriter output) {
-    new ResultLine("last_push").add("after_start_s", toStormSeconds(lastPushMillis)).print(output);
+    new ResultLine("last_push")
+        .addField("after_start_s", toStormSeconds(lastPushMillis))
+        .print(output);
     printRange(
         output,
         "depot_logged_after_last_push_s",
@@ -246,10 +248,10 @@ final class StormReport {
       PrintWriter output, String name, Collection<T> samples, ToDoubleFunction<T> figure) {
     if (!samples.isEmpty()) {
       new ResultLine(name)
-          .add("count", samples.size())
-          .add("min", samples.stream().mapToDouble(figure).min().orElseThrow())
-          .add("median", ResultLine.computeMedian(samples, figure))
-          .add("max", samples.stream().mapToDouble(figure).max().orElseThrow())
+          .addField("count", samples.size())
+          .addField("min", samples.stream().mapToDouble(figure).min().orElseThrow())
+          .addField("median", ResultLine.computeMedian(samples, figure))
+          .addField("max", samples.stream().mapToDouble(figure).max().orElseThrow())
           .print(output);
     }
   }

@@ -37,7 +37,7 @@ record SvgChart(String title, String xLabel, List<Series> seriesList) {
 
     String formatTick(int tickIndex) {
       int decimalCount = (int) Math.max(0, -Math.floor(Math.log10(step)));
-      return format("%." + decimalCount + "f", step * tickIndex);
+      return formatWithoutLocale("%." + decimalCount + "f", step * tickIndex);
     }
   }
 
@@ -45,20 +45,22 @@ record SvgChart(String title, String xLabel, List<Series> seriesList) {
   static String renderDocument(List<SvgChart> charts) {
     int rowCount = (charts.size() + CHARTS_PER_ROW - 1) / CHARTS_PER_ROW;
     StringBuilder svg = new StringBuilder("<svg xmlns='http://www.w3.org/2000/svg'");
-    svg.append(format(" viewBox='0 0 %d %d'", WIDTH * CHARTS_PER_ROW, HEIGHT * rowCount));
+    svg.append(
+        formatWithoutLocale(" viewBox='0 0 %d %d'", WIDTH * CHARTS_PER_ROW, HEIGHT * rowCount));
     svg.append(" font-family='sans-serif' font-size='12'>\n");
     svg.append("<rect width='100%' height='100%' fill='white'/>\n");
     for (int index = 0; index < charts.size(); index++) {
       int left = index % CHARTS_PER_ROW * WIDTH;
       svg.append(
-          format("<g transform='translate(%d %d)'>\n", left, index / CHARTS_PER_ROW * HEIGHT));
-      charts.get(index).render(svg);
+          formatWithoutLocale(
+              "<g transform='translate(%d %d)'>\n", left, index / CHARTS_PER_ROW * HEIGHT));
+      charts.get(index).renderChart(svg);
       svg.append("</g>\n");
     }
     return svg.append("</svg>\n").toString();
   }
 
-  private void render(StringBuilder svg) {
+  private void renderChart(StringBuilder svg) {
     Axis xAxis = Axis.fit(findMaximum(Point::x), MARGIN, WIDTH - MARGIN / 2.0);
     Axis yAxis = Axis.fit(findMaximum(Point::y), HEIGHT - MARGIN, MARGIN);
     svg.append(formatText(MARGIN, 22, "font-weight='bold'", title));
@@ -70,7 +72,9 @@ record SvgChart(String title, String xLabel, List<Series> seriesList) {
     }
     for (int tick = 0; tick <= yAxis.tickCount(); tick++) {
       double y = yAxis.toPixel(tick * yAxis.step());
-      svg.append(format("<path d='M%d %.1fH%.1f' stroke='#ddd'/>", MARGIN, y, xAxis.endPixel()));
+      svg.append(
+          formatWithoutLocale(
+              "<path d='M%d %.1fH%.1f' stroke='#ddd'/>", MARGIN, y, xAxis.endPixel()));
       svg.append(formatText(MARGIN - 6, y + 4, "text-anchor='end'", yAxis.formatTick(tick)));
     }
     for (int index = 0; index < seriesList.size(); index++) {
@@ -79,7 +83,9 @@ record SvgChart(String title, String xLabel, List<Series> seriesList) {
       svg.append(formatText(MARGIN + index * 150, 42, "fill='" + color + "'", series.name()));
       svg.append("<path stroke-linecap='round' stroke-width='4' stroke='" + color + "' d='");
       for (Point point : series.points()) {
-        svg.append(format("M%.0f %.0fh0", xAxis.toPixel(point.x()), yAxis.toPixel(point.y())));
+        svg.append(
+            formatWithoutLocale(
+                "M%.0f %.0fh0", xAxis.toPixel(point.x()), yAxis.toPixel(point.y())));
       }
       svg.append("'/>\n");
     }
@@ -93,11 +99,11 @@ record SvgChart(String title, String xLabel, List<Series> seriesList) {
   }
 
   private static String formatText(double x, double y, String attributes, String text) {
-    return format("<text x='%.0f' y='%.0f' %s>%s</text>\n", x, y, attributes, text);
+    return formatWithoutLocale("<text x='%.0f' y='%.0f' %s>%s</text>\n", x, y, attributes, text);
   }
 
   @SuppressWarnings("AnnotateFormatMethod")
-  private static String format(String pattern, Object... arguments) {
+  private static String formatWithoutLocale(String pattern, Object... arguments) {
     return String.format(Locale.ROOT, pattern, arguments);
   }
 }

@@ -138,7 +138,7 @@ class ReservationSimulationTest {
       Node depot = new Node("depot" + index);
       CredentialsFile credentials = awaitResult(enrollSite(first, Role.DEPOT)).get(0);
       JoinOptions options = new JoinOptions(null, snapshot, TransferProgress.NONE);
-      awaitResult(SiteJoiner.join(first.environment, depot.directory, credentials, options))
+      awaitResult(SiteJoiner.joinFleet(first.environment, depot.directory, credentials, options))
           .close();
       depots.add(depot);
     }

@@ -40,12 +40,12 @@ final class ThreadedFleet implements AutoCloseable {
   ThreadedFleet(Path directory, String schemaSql) {
     this.directory = directory;
     headquarters =
-        track(
+        registerResource(
             Headquarters.createFleet(
                 directory.resolve("depot"), "depot", null, Clock.SYSTEM, new SplittableRandom(1)));
     publishMigration(schemaSql);
     depot =
-        track(
+        registerResource(
             Futures.awaitResult(
                 DepotNode.start(
                     createEnvironment(),
@@ -72,21 +72,21 @@ final class ThreadedFleet implements AutoCloseable {
             new Headquarters(environment, headquarters)
                 .enrollSites(
                     List.of(new EnrolmentRequest(name, Role.DEVICE)), List.of(depot.getAddress())));
-    return track(
+    return registerResource(
         Futures.awaitResult(
-            SiteJoiner.join(
+            SiteJoiner.joinFleet(
                 environment, directory.resolve(name), credentials.get(0), JoinOptions.DEFAULT)));
   }
 
   CompletableFuture<SyncResult> startRound(Site device) {
-    return track(
+    return registerResource(
             new DeviceNode(createEnvironment(), device, SyncSettings.DEFAULT, SyncListener.NONE))
         .syncOnce();
   }
 
   /** Opens a {@code jdbc:syncline:} connection. */
   Connection openApplication(Site site) throws SQLException {
-    return track(DriverManager.getConnection("jdbc:syncline:" + site.getDirectory()));
+    return registerResource(DriverManager.getConnection("jdbc:syncline:" + site.getDirectory()));
   }
 
   @Override
@@ -101,7 +101,7 @@ final class ThreadedFleet implements AutoCloseable {
     return runtime.createEnvironment(Clock.SYSTEM);
   }
 
-  private <T extends AutoCloseable> T track(T resource) {
+  private <T extends AutoCloseable> T registerResource(T resource) {
     resources.push(resource);
     return resource;
   }

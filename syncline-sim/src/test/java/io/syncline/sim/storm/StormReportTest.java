@@ -39,20 +39,21 @@ class StormReportTest {
 
   @BeforeEach
   void recordAllButTheLastCheck() throws IOException {
-    append(new MachineRecord(0, 2, 1, 2));
-    append(new BatchRecord(STREAM_ID, 1, WRITER_ID));
-    append(new ConvergenceRecord(Role.DEPOT, 0, 9000, "digest"));
-    append(new ConvergenceRecord(Role.DEVICE, 0, 9000, "digest"));
+    appendRecord(new MachineRecord(0, 2, 1, 2));
+    appendRecord(new BatchRecord(STREAM_ID, 1, WRITER_ID));
+    appendRecord(new ConvergenceRecord(Role.DEPOT, 0, 9000, "digest"));
+    appendRecord(new ConvergenceRecord(Role.DEVICE, 0, 9000, "digest"));
     for (int index = 0; index < PLAN.laptopCount(); index++) {
-      append(new SyncRecord(index, PLAN.findKind(index), 0, 1000, 2000, 3, 3, List.of(100L), 0));
+      appendRecord(
+          new SyncRecord(index, PLAN.findKind(index), 0, 1000, 2000, 3, 3, List.of(100L), 0));
     }
-    append(createCheck(0, 1, List.of()));
-    append(createCheck(1, 1, List.of()));
+    appendRecord(createCheck(0, 1, List.of()));
+    appendRecord(createCheck(1, 1, List.of()));
   }
 
   @Test
   void acceptsACompleteRunAndDividesByTheLoneSync() throws IOException {
-    append(createCheck(2, 1, List.of()));
+    appendRecord(createCheck(2, 1, List.of()));
 
     assertThat(printReport()).contains("p99_over_lone=1.50", "contents=ok");
   }
@@ -64,22 +65,22 @@ class StormReportTest {
 
   @Test
   void reportsAnAuthorThatTheVectorDoesNotCover() throws IOException {
-    append(createCheck(2, 0, List.of()));
+    appendRecord(createCheck(2, 0, List.of()));
 
     assertThat(printReport()).contains("laptop 2 shows other authors", "contents=failed");
   }
 
   @Test
   void reportsWrongRows() throws IOException {
-    append(createCheck(2, 1, List.of("asset: wrong row")));
+    appendRecord(createCheck(2, 1, List.of("asset: wrong row")));
 
     assertThat(printReport()).contains("laptop 2: asset: wrong row", "contents=failed");
   }
 
   @Test
   void reportsADifferentDigestOfARestartedDepot() throws IOException {
-    append(createCheck(2, 1, List.of()));
-    append(new ConvergenceRecord(Role.DEPOT, 0, 9500, "other"));
+    appendRecord(createCheck(2, 1, List.of()));
+    appendRecord(new ConvergenceRecord(Role.DEPOT, 0, 9500, "other"));
 
     assertThat(printReport()).contains("distinct digests: expected=1, actual=2", "contents=failed");
   }
@@ -90,13 +91,13 @@ class StormReportTest {
     return new CheckRecord(laptopIndex, Map.of(STREAM_ID, offset), authorHash, 1, differences);
   }
 
-  private void append(Record record) throws IOException {
+  private void appendRecord(Record record) throws IOException {
     StormRecords.appendRecord(directory, record);
   }
 
   private String printReport() throws IOException {
     StringWriter text = new StringWriter();
-    new StormReport(PLAN, directory, Set.of()).print(new PrintWriter(text));
+    new StormReport(PLAN, directory, Set.of()).printFigures(new PrintWriter(text));
     return text.toString();
   }
 }

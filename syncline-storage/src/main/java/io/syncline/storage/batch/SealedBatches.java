@@ -86,7 +86,7 @@ public final class SealedBatches {
   }
 
   /** Records that the batches in a sequence range end at or before {@code offset} of a stream. */
-  public void acknowledge(long firstSequence, long lastSequence, long streamId, long offset) {
+  public void recordReceipt(long firstSequence, long lastSequence, long streamId, long offset) {
     database.runInTransaction(
         () ->
             database.execute(
@@ -99,7 +99,7 @@ public final class SealedBatches {
 
   /** Makes a batch count as unsent, so that it is pushed again. */
   public void clearReceipt(long sequence) {
-    acknowledge(sequence, sequence, 0, NO_RECEIPT);
+    recordReceipt(sequence, sequence, 0, NO_RECEIPT);
   }
 
   /** Deletes the batches sealed before a time whose receipt {@code replicatedVector} covers. */

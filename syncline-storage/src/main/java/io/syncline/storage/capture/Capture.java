@@ -32,8 +32,8 @@ public final class Capture {
    * Replaces the generated objects with those for the live tables of {@code catalog}. A table with
    * an INTEGER PRIMARY KEY must have AUTOINCREMENT and {@link #KEY_MARKER_CHECK}.
    */
-  public static void install(Database database, Catalog catalog, int siteId) {
-    uninstall(database);
+  public static void installTriggers(Database database, Catalog catalog, int siteId) {
+    removeTriggers(database);
     addObjects(database, catalog.getLiveTables(), siteId);
   }
 
@@ -53,7 +53,7 @@ public final class Capture {
   }
 
   /** Drops the generated objects, so that DDL can change the tables that they name. */
-  public static void uninstall(Database database) {
+  public static void removeTriggers(Database database) {
     database
         .queryList(
             "SELECT type, name FROM sqlite_schema WHERE name GLOB ? AND type <> 'index'"

@@ -59,7 +59,7 @@ public final class Outbox {
     return clockEvidence.getLastSequence();
   }
 
-  /** Returns whether there is neither an edit nor a write for {@link #reconcile} to examine. */
+  /** Returns whether there is neither an edit nor a write for {@link #reconcileRows} to examine. */
   public boolean isEmpty() {
     return database.callInSnapshot(() -> getRemovedSequence() == getLastSequence());
   }
@@ -94,7 +94,7 @@ public final class Outbox {
    *
    * @return the number of appended edits
    */
-  public int reconcile(Catalog catalog) {
+  public int reconcileRows(Catalog catalog) {
     long reconciledSequence =
         database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
     if (reconciledSequence == getLastSequence()) {

@@ -85,18 +85,21 @@ final class RowTriggers {
   /** Returns the AFTER triggers. */
   List<String> createEndTriggers() {
     List<String> insertEnd =
-        append(
+        createAppends(
             RecordKind.INSERT_END,
-            concat(table.getKeyValues("NEW"), table.getCellValues("NEW")),
+            concatenateLists(table.getKeyValues("NEW"), table.getCellValues("NEW")),
             "");
-    List<String> deleteEnd = append(RecordKind.DELETE_END, table.getKeyValues("OLD"), "");
-    List<String> updateEnd = append(RecordKind.UPDATE_END, table.getKeyValues("NEW"), "");
+    List<String> deleteEnd = createAppends(RecordKind.DELETE_END, table.getKeyValues("OLD"), "");
+    List<String> updateEnd = createAppends(RecordKind.UPDATE_END, table.getKeyValues("NEW"), "");
     return List.of(
         table.createTrigger("insert_end", "AFTER INSERT", "", insertEnd),
         table.createTrigger("delete_end", "AFTER DELETE", "", deleteEnd),
         table.createTrigger("update_end", "AFTER UPDATE", "NOT " + isKeyChanged, updateEnd),
         table.createTrigger(
-            "key_end", "AFTER " + getKeyUpdateEvent(), isKeyChanged, concat(deleteEnd, insertEnd)));
+            "key_end",
+            "AFTER " + getKeyUpdateEvent(),
+            isKeyChanged,
+            concatenateLists(deleteEnd, insertEnd)));
   }
 
   private String createInsertStartTrigger() {
@@ -130,11 +133,13 @@ final class RowTriggers {
     // The canonical encoding can double a key's size.
     table.getKeyValues("NEW").forEach(value -> sizes.add("2*" + createSizeExpression(value)));
     body.add(RAISE_TOO_LARGE + joinTerms("+", sizes) + ">" + Capture.MAX_EDIT_BYTES);
-    body.addAll(append(RecordKind.INSERT_START, concat(List.of("julianday()"), keyValues), ""));
+    body.addAll(
+        createAppends(
+            RecordKind.INSERT_START, concatenateLists(List.of("julianday()"), keyValues), ""));
     String priorRow =
         "FROM %s AS t WHERE %s AND %s"
             .formatted(table.getQuotedName(), canKeyExist, table.matchKey("t", "NEW"));
-    body.addAll(append(RecordKind.PRIOR_ROW, table.getCellValues("t"), priorRow));
+    body.addAll(createAppends(RecordKind.PRIOR_ROW, table.getCellValues("t"), priorRow));
     return body;
   }
 
@@ -227,10 +232,11 @@ final class RowTriggers {
   }
 
   private List<String> appendStart(RecordKind kind, String qualifier, String clauses) {
-    return append(kind, concat(List.of("julianday()"), table.getKeyValues(qualifier)), clauses);
+    return createAppends(
+        kind, concatenateLists(List.of("julianday()"), table.getKeyValues(qualifier)), clauses);
   }
 
-  private List<String> append(RecordKind kind, List<String> values, String clauses) {
+  private List<String> createAppends(RecordKind kind, List<String> values, String clauses) {
     return OutboxSql.createAppends(kind, table.getId(), values, clauses);
   }
 
@@ -238,7 +244,7 @@ final class RowTriggers {
     return names.map(name -> quoteIdentifier(name)).collect(Collectors.joining(","));
   }
 
-  private static List<String> concat(List<String> first, List<String> second) {
+  private static List<String> concatenateLists(List<String> first, List<String> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -39,7 +39,7 @@ public record Digest(
     if (database.queryLong("PRAGMA page_count") < MIN_PARALLEL_PAGE_COUNT) {
       return database.callInSnapshot(
           () ->
-              combine(
+              combineTables(
                   schema.getVersion(),
                   new AppliedBatches(database).getVector(),
                   schema.getCatalog().getLiveTables().stream()
@@ -77,7 +77,7 @@ public record Digest(
                             () -> hashWithIdleReader(readers, table), executor))
                 .toList();
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).join();
-        return combine(
+        return combineTables(
             catalog.getVersion(), vector, results.stream().map(CompletableFuture::join).toList());
       } finally {
         executor.shutdown();
@@ -122,7 +122,7 @@ public record Digest(
     return new TableDigest(table.getName(), rowCount, new Hash(high, low));
   }
 
-  private static Digest combine(
+  private static Digest combineTables(
       int schemaVersion, Map<Long, Long> vector, List<TableDigest> tables) {
     ByteWriter writer = new ByteWriter();
     for (TableDigest table : tables) {

@@ -36,7 +36,7 @@ final class ChangeWriter implements AutoCloseable {
     if (!drift.isEmpty()) {
       throw new ApplyException("the schema was changed outside a migration: " + drift.get(0));
     }
-    stores.outbox.reconcile(catalog);
+    stores.outbox.reconcileRows(catalog);
     refreshShadowedRows();
   }
 
@@ -52,9 +52,9 @@ final class ChangeWriter implements AutoCloseable {
   /**
    * Writes the bookkeeping, which is deferred for the reason in {@link RowClocks}. Call it last.
    */
-  void flush() {
+  void flushWrites() {
     finishTable();
-    rowClocks.flush();
+    rowClocks.flushBlocks();
     flushDroppedValues();
   }
 
@@ -73,7 +73,7 @@ final class ChangeWriter implements AutoCloseable {
                 key.getBytes());
           }
         });
-    flush();
+    flushWrites();
   }
 
   private void writeChanges(TableChanges changes, BiConsumer<TableMerger, RowState> merge) {
@@ -96,7 +96,7 @@ final class ChangeWriter implements AutoCloseable {
 
   private void finishTable() {
     if (merger != null) {
-      merger.finish();
+      merger.finishTable();
       close();
     }
   }

@@ -79,7 +79,7 @@ final class EncodedEdits implements AutoCloseable {
   /**
    * Encodes the edits of one seal transaction. Call it once.
    *
-   * @param maxSequence the end of the outbox directly after an {@link Outbox#reconcile}
+   * @param maxSequence the end of the outbox directly after an {@link Outbox#reconcileRows}
    * @throws CancellationException if {@code isCancelled} turns true
    */
   void encodeEdits(Source source, long maxSequence, BooleanSupplier isCancelled) {

@@ -132,7 +132,7 @@ final class MergeTransaction {
             result.addChangedKeys(changes);
           },
           isLarge ? prefetcher::addBlock : block -> {});
-      writer.flush();
+      writer.flushWrites();
     }
   }
 

@@ -82,7 +82,7 @@ public final class SealPreparer implements AutoCloseable {
   }
 
   private void reconcileOutbox() {
-    outbox.reconcile(schema.getCatalog());
+    outbox.reconcileRows(schema.getCatalog());
     maxSequence = outbox.getLastSequence();
   }
 

@@ -67,7 +67,7 @@ final class Sealer {
   /** Stores {@code prepared} if nothing has invalidated it, and otherwise encodes the edits now. */
   private EncodedEdits sealOldestEdits(@Nullable EncodedEdits prepared) {
     Catalog catalog = stores.schema.getCatalog();
-    stores.outbox.reconcile(catalog);
+    stores.outbox.reconcileRows(catalog);
     if (prepared != null
         && prepared.getPredecessor().equals(sealedBatches.getChainHead())
         && stores.outbox.revalidatePosition(prepared.getPosition())) {
@@ -90,7 +90,7 @@ final class Sealer {
     stores.raiseMaxClock(encoded.getLastClock());
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       BatchFolder.foldBatches(encoded.getBatches(), catalog, writer::writeSealedRows);
-      writer.flush();
+      writer.flushWrites();
     }
     for (Batch batch : encoded.getBatches()) {
       sealedBatches.appendBatch(batch, stores.clock.getEpochMillis());

@@ -78,7 +78,7 @@ final class SnapshotMerger {
           mergeRows(snapshot, table, clock -> true, writer);
         }
       }
-      writer.flush();
+      writer.flushWrites();
     }
     mergeBatchRecords(snapshot);
     return result;

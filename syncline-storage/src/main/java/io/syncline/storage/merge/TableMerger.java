@@ -88,8 +88,8 @@ final class TableMerger implements AutoCloseable {
   }
 
   /** Call after the last row. */
-  void finish() {
-    inserts.flush();
+  void finishTable() {
+    inserts.flushRows();
     clocks.finish();
   }
 

@@ -40,7 +40,7 @@ public final class InsertBuffer {
     this.upsert = upsert;
   }
 
-  /** Writes {@code row} by the next {@link #flush}. Nothing else may use its key until then. */
+  /** Writes {@code row} by the next {@link #flushRows}. Nothing else may use its key until then. */
   public void addRow(RowState row) {
     boolean isDecided = groupCount == 2 * TRIAL_COUNT;
     if ((isDecided && !isGroupingFaster()) || row.estimateHeapBytes() > MAX_ROW_BYTES) {
@@ -58,7 +58,7 @@ public final class InsertBuffer {
     }
   }
 
-  public void flush() {
+  public void flushRows() {
     writeGroup(false);
   }
 

@@ -80,13 +80,13 @@ public final class RowClocks {
   /** Opens a cursor that sees the changes of all finished cursors. */
   public Cursor openCursor(Table table) {
     if (pendingTableIds.contains(table.getId())) {
-      flush();
+      flushBlocks();
     }
     return new Cursor(table);
   }
 
   /** Writes the changes of all finished cursors. Call it before the transaction ends. */
-  public void flush() {
+  public void flushBlocks() {
     pendingBlocks.sort(Comparator.comparingInt(PendingBlocks::tableId));
     for (PendingBlocks pending : pendingBlocks) {
       for (ClockBlock block : pending.blocks().join()) {
@@ -146,7 +146,7 @@ public final class RowClocks {
       pendingBytes += hasValues ? rowBytes : ESTIMATED_RECORD_BYTES;
     }
 
-    /** Hands the replaced clocks over for {@link #flush}. */
+    /** Hands the replaced clocks over for {@link #flushBlocks}. */
     public void finish() {
       List<BlockChange> finished = changes;
       // A task with one huge row is not worth keeping that row queued.
@@ -159,7 +159,7 @@ public final class RowClocks {
       changes = new ArrayList<>();
       taskBytes = 0;
       if (pendingBytes > MAX_PENDING_BYTES) {
-        flush();
+        flushBlocks();
       } else {
         pendingTableIds.add(table.getId());
       }

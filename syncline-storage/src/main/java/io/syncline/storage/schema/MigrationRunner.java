@@ -65,7 +65,7 @@ final class MigrationRunner {
   void runMigrations(
       Catalog previous, List<Migration> migrations, List<DataStatement> dataStatements) {
     runDataStatements(dataStatements, 0);
-    outbox.reconcile(previous);
+    outbox.reconcileRows(previous);
     Catalog catalog = migrations.get(migrations.size() - 1).getCatalog();
     outbox.recordSchemaVersion(catalog.getVersion());
     boolean isAlreadyInstalled = isAlreadyInstalled(migrations.get(0));
@@ -87,11 +87,11 @@ final class MigrationRunner {
   }
 
   void installCapture(Catalog catalog) {
-    Capture.install(database, catalog, siteId);
+    Capture.installTriggers(database, catalog, siteId);
   }
 
   void reconcileOutbox(Catalog catalog) {
-    outbox.reconcile(catalog);
+    outbox.reconcileRows(catalog);
   }
 
   /** An adopted file already has the objects of version 1. */
@@ -116,7 +116,7 @@ final class MigrationRunner {
       if (dataStatements.stream().anyMatch(statement -> statement.position() == position)) {
         capture.resumeCapture(catalog, siteId);
         runDataStatements(dataStatements, position);
-        outbox.reconcile(catalog);
+        outbox.reconcileRows(catalog);
         capture = new SuspendedCapture(database, catalog);
       }
     }

@@ -148,7 +148,7 @@ public final class SchemaRepair {
    */
   private List<SchemaObject> detachObjects(
       SchemaInspection inspection, Catalog catalog, List<SchemaObject> publishedObjects) {
-    Capture.uninstall(database);
+    Capture.removeTriggers(database);
     List<String> publishedKeys = publishedObjects.stream().map(SchemaObject::getKey).toList();
     List<SchemaObject> localObjects = new ArrayList<>();
     for (SchemaObject object : SchemaObject.readAll(database)) {

@@ -60,14 +60,14 @@ final class CapturedSite implements AutoCloseable {
 
   /** Writes as a merge does: without triggers and constraint checks. */
   void executeAsMerge(String sql) {
-    Capture.uninstall(database);
+    Capture.removeTriggers(database);
     execute(
         "PRAGMA ignore_check_constraints = ON;" + sql + "; PRAGMA ignore_check_constraints = OFF");
-    Capture.install(database, getCatalog(), SITE_ID);
+    Capture.installTriggers(database, getCatalog(), SITE_ID);
   }
 
   List<UnsealedEdit> readEdits() {
-    database.runInTransaction(() -> outbox.reconcile(getCatalog()));
+    database.runInTransaction(() -> outbox.reconcileRows(getCatalog()));
     List<UnsealedEdit> edits = new ArrayList<>();
     try (EditCursor cursor = outbox.readEdits(getCatalog())) {
       cursor.forEachRemaining(edits::add);

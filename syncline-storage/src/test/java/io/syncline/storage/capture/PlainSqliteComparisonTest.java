@@ -80,13 +80,13 @@ class PlainSqliteComparisonTest extends CapturedSiteTestBase {
   }
 
   private static String generateStatement(Random random) {
-    String action = choose(random, "", "", "OR IGNORE", "OR REPLACE", "OR FAIL", "OR ABORT");
-    String id = choose(random, "1", "2", "3", "4", "5");
-    String a = choose(random, "1", "2", "3", "4", "NULL");
-    String b = choose(random, "'a'", "'A'", "'b'", "'c'", "NULL");
+    String action = chooseElement(random, "", "", "OR IGNORE", "OR REPLACE", "OR FAIL", "OR ABORT");
+    String id = chooseElement(random, "1", "2", "3", "4", "5");
+    String a = chooseElement(random, "1", "2", "3", "4", "NULL");
+    String b = chooseElement(random, "'a'", "'A'", "'b'", "'c'", "NULL");
     String insert = " INTO t(id, a, b) VALUES(%s, %s, %s)".formatted(id, a, b);
     String update = "UPDATE " + action + " t SET %s WHERE id = " + id;
-    return choose(
+    return chooseElement(
         random,
         "INSERT " + action + insert,
         "INSERT " + action + insert + ", (6, 3, 'b')",
@@ -94,11 +94,11 @@ class PlainSqliteComparisonTest extends CapturedSiteTestBase {
         "INSERT" + insert + " ON CONFLICT(id) DO NOTHING",
         update.formatted("a = " + a),
         update.formatted("a = " + a + ", b = " + b),
-        update.formatted("id = " + choose(random, "1", "2", "6") + ", b = " + b),
+        update.formatted("id = " + chooseElement(random, "1", "2", "6") + ", b = " + b),
         "DELETE FROM t WHERE id IN (6, " + id + ")");
   }
 
-  private static String choose(Random random, String... options) {
+  private static String chooseElement(Random random, String... options) {
     return options[random.nextInt(options.length)];
   }
 }

@@ -88,9 +88,9 @@ class SchemaRepairTest {
   }
 
   static void sendEdits(Replica source, Replica target) {
-    source.seal();
-    target.merge(source.getSealedBatches().listBatches(0, 100), Map.of());
-    target.replay();
+    source.sealEdits();
+    target.mergeBatches(source.getSealedBatches().listBatches(0, 100), Map.of());
+    target.replayBatches();
   }
 
   private void assertConvergedOn(String... expectedRows) {
@@ -233,7 +233,7 @@ class SchemaRepairTest {
   void changesNothingWhenReferenceCannotRestoreDroppedData() {
     Path oldReference = writeReference();
     executeSql(device, "UPDATE job SET state = 'sealed' WHERE id = 1");
-    device.seal();
+    device.sealEdits();
     executeSql(device, "DROP TABLE job");
     List<Obstacle> drift = device.getSchema().findDrift();
     assertThatThrownBy(() -> repairDevice(oldReference)).hasMessageContaining("newer reference");

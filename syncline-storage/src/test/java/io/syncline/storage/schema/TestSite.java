@@ -88,7 +88,7 @@ final class TestSite implements AutoCloseable {
     List<Integer> versions = new ArrayList<>();
     database.runInTransaction(
         () -> {
-          outbox.reconcile(schema.getCatalog());
+          outbox.reconcileRows(schema.getCatalog());
           try (EditCursor cursor = outbox.readEdits(schema.getCatalog())) {
             cursor.forEachRemaining(edit -> versions.add(edit.schemaVersion()));
           }

@@ -85,7 +85,7 @@ public final class DepotNode implements AutoCloseable {
         .restoreMissingDatabase(services.getSite().getDepotAddresses(), TransferProgress.NONE)
         .thenCompose(unused -> services.alignLog(false))
         .thenCompose(unused -> services.getApplier().readState())
-        .thenCompose(unused -> services.getLog().read(StreamLog::getClockAgreementMillis))
+        .thenCompose(unused -> services.getLog().submitRead(StreamLog::getClockAgreementMillis))
         .thenCompose(
             agreementMillis ->
                 listen(

@@ -66,7 +66,7 @@ final class DepotStatistics {
     Futures.handleOutcome(
         services
             .getLog()
-            .read(
+            .submitRead(
                 log ->
                     new LogSize(
                         log.countRetainedBytes(),

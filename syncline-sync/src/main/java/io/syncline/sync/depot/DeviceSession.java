@@ -68,7 +68,7 @@ final class DeviceSession implements Link.Listener {
     link.suspendUntil(
         services
             .getLog()
-            .read(log -> PullPlan.readPlan(log, services, siteId, backlog, snapshotUse)),
+            .submitRead(log -> PullPlan.readPlan(log, services, siteId, backlog, snapshotUse)),
         plan -> {
           sendWelcome(welcome, plan, deviceVector);
           if (!plan.isSnapshotNeeded()) {

@@ -66,7 +66,7 @@ final class GapFiller {
     List<FetchScheduler.Gap> gaps = gossip.getScheduler().listGaps();
     VersionVector skipped = findSkippedOffsets(gaps);
     if (!skipped.isEmpty()) {
-      runTask(services.getLog().update(log -> skipEntries(log, skipped)));
+      runTask(services.getLog().submitUpdate(log -> skipEntries(log, skipped)));
     } else if (!gaps.isEmpty()) {
       expectGaps();
       runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));

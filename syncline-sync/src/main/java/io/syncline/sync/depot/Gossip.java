@@ -220,7 +220,7 @@ final class Gossip implements NeighbourDialer.Network {
   CompletableFuture<Void> mergeSiteRecords(List<SiteRecord> records, int sourceId) {
     return services
         .getLog()
-        .write(log -> FleetStatus.mergeRecords(log, records, sourceId))
+        .submitWrite(log -> FleetStatus.mergeRecords(log, records, sourceId))
         .thenAccept(
             hasChanged -> {
               if (hasChanged) {

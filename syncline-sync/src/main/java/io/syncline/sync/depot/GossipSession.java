@@ -121,7 +121,8 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
 
   @Override
   public void disconnect() {
-    link.fail(Link.createUnreachableError("it does not send the ranges that it announced"));
+    link.closeWithFailure(
+        Link.createUnreachableError("it does not send the ranges that it announced"));
   }
 
   @Override

@@ -123,7 +123,7 @@ final class InboundHandshake implements Link.Listener {
       return false;
     }
     recordClockRefusal(offsetMillis);
-    link.refuse(
+    link.refusePeer(
         Refusal.newBuilder()
             .setReason(Refusal.Reason.CLOCK_SKEW)
             .setDescription(
@@ -140,7 +140,7 @@ final class InboundHandshake implements Link.Listener {
     return ready.thenCompose(
         isReady ->
             isReady
-                ? depot.getLocalWriter().flush().acceptEither(flushed, unused -> {})
+                ? depot.getLocalWriter().flushEdits().acceptEither(flushed, unused -> {})
                 : CompletableFuture.completedFuture(null));
   }
 
@@ -199,7 +199,7 @@ final class InboundHandshake implements Link.Listener {
       depot.getStatistics().recordOverload();
     }
     boolean isTemporary = depot.getClockMonitor().getMajority() == null;
-    link.refuse(
+    link.refusePeer(
         Refusal.newBuilder()
             .setDescription(
                 reason != null

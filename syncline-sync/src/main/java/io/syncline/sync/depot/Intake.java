@@ -45,7 +45,7 @@ final class Intake {
 
   /** A clock step can mean a machine resumed from an image, whose stream has since continued. */
   CompletableFuture<Boolean> closeStream() {
-    return log.update(streamLog -> ownStream.closeStream());
+    return log.submitUpdate(streamLog -> ownStream.closeStream());
   }
 
   long getAcceptedBatchCount() {

@@ -75,7 +75,7 @@ final class LocalWriter {
   }
 
   /** Completes when the edits committed so far are in the log, or cannot be put there now. */
-  CompletableFuture<Boolean> flush() {
+  CompletableFuture<Boolean> flushEdits() {
     return outboxReader
         .submit(
             replica ->

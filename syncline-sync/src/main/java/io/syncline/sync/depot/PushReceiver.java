@@ -67,7 +67,7 @@ final class PushReceiver {
             .thenApply(
                 validation ->
                     new Submission(
-                        log.write(
+                        log.submitWrite(
                             streamLog -> storePush(streamLog, push, validation.orElse(null)))));
     lastSubmission = submission;
     return submission.thenCompose(Submission::outcome);
@@ -78,14 +78,14 @@ final class PushReceiver {
     if (!fragment.getIsLast() || fragment.getPosition() < MAX_INLINE_CHECK_BYTES) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    return log.write(
+    return log.submitWrite(
             streamLog ->
                 hasRejected
                     ? Optional.<Hash>empty()
                     : Optional.of(storeFragment(streamLog, fragment)))
         .thenCompose(
             stored ->
-                log.read(
+                log.submitRead(
                     streamLog ->
                         stored.map(
                             hash ->

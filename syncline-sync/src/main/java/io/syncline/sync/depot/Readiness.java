@@ -145,7 +145,7 @@ final class Readiness {
     if (Math.abs(agreementMillis - recordedAgreementMillis) >= AGREEMENT_RECORD_MILLIS) {
       recordedAgreementMillis = agreementMillis;
       Depot.runInBackground(
-          services.getLog().update(log -> log.recordClockAgreement(agreementMillis)));
+          services.getLog().submitUpdate(log -> log.recordClockAgreement(agreementMillis)));
     }
   }
 

@@ -64,7 +64,7 @@ final class Retention {
     CompletableFuture<Void> work =
         services
             .getLog()
-            .read(log -> readFindings(log, heads, peerIds, truncates))
+            .submitRead(log -> readFindings(log, heads, peerIds, truncates))
             .thenCompose(
                 findings ->
                     CompletableFuture.allOf(
@@ -73,7 +73,7 @@ final class Retention {
         CompletableFuture.allOf(
                 work,
                 new Pruner(services).pruneReplica(gossip.computeReplicatedVector()),
-                services.getLog().update(log -> log.getUploads().deleteAbandonedUploads()))
+                services.getLog().submitUpdate(log -> log.getUploads().deleteAbandonedUploads()))
             .whenComplete((result, failure) -> isWorking = false),
         unused -> {},
         failure -> LOGGER.warn("cannot apply the retention: {}", failure.getMessage()));

@@ -36,7 +36,8 @@ final class SiteRecordSender {
       isReading = true;
       long changeId = sentChangeId;
       link.continueWith(
-          log.read(streamLog -> readPage(streamLog.getSiteRecords(), changeId)), this::sendPage);
+          log.submitRead(streamLog -> readPage(streamLog.getSiteRecords(), changeId)),
+          this::sendPage);
     }
   }
 

@@ -40,7 +40,7 @@ final class SnapshotBuilder {
         .getReadiness()
         .awaitClockVerdict()
         .thenCompose(unused -> runAttempt(file, 0))
-        .thenCompose(unused -> depot.getLocalWriter().flush())
+        .thenCompose(unused -> depot.getLocalWriter().flushEdits())
         .thenCompose(unused -> addRanges(file, depot.getGossip().computeReplicatedVector()))
         .thenAccept(unused -> {});
   }
@@ -56,7 +56,7 @@ final class SnapshotBuilder {
     boolean seals = attemptIndex >= MAX_STRICT_ATTEMPT_COUNT && depot.getLocalWriter().isRunning();
     return depot
         .getLocalWriter()
-        .flush()
+        .flushEdits()
         .thenCompose(unused -> services.getApplier().awaitApplied(selectOwnHeads()))
         .thenCompose(
             unused ->
@@ -88,7 +88,7 @@ final class SnapshotBuilder {
   private CompletableFuture<Boolean> addRanges(Path file, VersionVector replicated) {
     return services
         .getLog()
-        .read(
+        .submitRead(
             log -> {
               SnapshotRanges.addRanges(file, log, replicated, services.getClock());
               return true;
@@ -101,7 +101,7 @@ final class SnapshotBuilder {
   }
 
   private boolean sealAndWrite(Replica replica, Path file, ClockStepDetector clockSteps) {
-    replica.seal(clockSteps::checkNoStep);
+    replica.sealEdits(clockSteps::checkNoStep);
     return tryWriteFile(replica, file);
   }
 

@@ -211,7 +211,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
 
   @Override
   public void onPushFailure(RuntimeException failure) {
-    link.fail(failure);
+    link.closeWithFailure(failure);
   }
 
   /** No depot accepts a distrusted depot's ranges from a device. */

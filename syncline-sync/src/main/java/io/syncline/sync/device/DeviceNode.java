@@ -51,7 +51,7 @@ public final class DeviceNode implements AutoCloseable {
    *
    * @param depots the addresses to try, in order; if empty, the site's own list
    */
-  public void watch(List<Address> depots) {
+  public void watchDepots(List<Address> depots) {
     runOnScheduler(state -> state.startWatching(depots));
   }
 

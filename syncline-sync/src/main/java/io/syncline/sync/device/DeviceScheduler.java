@@ -82,7 +82,7 @@ final class DeviceScheduler {
     checkRunning();
     return services
         .getLog()
-        .flush()
+        .awaitWrites()
         .thenCompose(
             unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
         .thenAccept(unused -> {});

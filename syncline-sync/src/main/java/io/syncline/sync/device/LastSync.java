@@ -19,7 +19,7 @@ public record LastSync(long epochMillis, String depotName) {
         DEPOT_KEY);
   }
 
-  void store(Replica replica) {
+  void storeMetadata(Replica replica) {
     Metadata metadata = new Metadata(replica.getDatabase());
     replica.runWithoutFsync(
         () -> {

@@ -151,7 +151,7 @@ final class ReplicaRebuild {
     FleetView view = services.getControl().getView();
     return services
         .getLog()
-        .update(
+        .submitUpdate(
             log -> {
               log.retainStreams(range -> isTrusted(range, view));
               SnapshotRanges.importRanges(snapshotFile, log);

@@ -101,7 +101,7 @@ final class StatusReporter {
 
   private CompletableFuture<Boolean> storeLastSync() {
     LastSync lastSync = new LastSync(services.getClock().getEpochMillis(), link.getPeer().name());
-    return services.getReplica().execute(lastSync::store);
+    return services.getReplica().execute(lastSync::storeMetadata);
   }
 
   private CompletableFuture<Boolean> deleteReplicatedData(VersionVector replicated) {
@@ -111,7 +111,8 @@ final class StatusReporter {
     Pruner pruner = new Pruner(services);
     return pruner
         .pruneReplica(replicated)
-        .thenCombine(services.getLog().read(StatusReporter::chooseRangeAge), (unused, age) -> age)
+        .thenCombine(
+            services.getLog().submitRead(StatusReporter::chooseRangeAge), (unused, age) -> age)
         .thenCompose(
             age ->
                 age.isEmpty()

@@ -53,7 +53,7 @@ public final class SiteJoiner {
    * Joins, from any thread. A failure leaves no site, only a partial download that the next call
    * resumes. If no depot served a snapshot, the failure is a {@link TransportException}.
    */
-  public static CompletableFuture<Site> join(
+  public static CompletableFuture<Site> joinFleet(
       Environment environment, Path directory, CredentialsFile identity, JoinOptions options) {
     Worker worker = environment.createWorker("join");
     return environment

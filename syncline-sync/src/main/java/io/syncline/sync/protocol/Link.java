@@ -137,7 +137,7 @@ public final class Link implements ConnectionHandler {
             action.accept(result);
           }
         },
-        this::fail);
+        this::closeWithFailure);
   }
 
   /** Like {@link #continueWith}, and counts {@code message} as unprocessed until then. */
@@ -175,7 +175,8 @@ public final class Link implements ConnectionHandler {
     lastReceivedByteCount = receivedByteCount;
     silentTickCount = isSilent ? silentTickCount + 1 : 0;
     if (silentTickCount >= maxSilentTickCount) {
-      fail(createUnreachableError("no answer for %d heartbeats".formatted(silentTickCount)));
+      closeWithFailure(
+          createUnreachableError("no answer for %d heartbeats".formatted(silentTickCount)));
     } else if (!hasSentSinceTick && isWritable()) {
       send(Message.newBuilder().setHeartbeatMillis(clock.getEpochMillis()));
     }
@@ -203,13 +204,13 @@ public final class Link implements ConnectionHandler {
   }
 
   /** Sends {@code refusal} and closes. */
-  public void refuse(Refusal.Builder refusal) {
+  public void refusePeer(Refusal.Builder refusal) {
     send(Message.newBuilder().setRefusal(refusal));
     close();
   }
 
   /** Closes the link, after telling the peer why if the cause is not the network. */
-  public void fail(RuntimeException failure) {
+  public void closeWithFailure(RuntimeException failure) {
     if (!(failure instanceof TransportException || failure instanceof PeerBusyException)) {
       send(Message.newBuilder().setRefusal(Handshakes.describeFailure(failure)));
       isLingering = canLinger && isOpen;
@@ -222,8 +223,9 @@ public final class Link implements ConnectionHandler {
   }
 
   /**
-   * Makes {@link #fail} discard input instead of closing the connection, which with unread input
-   * would reset it and lose the refusal. The owner later calls {@link #closeConnection}.
+   * Makes {@link #closeWithFailure} discard input instead of closing the connection, which with
+   * unread input would reset it and lose the refusal. The owner later calls {@link
+   * #closeConnection}.
    */
   public void enableLingering() {
     canLinger = true;
@@ -328,7 +330,7 @@ public final class Link implements ConnectionHandler {
     try {
       callback.run();
     } catch (RuntimeException e) {
-      fail(e);
+      closeWithFailure(e);
     }
   }
 

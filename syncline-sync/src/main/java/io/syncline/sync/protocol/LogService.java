@@ -73,16 +73,16 @@ public final class LogService {
    * Runs {@code task} in the next group's transaction. If it throws, only its own changes are
    * rolled back, unless the cause is the storage itself.
    */
-  public <T> CompletableFuture<T> write(Function<StreamLog, T> task) {
+  public <T> CompletableFuture<T> submitWrite(Function<StreamLog, T> task) {
     Write<T> write = new Write<>(task);
     queuedWrites.add(write);
     commitNextGroup();
     return write.future;
   }
 
-  /** Like {@link #write}, for a task without a result. */
-  public CompletableFuture<Boolean> update(Consumer<StreamLog> task) {
-    return write(
+  /** Like {@link #submitWrite}, for a task without a result. */
+  public CompletableFuture<Boolean> submitUpdate(Consumer<StreamLog> task) {
+    return submitWrite(
         log -> {
           task.accept(log);
           return true;
@@ -90,25 +90,25 @@ public final class LogService {
   }
 
   /** Completes after the queued writes, with the heads as the file has them. */
-  public CompletableFuture<Boolean> flush() {
-    return update(log -> {});
+  public CompletableFuture<Boolean> awaitWrites() {
+    return submitUpdate(log -> {});
   }
 
   /** Runs {@code task} on the least busy reader. */
-  public <T> CompletableFuture<T> read(Function<StreamLog, T> task) {
+  public <T> CompletableFuture<T> submitRead(Function<StreamLog, T> task) {
     return Collections.min(readers, Comparator.comparingInt(StorageWorker::getQueuedTaskCount))
         .submit(task)
         .whenComplete((result, failure) -> repairIfCorrupt(failure));
   }
 
-  /** Like {@link #read}, for one of many steps of a backlog. Other reads go first. */
+  /** Like {@link #submitRead}, for one of many steps of a backlog. Other reads go first. */
   <T> CompletableFuture<T> readBacklog(Function<StreamLog, T> task) {
-    return backlogLimiter.submit(() -> read(task));
+    return backlogLimiter.submit(() -> submitRead(task));
   }
 
   /** Truncates in steps, between which other writes commit. Returns whether it deleted a range. */
   public CompletableFuture<Boolean> truncateStreams(VersionVector limit, long ageMillis) {
-    return write(log -> log.getTruncator().truncateStreams(limit, ageMillis))
+    return submitWrite(log -> log.getTruncator().truncateStreams(limit, ageMillis))
         .thenCompose(
             deletedCount ->
                 deletedCount > 0
@@ -123,7 +123,7 @@ public final class LogService {
     if (failure != null && Futures.unwrapFailure(failure) instanceof CorruptRangeException damage) {
       LOGGER.error("{}", damage.getMessage());
       Futures.handleOutcome(
-          update(log -> log.isolateDamage(damage)),
+          submitUpdate(log -> log.isolateDamage(damage)),
           unused -> {},
           repairFailure -> LOGGER.error("cannot repair log.db: {}", repairFailure.getMessage()));
     }

@@ -79,7 +79,7 @@ final class MergeStepper implements AutoCloseable {
     List<Interval> unapplied = listUnapplied(replica);
     boolean isMergeDue = canMerge && !unapplied.isEmpty();
     boolean triesReplay = isReplayTurn || !isMergeDue;
-    MergeResult replayed = triesReplay ? replica.replay() : new MergeResult();
+    MergeResult replayed = triesReplay ? replica.replayBatches() : new MergeResult();
     isReplayTurn = isMergeDue && !replayed.hasProgress();
     return isReplayTurn
         ? mergeLog(replica, unapplied, triesReplay)

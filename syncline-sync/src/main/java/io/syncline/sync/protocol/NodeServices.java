@@ -117,7 +117,7 @@ public final class NodeServices {
                     Link.createUnreachableError(
                         "received a range of siteId=%d, which is not a known depot"
                             .formatted(depotId)));
-    return log.write(
+    return log.submitWrite(
             streamLog -> {
               Range range = RangeCodec.decodeRange(encoded, key);
               return new StoredRange(
@@ -140,7 +140,7 @@ public final class NodeServices {
    * whose head is below it; a depot instead tries to fetch those ranges, so that it can serve them.
    */
   public CompletableFuture<Boolean> alignLog(boolean skipsApplied) {
-    CompletableFuture<Boolean> logOpened = log.flush();
+    CompletableFuture<Boolean> logOpened = log.awaitWrites();
     return replica
         .submit(NodeServices::findAlignmentTarget)
         .thenCombine(logOpened, (applied, unused) -> applied)
@@ -148,7 +148,7 @@ public final class NodeServices {
             applied ->
                 applied.isEmpty()
                     ? moveSnapshotRanges().thenCompose(unused -> alignLog(skipsApplied))
-                    : log.update(
+                    : log.submitUpdate(
                         streamLog -> alignStreams(streamLog, applied.get(), skipsApplied)));
   }
 
@@ -158,7 +158,7 @@ public final class NodeServices {
         .downloadSnapshot(link.getConnection(), site.getSnapshotDownloadFile(), progress)
         .thenCompose(
             file ->
-                log.update(streamLog -> SnapshotRanges.importRanges(file, streamLog))
+                log.submitUpdate(streamLog -> SnapshotRanges.importRanges(file, streamLog))
                     .thenApply(unused -> file))
         .thenCompose(file -> replica.submit(opened -> mergeSnapshot(opened, file)));
   }
@@ -233,7 +233,8 @@ public final class NodeServices {
   }
 
   private CompletableFuture<Boolean> moveSnapshotRanges() {
-    return log.update(streamLog -> SnapshotRanges.importRanges(site.getDatabaseFile(), streamLog))
+    return log.submitUpdate(
+            streamLog -> SnapshotRanges.importRanges(site.getDatabaseFile(), streamLog))
         .thenCompose(
             unused -> replica.execute(opened -> SnapshotRanges.deleteRanges(opened.getDatabase())));
   }

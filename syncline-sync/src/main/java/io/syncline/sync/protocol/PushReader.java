@@ -81,7 +81,7 @@ final class PushReader {
     if (outboxSequence == sealedOutboxSequence) {
       return false;
     }
-    replica.seal(clockCheck);
+    replica.sealEdits(clockCheck);
     sealedOutboxSequence = outboxSequence;
     return true;
   }

@@ -206,7 +206,7 @@ public final class PushSender {
               item = unstoredConfirmations.poll()) {
             opened
                 .getSealedBatches()
-                .acknowledge(
+                .recordReceipt(
                     item.firstSequence(),
                     item.lastSequence(),
                     item.receipt().getStreamId(),

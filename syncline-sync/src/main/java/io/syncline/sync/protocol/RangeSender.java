@@ -108,7 +108,7 @@ public final class RangeSender {
       isReading = true;
       Step step = new Step(new ArrayList<>(unsentIntervals.values()), rangeByteCount.getAsInt());
       link.continueWith(
-          isBehind ? log.readBacklog(step::readRanges) : log.read(step::readRanges),
+          isBehind ? log.readBacklog(step::readRanges) : log.submitRead(step::readRanges),
           this::sendStep);
     }
   }

@@ -174,7 +174,7 @@ class InvalidInputTest {
   private static byte[] sealBatch(Site site) {
     try (Replica replica = site.openReplica()) {
       replica.getDatabase().execute("INSERT INTO job VALUES ('j1', 'new')");
-      replica.seal();
+      replica.sealEdits();
       return replica.getSealedBatches().listMissing(Map.of(), 0, 1).get(0).getEncoded().readAll();
     }
   }

@@ -54,7 +54,8 @@ class JoinClockTest {
       assertThatThrownBy(
               () ->
                   Futures.awaitResult(
-                      SiteJoiner.join(environment, directory, credentials, JoinOptions.DEFAULT)))
+                      SiteJoiner.joinFleet(
+                          environment, directory, credentials, JoinOptions.DEFAULT)))
           .isInstanceOf(ClockSkewException.class)
           .hasMessageContaining(offsetHours > 0 ? "ahead of" : "behind");
       assertThat(directory).doesNotExist();

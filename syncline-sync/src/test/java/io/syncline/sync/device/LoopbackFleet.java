@@ -40,7 +40,7 @@ public final class LoopbackFleet implements AutoCloseable {
     this.directory = directory;
     this.settings = settings;
     headquarters =
-        track(
+        registerResource(
             Headquarters.createFleet(
                 directory.resolve("hq"), "hq", null, Clock.SYSTEM, new SplittableRandom(1)));
     Migration migration = MigrationPlanner.planNext(List.of(), SCHEMA, Clock.SYSTEM).migration();
@@ -74,26 +74,26 @@ public final class LoopbackFleet implements AutoCloseable {
                         List.of(new EnrolmentRequest(name, role)),
                         List.of(headquartersNode.getAddress())))
             .get(0);
-    return track(
+    return registerResource(
         Futures.awaitResult(
-            SiteJoiner.join(
+            SiteJoiner.joinFleet(
                 environment, directory.resolve(name), credentials, JoinOptions.DEFAULT)));
   }
 
   public DepotNode startDepot(Site site) {
-    return track(
+    return registerResource(
         Futures.awaitResult(DepotNode.start(createEnvironment(), site, settings, ANY_PORT, null)));
   }
 
   public DeviceNode createDevice(Site site) {
-    return track(new DeviceNode(createEnvironment(), site, settings, SyncListener.NONE));
+    return registerResource(new DeviceNode(createEnvironment(), site, settings, SyncListener.NONE));
   }
 
   public Database openDatabase(Site site) {
-    return track(site.openReplica()).getDatabase();
+    return registerResource(site.openReplica()).getDatabase();
   }
 
-  public <T extends AutoCloseable> T track(T resource) {
+  public <T extends AutoCloseable> T registerResource(T resource) {
     resources.push(resource);
     return resource;
   }

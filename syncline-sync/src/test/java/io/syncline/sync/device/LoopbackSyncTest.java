@@ -77,8 +77,8 @@ class LoopbackSyncTest {
     DepotNode depot = fleet.startDepot(fleet.joinSite("depot", Role.DEPOT));
     Site first = fleet.joinSite("first", Role.DEVICE);
     Site second = fleet.joinSite("second", Role.DEVICE);
-    fleet.createDevice(first).watch(List.of(fleet.getHeadquartersNode().getAddress()));
-    fleet.createDevice(second).watch(List.of(depot.getAddress()));
+    fleet.createDevice(first).watchDepots(List.of(fleet.getHeadquartersNode().getAddress()));
+    fleet.createDevice(second).watchDepots(List.of(depot.getAddress()));
     Database writer = fleet.openDatabase(first);
     Database reader = fleet.openDatabase(second);
 
@@ -97,7 +97,7 @@ class LoopbackSyncTest {
     Site second = fleet.joinSite("second", Role.DEVICE);
     try (Replica replica = first.openReplica()) {
       replica.getDatabase().execute("INSERT INTO job VALUES ('large', randomblob(20000000))");
-      replica.seal();
+      replica.sealEdits();
       insertJobs(replica.getDatabase(), 1);
     }
 
@@ -126,7 +126,7 @@ class LoopbackSyncTest {
     Database deviceDatabase = fleet.openDatabase(device);
     Database depotDatabase = fleet.openDatabase(fleet.getHeadquarters());
     DeviceNode watcher = fleet.createDevice(device);
-    watcher.watch(List.of());
+    watcher.watchDepots(List.of());
     List<DeviceNode> nodes =
         List.of(
             watcher,

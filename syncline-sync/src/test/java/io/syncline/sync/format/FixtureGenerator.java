@@ -95,7 +95,7 @@ final class FixtureGenerator {
     fleet.syncDevice("laptop");
 
     executeSql("laptop", "INSERT INTO job VALUES ('sealed', 'new')");
-    fleet.getReplica("laptop").seal();
+    fleet.getReplica("laptop").sealEdits();
     executeSql("laptop", "INSERT INTO job VALUES ('unsealed', 'new')");
     for (String name : List.of("hq", "depot")) {
       waitUntil(
@@ -175,7 +175,7 @@ final class FixtureGenerator {
 
   private void joinSite(String name, Role role) {
     Futures.awaitResult(
-            SiteJoiner.join(
+            SiteJoiner.joinFleet(
                 fleet.createEnvironment(),
                 fleetDirectory.resolve(name),
                 enrollSite(name, role),

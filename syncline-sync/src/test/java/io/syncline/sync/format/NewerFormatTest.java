@@ -66,7 +66,7 @@ class NewerFormatTest extends FixtureTestBase {
     assertRefused(
         () ->
             Futures.awaitResult(
-                SiteJoiner.join(
+                SiteJoiner.joinFleet(
                     fleet.createEnvironment(), root.resolve("tablet"), credentials, options)));
   }
 

@@ -70,7 +70,7 @@ class StoredFormatTest extends FixtureTestBase {
   @Test
   void joinsFromSnapshotFileAndPullsLaterEdits() {
     Futures.awaitResult(
-            SiteJoiner.join(
+            SiteJoiner.joinFleet(
                 fleet.createEnvironment(),
                 root.resolve("tablet"),
                 CredentialsFile.read(root.resolve("tablet.credentials")),

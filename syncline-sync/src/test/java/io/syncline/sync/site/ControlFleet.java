@@ -66,7 +66,8 @@ public final class ControlFleet implements AutoCloseable {
 
   public ControlNode joinSite(CredentialsFile credentials, JoinOptions options) {
     Path directory = root.resolve(credentials.getIdentity().name());
-    awaitResult(SiteJoiner.join(createEnvironment(clock), directory, credentials, options)).close();
+    awaitResult(SiteJoiner.joinFleet(createEnvironment(clock), directory, credentials, options))
+        .close();
     return openNode(directory, clock);
   }
 

@@ -54,7 +54,7 @@ class SnapshotTransferTest extends ControlFleetTestBase {
             interrupted.close();
           }
         };
-    assertThatThrownBy(() -> download(interrupted, interruption))
+    assertThatThrownBy(() -> downloadSnapshot(interrupted, interruption))
         .isInstanceOf(TransportException.class);
     assertThat(downloadAndCountBytes()).isLessThan(CONTENT_BYTES * 6L / 10);
     assertThat(buildCount).hasValue(1);
@@ -174,13 +174,13 @@ class SnapshotTransferTest extends ControlFleetTestBase {
     }
   }
 
-  private void download(Connection connection, TransferProgress progress) {
+  private void downloadSnapshot(Connection connection, TransferProgress progress) {
     laptop.runOperation(() -> laptop.getService().downloadSnapshot(connection, target, progress));
   }
 
   private long downloadAndCountBytes() {
     Connection connection = laptop.connectTo(headquarters);
-    download(connection, TransferProgress.NONE);
+    downloadSnapshot(connection, TransferProgress.NONE);
     try {
       assertThat(Arrays.mismatch(Files.readAllBytes(target), content)).isEqualTo(-1);
     } catch (IOException e) {

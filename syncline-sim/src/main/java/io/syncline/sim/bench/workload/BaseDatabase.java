@@ -22,7 +22,7 @@ public final class BaseDatabase {
   }
 
   /** Takes a plain file from version 1 to {@code version}. */
-  public static void migrate(Workload workload, Path file, int version) {
+  public static void runMigrations(Workload workload, Path file, int version) {
     try (Database database = Database.open(file, Clock.SYSTEM)) {
       IntStream.rangeClosed(2, version)
           .mapToObj(workload::createDdl)
@@ -32,7 +32,7 @@ public final class BaseDatabase {
   }
 
   /** Inserts with the indexes in place, so that their pages are as full as an application's. */
-  public static void write(Workload workload, Path file, int pageSize) {
+  public static void writeDatabase(Workload workload, Path file, int pageSize) {
     writeSchema(workload, file, pageSize);
     try (Database database = Database.open(file, Clock.SYSTEM)) {
       database.executeScript(

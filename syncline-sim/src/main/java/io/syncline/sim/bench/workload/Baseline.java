@@ -62,7 +62,7 @@ public final class Baseline {
   }
 
   /** Applies the changes to a file that has the earlier state. */
-  public Timing apply(Path file) {
+  public Timing applyChanges(Path file) {
     try (Database database = Database.open(file, Clock.SYSTEM)) {
       database.executeScript(PRAGMAS);
       Map<String, Statement> statementsBySql = new HashMap<>();

@@ -165,7 +165,7 @@ public final class SimulatedSite {
   public CompletableFuture<?> watch() {
     return callDevice(
         device -> {
-          device.watch(List.of());
+          device.watchDepots(List.of());
           return CompletableFuture.completedFuture(true);
         });
   }

@@ -109,7 +109,7 @@ final class SiteProcess {
   private CompletableFuture<Site> openSite(Path directory, CredentialsFile credentials) {
     return Files.exists(directory.resolve(SimulatedSite.IDENTITY_FILE_NAME))
         ? CompletableFuture.completedFuture(Site.open(directory, environment))
-        : SiteJoiner.join(environment, directory, credentials, JoinOptions.DEFAULT);
+        : SiteJoiner.joinFleet(environment, directory, credentials, JoinOptions.DEFAULT);
   }
 
   private CompletableFuture<Node> startNode(

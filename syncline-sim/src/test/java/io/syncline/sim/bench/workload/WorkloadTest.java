@@ -52,7 +52,7 @@ class WorkloadTest {
     ExpectedContents after = ExpectedContents.of(workload, authors);
     Path file = writeBase(workload);
 
-    new Baseline(ExpectedContents.of(workload, List.of()), 1, after, 4).apply(file);
+    new Baseline(ExpectedContents.of(workload, List.of()), 1, after, 4).applyChanges(file);
 
     assertThat(new ContentsChecker(after, 4).findDifferences(file)).isEmpty();
   }
@@ -84,7 +84,7 @@ class WorkloadTest {
 
   private Path writeBase(Workload workload) throws SQLException {
     Path file = directory.resolve("base.db");
-    BaseDatabase.write(workload, file, BaseDatabase.DEFAULT_PAGE_SIZE);
+    BaseDatabase.writeDatabase(workload, file, BaseDatabase.DEFAULT_PAGE_SIZE);
     return file;
   }
 }
