@@ -59,14 +59,16 @@ final class FilesBenchmark extends BenchmarkCommand {
     ResultLine line =
         new ResultLine("files")
             .addField("copy_s", copySeconds)
-            .addField("adopt_ratio", ResultLine.computeMedian(runs, Run::adoptSeconds) / copySeconds);
+            .addField(
+                "adopt_ratio", ResultLine.computeMedian(runs, Run::adoptSeconds) / copySeconds);
     line.addField("join_ratio", ResultLine.computeMedian(runs, Run::joinSeconds) / copySeconds);
     syncEditOfEveryRow(workload, directory);
     editEveryRow(workload, plainFile);
     for (String name : List.of("headquarters", "laptop")) {
       Path file = FleetBuilder.getDatabaseFile(directory.resolve(name));
       checkEqualRows(workload, plainFile, file);
-      line.addField(name + "_all_edited_size_ratio", (double) Files.size(file) / Files.size(plainFile));
+      line.addField(
+          name + "_all_edited_size_ratio", (double) Files.size(file) / Files.size(plainFile));
       line.addField(
           name + "_all_edited_used_ratio", (double) readUsedBytes(file) / Files.size(plainFile));
     }
