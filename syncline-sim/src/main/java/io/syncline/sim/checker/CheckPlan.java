@@ -18,11 +18,16 @@ record CheckPlan(
     int deviceCount,
     int loadSeconds,
     int faultIntervalSeconds,
-    int drainTimeoutSeconds) {
+    int drainTimeoutSeconds,
+    BulkWorkload bulkWorkload,
+    boolean revokesDepot) {
   static final int REVOKED_DEVICE = 5;
 
   /** The revocation follows this version's migration and precedes the next one. */
   static final int REVOCATION_VERSION = 3;
+
+  /** The same for the revocation of the last depot. */
+  static final int DEPOT_REVOCATION_VERSION = 4;
 
   private static final int MIN_DEVICE_COUNT = REVOKED_DEVICE + 1;
   private static final String FILE_NAME = "plan.json";
@@ -49,6 +54,14 @@ record CheckPlan(
 
   static String getDepotName(int depotIndex) {
     return depotIndex == 0 ? "headquarters" : "depot-" + depotIndex;
+  }
+
+  boolean isRevokedDepot(int depotIndex) {
+    return revokesDepot && depotIndex == depotAddresses.size() - 1;
+  }
+
+  List<String> listUnrevokedAddresses() {
+    return depotAddresses.subList(0, depotAddresses.size() - (revokesDepot ? 1 : 0));
   }
 
   static String getDeviceName(int deviceIndex) {

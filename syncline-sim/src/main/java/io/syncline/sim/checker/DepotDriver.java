@@ -18,6 +18,7 @@ final class DepotDriver implements SiteDriver {
 
   private final RecordedSite site;
   private final boolean isHeadquarters;
+  private final boolean isRevoked;
   private final SupervisedProcess server;
   private final FaultSchedule faults;
   private final Path backupFile;
@@ -28,6 +29,7 @@ final class DepotDriver implements SiteDriver {
   DepotDriver(RecordedSite site, int depotIndex, String listenHost) {
     this.site = site;
     isHeadquarters = depotIndex == 0;
+    isRevoked = site.plan().isRevokedDepot(depotIndex);
     String address = site.plan().depotAddresses().get(depotIndex);
     String listenAddress = listenHost + address.substring(address.lastIndexOf(':'));
     server =
@@ -38,7 +40,7 @@ final class DepotDriver implements SiteDriver {
             site,
             List.of(
                 FaultKind.KILL,
-                isHeadquarters ? FaultKind.KILL : FaultKind.EMPTY,
+                isHeadquarters || isRevoked ? FaultKind.KILL : FaultKind.EMPTY,
                 FaultKind.RESTORE,
                 FaultKind.PAUSE),
             depotIndex);
@@ -68,7 +70,7 @@ final class DepotDriver implements SiteDriver {
 
   private void runDepot() throws IOException, InterruptedException, SQLException {
     site.timeline().waitUntil(0);
-    while (!site.checkConvergence()) {
+    while (!checkCompletion()) {
       Optional<FaultKind> fault = faults.pollFault();
       if (fault.isPresent()) {
         injectFault(fault.get());
@@ -76,7 +78,12 @@ final class DepotDriver implements SiteDriver {
       server.ensureRunning();
       Thread.sleep(READ_INTERVAL_MILLIS);
     }
-    site.recordAudit(AuditStage.FINAL);
+    site.recordAudit(isRevoked ? AuditStage.REVOKED : AuditStage.FINAL);
+  }
+
+  /** A revoked depot cannot converge. It is read, and keeps serving, until the load ends. */
+  private boolean checkCompletion() throws IOException, SQLException {
+    return site.checkConvergence() || (isRevoked && site.timeline().hasReached(1));
   }
 
   private void injectFault(FaultKind kind) throws IOException, InterruptedException {
@@ -135,6 +142,13 @@ final class DepotDriver implements SiteDriver {
             "revoke",
             site.directory(),
             CheckPlan.getDeviceName(CheckPlan.REVOKED_DEVICE));
+      }
+      if (version == CheckPlan.DEPOT_REVOCATION_VERSION && site.plan().revokesDepot()) {
+        runOperatorCommand(
+            FaultKind.DEPOT_REVOCATION,
+            "revoke",
+            site.directory(),
+            CheckPlan.getDepotName(site.plan().depotAddresses().size() - 1));
       }
     }
   }

@@ -140,7 +140,7 @@ final class DeviceDriver implements SiteDriver {
 
   /** Once every depot has refused the device, it commits its last transaction and syncs again. */
   private void auditRevokedSite() throws IOException, InterruptedException, SQLException {
-    for (String address : site.plan().depotAddresses()) {
+    for (String address : site.plan().listUnrevokedAddresses()) {
       while (site.runner().runCommand("sync", site.directory(), "--depot", address)
           != HistoryVerifier.EXIT_FAILED) {
         Thread.sleep(POLL_INTERVAL_MILLIS);

@@ -22,6 +22,7 @@ sealed interface Event {
    * @param ledgerRowCounts by device index, the number of ledger rows
    * @param finishedAuthors the devices whose last transaction is visible
    * @param sharedRows by key and column name, the values that are not NULL
+   * @param bulkRows by device index, its rows of {@link BulkWorkload}, if it has any
    */
   record Read(
       long timeMillis,
@@ -29,8 +30,12 @@ sealed interface Event {
       List<Integer> sequences,
       List<Integer> ledgerRowCounts,
       Set<Integer> finishedAuthors,
-      Map<String, Map<String, String>> sharedRows)
+      Map<String, Map<String, String>> sharedRows,
+      Map<Integer, BulkRows> bulkRows)
       implements Event {}
+
+  /** A valid row is one that the transaction named in its {@code sequence} column wrote. */
+  record BulkRows(int minSequence, int maxSequence, int rowCount, int validRowCount) {}
 
   /**
    * Precedes a commit. Without a {@link Committed} event, the site's next read gives the outcome.
@@ -88,6 +93,7 @@ sealed interface Event {
     RESTORE,
     CLOCK_OFFSET,
     MIGRATION,
-    REVOCATION
+    REVOCATION,
+    DEPOT_REVOCATION
   }
 }

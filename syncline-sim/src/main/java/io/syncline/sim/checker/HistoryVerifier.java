@@ -2,6 +2,7 @@ package io.syncline.sim.checker;
 
 import io.syncline.sim.checker.Event.Audit;
 import io.syncline.sim.checker.Event.AuditStage;
+import io.syncline.sim.checker.Event.BulkRows;
 import io.syncline.sim.checker.Event.Committed;
 import io.syncline.sim.checker.Event.Failure;
 import io.syncline.sim.checker.Event.Fault;
@@ -46,9 +47,12 @@ final class HistoryVerifier {
     HistoryVerifier verifier = new HistoryVerifier(plan, eventsBySite);
     IntStream.range(0, plan.deviceCount()).forEach(verifier::loadTransactions);
     IntStream.range(0, plan.depotAddresses().size())
-        .forEach(index -> verifier.checkSite(CheckPlan.getDepotName(index), NO_DEVICE));
+        .forEach(
+            index ->
+                verifier.checkSite(
+                    CheckPlan.getDepotName(index), NO_DEVICE, plan.isRevokedDepot(index)));
     IntStream.range(0, plan.deviceCount())
-        .forEach(index -> verifier.checkSite(CheckPlan.getDeviceName(index), index));
+        .forEach(index -> verifier.checkSite(CheckPlan.getDeviceName(index), index, false));
     return verifier.report;
   }
 
@@ -60,6 +64,9 @@ final class HistoryVerifier {
       model.addTransaction(transaction);
       report.addCount("transactions", 1);
       report.addCount("edits", transaction.edits().size() + Workload.LEDGER_ROWS_PER_TRANSACTION);
+      if (!plan.bulkWorkload().formatStatements(author, transaction.sequence()).isEmpty()) {
+        report.addCount("bulk edits", plan.bulkWorkload().rowCount());
+      }
     }
     for (Event event : events) {
       if (event instanceof Committed committed) {
@@ -68,8 +75,8 @@ final class HistoryVerifier {
     }
   }
 
-  private void checkSite(String siteName, int deviceIndex) {
-    SiteChecker checker = new SiteChecker(siteName, deviceIndex);
+  private void checkSite(String siteName, int deviceIndex, boolean isRevokedDepot) {
+    SiteChecker checker = new SiteChecker(siteName, deviceIndex, isRevokedDepot);
     eventsBySite.apply(siteName).forEach(checker::checkEvent);
     checker.checkSharedRows();
     checker.checkAuditsExist();
@@ -79,22 +86,24 @@ final class HistoryVerifier {
   private final class SiteChecker {
     private final String siteName;
     private final int deviceIndex;
+    private final boolean isRevokedDepot;
     private final Map<Integer, Read> firstReads = new HashMap<>();
     private final Set<AuditStage> auditStages = new HashSet<>();
     private final List<Read> reads = new ArrayList<>();
     private int committedSequence;
     private int lastExitCode;
 
-    SiteChecker(String siteName, int deviceIndex) {
+    SiteChecker(String siteName, int deviceIndex, boolean isRevokedDepot) {
       this.siteName = siteName;
       this.deviceIndex = deviceIndex;
+      this.isRevokedDepot = isRevokedDepot;
     }
 
     void checkEvent(Event event) {
       if (event instanceof Read read) {
-        checkRead(read);
+        checkRead(read, BulkWorkload.SAMPLE_STRIDE);
       } else if (event instanceof Prepared prepared) {
-        checkRead(prepared.read());
+        checkRead(prepared.read(), BulkWorkload.SAMPLE_STRIDE);
       } else if (event instanceof Committed committed) {
         committedSequence = committed.sequence();
       } else if (event instanceof Round round) {
@@ -125,7 +134,9 @@ final class HistoryVerifier {
 
     void checkAuditsExist() {
       AuditStage expectedStage =
-          deviceIndex == CheckPlan.REVOKED_DEVICE ? AuditStage.REVOKED : AuditStage.FINAL;
+          deviceIndex == CheckPlan.REVOKED_DEVICE || isRevokedDepot
+              ? AuditStage.REVOKED
+              : AuditStage.FINAL;
       if (!auditStages.contains(expectedStage)) {
         report.addViolation(
             Rule.PROGRESS,
@@ -135,7 +146,7 @@ final class HistoryVerifier {
       }
     }
 
-    private void checkRead(Read read) {
+    private void checkRead(Read read, int bulkStride) {
       report.addCount("reads", 1);
       firstReads.putIfAbsent(read.schemaVersion(), read);
       for (int author = 0; author < plan.deviceCount(); author++) {
@@ -151,6 +162,31 @@ final class HistoryVerifier {
         }
       }
       reads.add(read);
+      checkBulkRows(read, bulkStride);
+      checkRevocation(read);
+      if (deviceIndex != NO_DEVICE) {
+        checkDeviceRead(read);
+      }
+    }
+
+    private void checkBulkRows(Read read, int stride) {
+      Map<Integer, BulkRows> expectedRows =
+          plan.bulkWorkload().computeExpectedRows(read.sequences(), stride);
+      if (!read.bulkRows().equals(expectedRows)) {
+        addViolation(
+            Rule.BULK_CONTENTS,
+            read.timeMillis(),
+            "bulkRows=%s, expected %s".formatted(read.bulkRows(), expectedRows));
+      }
+    }
+
+    private void checkRevocation(Read read) {
+      if (isRevokedDepot && read.schemaVersion() > CheckPlan.DEPOT_REVOCATION_VERSION) {
+        addViolation(
+            Rule.REVOCATION,
+            read.timeMillis(),
+            "the revoked depot received schemaVersion=" + read.schemaVersion());
+      }
       if (deviceIndex == CheckPlan.REVOKED_DEVICE
           ? read.schemaVersion() > CheckPlan.REVOCATION_VERSION
           : read.finishedAuthors().contains(CheckPlan.REVOKED_DEVICE)) {
@@ -159,9 +195,6 @@ final class HistoryVerifier {
             read.timeMillis(),
             "a change made after the revocation was exchanged with the revoked device; schemaVersion="
                 + read.schemaVersion());
-      }
-      if (deviceIndex != NO_DEVICE) {
-        checkDeviceRead(read);
       }
     }
 
@@ -200,10 +233,10 @@ final class HistoryVerifier {
 
     private void checkAudit(Audit audit) {
       report.addCount("audits " + audit.stage(), 1);
-      checkRead(audit.read());
+      checkRead(audit.read(), 1);
       auditStages.add(audit.stage());
       if (audit.stage() == AuditStage.REVOKED) {
-        if (wasServed()) {
+        if (!isRevokedDepot && wasServed()) {
           addViolation(Rule.REVOCATION, audit.read().timeMillis(), "the last round was served");
         }
         return;

@@ -44,10 +44,8 @@ final class PlanCommand implements Callable<Integer> {
       throw new SynclineException(planDirectory + " exists; name a new directory");
     }
     Path workDirectory = Files.createDirectories(planDirectory.resolve("work"));
-    try (SiteClient client = new SiteClient(workDirectory, false, 0)) {
-      for (String statement : Workload.INITIAL_SCHEMA) {
-        client.executeSql(statement);
-      }
+    try (SiteClient client = new SiteClient(workDirectory, false, plan)) {
+      client.executeAll(Workload.INITIAL_SCHEMA);
     }
     Path headquarters = workDirectory.resolve("headquarters");
     Path siteList = Files.write(workDirectory.resolve("sites.csv"), listEnrolments(plan));

@@ -32,8 +32,24 @@ final class PlanOptions {
       description = "The time to converge after the faults stop. Default: 120.")
   int drainTimeoutSeconds = 120;
 
+  @Option(
+      names = "--bulk-rows",
+      paramLabel = "N",
+      description = "Four devices rewrite N rows each in every 40th transaction. Default: 0.")
+  int bulkRowCount;
+
+  @Option(names = "--revoke-depot", description = "Revokes the last depot during the load.")
+  boolean revokesDepot;
+
   CheckPlan createPlan(List<String> depotAddresses) {
     return new CheckPlan(
-        seed, depotAddresses, deviceCount, loadSeconds, faultIntervalSeconds, drainTimeoutSeconds);
+        seed,
+        depotAddresses,
+        deviceCount,
+        loadSeconds,
+        faultIntervalSeconds,
+        drainTimeoutSeconds,
+        new BulkWorkload(bulkRowCount),
+        revokesDepot);
   }
 }

@@ -63,14 +63,14 @@ record RecordedSite(
   }
 
   SiteClient openClient(boolean usesDriver) throws SQLException {
-    return new SiteClient(directory, usesDriver, plan.deviceCount());
+    return new SiteClient(directory, usesDriver, plan);
   }
 
   /** Returns empty after a lock timeout. */
   Optional<Read> recordRead() throws IOException, SQLException {
     try (SiteClient client = openClient(false)) {
       client.executeSql("BEGIN");
-      Read read = client.readState(timeline);
+      Read read = client.readState(timeline, BulkWorkload.SAMPLE_STRIDE);
       log.appendEvent(read);
       return Optional.of(read);
     } catch (SQLException e) {
@@ -97,7 +97,7 @@ record RecordedSite(
       client.executeSql("BEGIN");
       return new Audit(
           stage,
-          client.readState(timeline),
+          client.readState(timeline, 1),
           client.computePrivateRowChecksums(),
           quarantine.heldValues(),
           quarantine.droppedValues());
@@ -106,6 +106,12 @@ record RecordedSite(
 
   void recordAudit(AuditStage stage) throws IOException, InterruptedException, SQLException {
     log.appendEvent(readAudit(stage, readQuarantine()));
+    try (SiteClient client = openClient(false)) {
+      String verdict = client.checkIntegrity();
+      if (!verdict.equals("ok")) {
+        recordFailure("PRAGMA integrity_check returned " + verdict);
+      }
+    }
   }
 
   Quarantine readQuarantine() throws IOException, InterruptedException {
@@ -122,6 +128,9 @@ record RecordedSite(
   }
 
   private static void addHeldEdit(Quarantine quarantine, JsonNode edit) {
+    if (edit.path("table").asText().equals(BulkWorkload.TABLE_NAME)) {
+      return;
+    }
     if (!edit.path("table").asText().equals("ledger")) {
       addValues(quarantine.heldValues(), edit);
       return;

@@ -15,6 +15,7 @@ final class Report {
     EDIT_ACCOUNTING("P1, P3"),
     EQUAL_CONTENTS("P2"),
     MERGE_RESULT("P2, P3, P5, P6"),
+    BULK_CONTENTS("P1, P2, P6"),
     READ_YOUR_WRITES("P1, P4"),
     CLOCK_REFUSAL("P5"),
     TRANSACTION_ORDER("P6"),

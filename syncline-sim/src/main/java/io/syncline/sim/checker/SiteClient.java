@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.sim.checker.Event.BulkRows;
 import io.syncline.sim.checker.Event.Read;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,10 +22,10 @@ final class SiteClient implements AutoCloseable {
   private static final int SQLITE_PROTOCOL = 15;
 
   private final Connection connection;
-  private final int deviceCount;
+  private final CheckPlan plan;
 
-  SiteClient(Path siteDirectory, boolean usesDriver, int deviceCount) throws SQLException {
-    this.deviceCount = deviceCount;
+  SiteClient(Path siteDirectory, boolean usesDriver, CheckPlan plan) throws SQLException {
+    this.plan = plan;
     connection =
         DriverManager.getConnection(
             usesDriver
@@ -44,9 +45,15 @@ final class SiteClient implements AutoCloseable {
     }
   }
 
+  void executeAll(List<String> statements) throws SQLException {
+    for (String statement : statements) {
+      executeSql(statement);
+    }
+  }
+
   /** Reads inside the caller's transaction. */
-  Read readState(Timeline timeline) throws SQLException {
-    List<Integer> sequences = new ArrayList<>(Collections.nCopies(deviceCount, 0));
+  Read readState(Timeline timeline, int bulkStride) throws SQLException {
+    List<Integer> sequences = new ArrayList<>(Collections.nCopies(plan.deviceCount(), 0));
     List<Integer> ledgerRowCounts = new ArrayList<>(sequences);
     Set<Integer> finishedAuthors = new TreeSet<>();
     try (Statement statement = connection.createStatement();
@@ -67,11 +74,34 @@ final class SiteClient implements AutoCloseable {
         sequences,
         ledgerRowCounts,
         finishedAuthors,
-        readRows("id >= 'shared'"));
+        readRows("id >= 'shared'"),
+        readBulkRows(bulkStride));
+  }
+
+  private Map<Integer, BulkRows> readBulkRows(int stride) throws SQLException {
+    Map<Integer, BulkRows> rowsByAuthor = new TreeMap<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(plan.bulkWorkload().formatQuery(stride))) {
+      while (rows.next()) {
+        rowsByAuthor.put(
+            rows.getInt(1),
+            new BulkRows(rows.getInt(2), rows.getInt(3), rows.getInt(4), rows.getInt(5)));
+      }
+    }
+    return rowsByAuthor;
+  }
+
+  /** Returns SQLite's verdict on the file, which includes whether its indexes match the tables. */
+  String checkIntegrity() throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("PRAGMA integrity_check(1)")) {
+      rows.next();
+      return rows.getString(1);
+    }
   }
 
   List<Long> computePrivateRowChecksums() throws SQLException {
-    List<Long> checksums = new ArrayList<>(Collections.nCopies(deviceCount, 0L));
+    List<Long> checksums = new ArrayList<>(Collections.nCopies(plan.deviceCount(), 0L));
     readRows("id < 'shared'")
         .forEach(
             (key, values) -> {

@@ -30,15 +30,13 @@ final class TransactionWriter {
         client = site.openClient(CheckPlan.usesDriver(author));
       }
       client.executeSql("BEGIN IMMEDIATE");
-      Read read = client.readState(site.timeline());
+      Read read = client.readState(site.timeline(), BulkWorkload.SAMPLE_STRIDE);
       if (read.finishedAuthors().contains(author)) {
         closeClient();
         return true;
       }
       Prepared transaction = prepareTransaction(read, isLast, Duration.ZERO);
-      for (String statement : Workload.formatStatements(author, transaction)) {
-        client.executeSql(statement);
-      }
+      client.executeAll(Workload.formatStatements(author, transaction, site.plan().bulkWorkload()));
       client.executeSql("COMMIT");
       recordCommit(transaction);
       return true;
@@ -63,7 +61,9 @@ final class TransactionWriter {
       return;
     }
     Prepared transaction = prepareTransaction(read, false, clockOffset);
-    String script = String.join(";\n", Workload.formatStatements(author, transaction));
+    String script =
+        String.join(
+            ";\n", Workload.formatStatements(author, transaction, site.plan().bulkWorkload()));
     int exitCode =
         site.runner().startCommand(clockOffset, "sql", site.directory(), script).waitFor();
     if (exitCode == 0) {

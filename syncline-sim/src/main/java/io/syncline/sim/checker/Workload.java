@@ -34,7 +34,9 @@ final class Workload {
       List.of(
           "CREATE TABLE ledger(author INTEGER, sequence INTEGER, part INTEGER, is_last INTEGER, PRIMARY KEY(author, sequence, part)) WITHOUT ROWID",
           "CREATE TABLE item(id TEXT PRIMARY KEY, alpha TEXT, beta TEXT, gamma TEXT)",
-          "CREATE TABLE version_marker(id TEXT PRIMARY KEY, v1 TEXT)");
+          "CREATE TABLE version_marker(id TEXT PRIMARY KEY, v1 TEXT)",
+          "CREATE TABLE bulk(id INTEGER PRIMARY KEY, sequence INTEGER, payload TEXT)",
+          "CREATE INDEX bulk_payload ON bulk(payload)");
 
   private record Version(Map<Integer, String> columnNames, List<String> alterations) {}
 
@@ -129,11 +131,13 @@ final class Workload {
     return List.copyOf(edits.values());
   }
 
-  static List<String> formatStatements(int author, Prepared transaction) {
+  static List<String> formatStatements(
+      int author, Prepared transaction, BulkWorkload bulkWorkload) {
     String ledgerInsert = "INSERT INTO ledger VALUES (" + author + ", " + transaction.sequence();
     List<String> statements = new ArrayList<>();
     statements.add(ledgerInsert + ", 0, 0)");
     transaction.edits().forEach(edit -> statements.add(formatEdit(author, transaction, edit)));
+    statements.addAll(bulkWorkload.formatStatements(author, transaction.sequence()));
     statements.add(ledgerInsert + ", 1, " + (transaction.lastTransaction() ? 1 : 0) + ")");
     return statements;
   }

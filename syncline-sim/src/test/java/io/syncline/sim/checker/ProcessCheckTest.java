@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.sim.checker.Event.Audit;
 import io.syncline.sim.checker.Event.AuditStage;
+import io.syncline.sim.checker.Event.BulkRows;
 import io.syncline.sim.checker.Event.Committed;
 import io.syncline.sim.checker.Event.Edit;
 import io.syncline.sim.checker.Event.Operation;
@@ -40,7 +41,9 @@ class ProcessCheckTest {
 
   @BeforeAll
   static void recordRun(@TempDir Path rootDirectory) throws Exception {
-    plan = new CheckPlan(1, LocalCommand.findFreeAddresses(3), 6, 30, 8, 240);
+    plan =
+        new CheckPlan(
+            1, LocalCommand.findFreeAddresses(3), 6, 30, 8, 240, new BulkWorkload(0), false);
     recordDirectory = LocalCommand.recordRun(plan, rootDirectory);
   }
 
@@ -93,10 +96,41 @@ class ProcessCheckTest {
                   read.sequences(),
                   read.ledgerRowCounts(),
                   read.finishedAuthors(),
-                  rows);
+                  rows,
+                  read.bulkRows());
             });
 
     assertThat(report.getViolatedRules()).contains(Rule.MERGE_RESULT, Rule.EQUAL_CONTENTS);
+  }
+
+  @Test
+  void detectsUnexpectedBulkRows() {
+    Report report =
+        verifyAlteredAudit(
+            read ->
+                new Read(
+                    read.timeMillis(),
+                    read.schemaVersion(),
+                    read.sequences(),
+                    read.ledgerRowCounts(),
+                    read.finishedAuthors(),
+                    read.sharedRows(),
+                    Map.of(0, new BulkRows(1, 1, 1, 1))));
+
+    assertThat(report.getViolatedRules()).containsExactly(Rule.BULK_CONTENTS);
+  }
+
+  @Test
+  void detectsMigrationOnRevokedDepot() {
+    CheckPlan revokingPlan =
+        new CheckPlan(
+            1, plan.depotAddresses(), plan.deviceCount(), 1, 1, 1, plan.bulkWorkload(), true);
+
+    Report report =
+        HistoryVerifier.verifyHistory(
+            revokingPlan, siteName -> new EventLog(recordDirectory, siteName).readEvents());
+
+    assertThat(report.getViolatedRules()).contains(Rule.REVOCATION);
   }
 
   @Test
@@ -268,7 +302,8 @@ class ProcessCheckTest {
         sequences,
         rowCounts,
         read.finishedAuthors(),
-        read.sharedRows());
+        read.sharedRows(),
+        read.bulkRows());
   }
 
   private static Read createRead(
@@ -279,6 +314,7 @@ class ProcessCheckTest {
         sequences,
         sequences.stream().map(sequence -> 2 * sequence).toList(),
         Set.of(),
-        rows);
+        rows,
+        Map.of());
   }
 }
