@@ -9,11 +9,14 @@ set "PROFILE=device"
 if "%~1"=="serve" set "PROFILE=serve"
 if "%~1"=="bench" set "PROFILE=bench"
 if "%~1"=="simulate" set "PROFILE=bench"
+set ONE_SHOT_OPTIONS=
+if "%~1"=="sync" set ONE_SHOT_OPTIONS="@%SYNCLINE_HOME%\conf\one-shot.options"
+if "%~1"=="sync" for %%A in (%*) do if "%%~A"=="--watch" set ONE_SHOT_OPTIONS=
 
 rem Only the process that creates the cache directory fills it. The cache is optional.
 mkdir "%SYNCLINE_HOME%\cache" 2>nul && "%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "-Dsyncline.home=%SYNCLINE_HOME%" -cp "%SYNCLINE_HOME%\lib\*" io.syncline.cli.process.StartupCache <nul >"%SYNCLINE_HOME%\cache\creation.log" 2>&1
 set CACHE_OPTIONS=
 if exist "%SYNCLINE_HOME%\cache\jvm.options" set CACHE_OPTIONS="@%SYNCLINE_HOME%\cache\jvm.options"
 
-"%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "@%SYNCLINE_HOME%\conf\%PROFILE%.options" %CACHE_OPTIONS% "-Dsyncline.home=%SYNCLINE_HOME%" %JAVA_OPTS% -cp "%SYNCLINE_HOME%\lib\*" io.syncline.cli.Main %*
+"%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "@%SYNCLINE_HOME%\conf\%PROFILE%.options" %ONE_SHOT_OPTIONS% %CACHE_OPTIONS% "-Dsyncline.home=%SYNCLINE_HOME%" %JAVA_OPTS% -cp "%SYNCLINE_HOME%\lib\*" io.syncline.cli.Main %*
 exit /b %ERRORLEVEL%

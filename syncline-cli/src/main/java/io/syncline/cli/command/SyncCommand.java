@@ -7,6 +7,7 @@ import static io.syncline.cli.output.TextFormat.formatDuration;
 import io.syncline.cli.output.Logging;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ShutdownSignal;
+import io.syncline.cli.process.Writeback;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncResult;
@@ -57,13 +58,15 @@ final class SyncCommand extends SiteCommand {
   /** Prints the result before closing the device, which waits for the checkpoint of the merge. */
   private int syncOnce(Site site) {
     SyncProgressBar progress = new SyncProgressBar(getContext());
-    try (NodeRuntime runtime = new NodeRuntime(getContext());
+    try (Writeback writeback = Writeback.start(site.getDatabaseFile());
+        NodeRuntime runtime = new NodeRuntime(getContext());
         DeviceNode device = runtime.createDevice(site, progress)) {
       SyncResult result;
       try (progress) {
         result = Futures.awaitResult(device.syncOnce(depots));
       }
       printResult(result);
+      writeback.switchToDatabase();
       return result.isIsolated() ? ExitCode.ISOLATED : ExitCode.DONE;
     }
   }

@@ -62,11 +62,14 @@ public final class SynclineLauncher {
       String profile, List<String> jvmOptions, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    findHomeDirectory().ifPresent(home -> command.addAll(listInstalledOptions(home, profile)));
+    findHomeDirectory()
+        .ifPresent(home -> command.addAll(listInstalledOptions(home, profile, arguments)));
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     command.addAll(arguments);
-    return new ProcessBuilder(command);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("MALLOC_ARENA_MAX", profile.equals("device") ? "1" : "2");
+    return builder;
   }
 
   /** Returns the installation directory, or empty if no launcher script started this process. */
@@ -74,10 +77,16 @@ public final class SynclineLauncher {
     return Optional.ofNullable(System.getProperty(HOME_PROPERTY)).map(Path::of);
   }
 
-  private static List<String> listInstalledOptions(Path home, String profile) {
+  private static List<String> listInstalledOptions(
+      Path home, String profile, List<String> arguments) {
+    List<String> names =
+        new ArrayList<>(List.of("conf/common.options", "conf/" + profile + ".options"));
+    if (arguments.indexOf("sync") == 0 && !arguments.contains("--watch")) {
+      names.add("conf/one-shot.options");
+    }
+    names.add("cache/jvm.options");
     List<String> options = new ArrayList<>();
-    for (String name :
-        List.of("conf/common.options", "conf/" + profile + ".options", "cache/jvm.options")) {
+    for (String name : names) {
       if (Files.exists(home.resolve(name))) {
         options.add("@" + home.resolve(name));
       }
