@@ -36,7 +36,8 @@ class WritebackTest {
   }
 
   private static void runCommand(String command, Path site) {
-    SynclineLauncher.runCommand(SynclineLauncher.SHORT_RUN_OPTIONS, List.of(command, site.toString()))
+    SynclineLauncher.runCommand(
+            SynclineLauncher.SHORT_RUN_OPTIONS, List.of(command, site.toString()))
         .checkExitCode(0);
   }
 }
