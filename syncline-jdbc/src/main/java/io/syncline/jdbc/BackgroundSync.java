@@ -11,10 +11,6 @@ import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +24,7 @@ final class BackgroundSync implements AutoCloseable {
 
   private final Site site;
   private final NettyRuntime runtime = new NettyRuntime(1);
-  private final List<SiteListener> listeners = new CopyOnWriteArrayList<>();
-  private final ExecutorService listenerThread =
-      Executors.newSingleThreadExecutor(task -> SharedSite.createDaemon(task, "syncline-listener"));
+  private final ListenerQueue listeners = new ListenerQueue();
   private volatile @Nullable DeviceNode node;
   private boolean isWatching;
 
@@ -40,11 +34,11 @@ final class BackgroundSync implements AutoCloseable {
   }
 
   void addListener(SiteListener listener) {
-    listeners.add(listener);
+    listeners.addListener(listener);
   }
 
   void removeListener(SiteListener listener) {
-    listeners.remove(listener);
+    listeners.removeListener(listener);
   }
 
   synchronized void startWatching() {
@@ -77,11 +71,10 @@ final class BackgroundSync implements AutoCloseable {
 
   @Override
   public void close() {
-    try (site;
+    try (listeners;
+        site;
         runtime) {
       stopNode();
-    } finally {
-      listenerThread.shutdown();
     }
   }
 
@@ -94,42 +87,29 @@ final class BackgroundSync implements AutoCloseable {
     return node;
   }
 
-  private void notifyListeners(Consumer<SiteListener> event) {
-    for (SiteListener listener : listeners) {
-      listenerThread.execute(
-          () -> {
-            try {
-              event.accept(listener);
-            } catch (RuntimeException e) {
-              LOGGER.error("a SiteListener failed", e);
-            }
-          });
-    }
-  }
-
   /** Moves the node's events off its event loop. */
   private final class Relay implements SyncListener {
     @Override
     public void onProgress(SyncProgress progress) {
-      notifyListeners(listener -> listener.onProgress(progress));
+      listeners.postProgress(progress);
     }
 
     @Override
     public void onMerge(MergeResult result, VersionVector appliedVector) {
       if (!result.getChangedTables().isEmpty()) {
-        notifyListeners(listener -> listener.onChange(new ChangeSet(result)));
+        listeners.postChanges(result);
       }
     }
 
     @Override
     public void onRoundComplete(SyncResult result) {
-      notifyListeners(listener -> listener.onSyncComplete(result));
+      listeners.postEvent(listener -> listener.onSyncComplete(result));
     }
 
     @Override
     public void onFailure(RuntimeException failure) {
       LOGGER.warn("sync failed and will be retried: {}", failure.getMessage());
-      notifyListeners(listener -> listener.onSyncFailure(failure));
+      listeners.postEvent(listener -> listener.onSyncFailure(failure));
     }
   }
 }

@@ -8,8 +8,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The rows that one merge transaction received changes for. A listed row may be deleted, or may be
- * unchanged because a later local edit won, so read it again. Immutable.
+ * The rows that one merge transaction, or several if listeners lag, received changes for. A listed
+ * row may be deleted, or may be unchanged because a later local edit won, so read it again.
+ * Immutable.
  */
 public final class ChangeSet {
   private final MergeResult result;

@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.storage.sqlite.Database;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -23,12 +24,9 @@ record ConnectionOptions(
   static final String URL_PREFIX = "jdbc:syncline:";
   static final List<String> NAMES = List.of("sync", "schemaVersion", "busyTimeout");
 
-  /** Outlasts a migration or a merge that must be one transaction. */
-  private static final int DEFAULT_BUSY_TIMEOUT_MILLIS = 600_000;
-
   static ConnectionOptions createDefault(Path directory) {
     return new ConnectionOptions(
-        directory, false, OptionalInt.empty(), DEFAULT_BUSY_TIMEOUT_MILLIS, new Properties());
+        directory, false, OptionalInt.empty(), Database.BUSY_TIMEOUT_MILLIS, new Properties());
   }
 
   static ConnectionOptions parse(String url, Properties givenProperties) throws SQLException {
@@ -52,7 +50,7 @@ record ConnectionOptions(
         parseDirectory(parts[0]),
         sync.equals("true"),
         parseInteger(properties, "schemaVersion"),
-        parseInteger(properties, "busyTimeout").orElse(DEFAULT_BUSY_TIMEOUT_MILLIS),
+        parseInteger(properties, "busyTimeout").orElse(Database.BUSY_TIMEOUT_MILLIS),
         properties);
   }
 

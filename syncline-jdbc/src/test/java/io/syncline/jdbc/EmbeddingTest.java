@@ -65,6 +65,37 @@ class EmbeddingTest extends FleetTestBase {
   }
 
   @Test
+  void combinesChangesForBlockedListener() throws Exception {
+    int roundCount = ListenerQueue.MAX_PENDING_EVENT_COUNT + 10;
+    CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+    BlockingQueue<ChangeSet> changeSets = new LinkedBlockingQueue<>();
+    try (Syncline reader = Syncline.open(fleet.joinDevice("reader"));
+        Syncline writer = Syncline.open(fleet.joinDevice("writer"));
+        Connection connection = writer.openConnection()) {
+      reader.addListener(
+          new SiteListener() {
+            @Override
+            public void onChange(ChangeSet changes) {
+              unblocked.join();
+              changeSets.add(changes);
+            }
+          });
+      for (int round = 0; round < roundCount; round++) {
+        executeSql(connection, "INSERT INTO work_order(title) VALUES ('job " + round + "')");
+        writer.syncOnce().get();
+        reader.syncOnce().get();
+      }
+      unblocked.complete(true);
+
+      int eventCount = 0;
+      for (int keyCount = 0; keyCount < roundCount; eventCount++) {
+        keyCount += changeSets.take().findKeys("work_order").orElseThrow().size();
+      }
+      assertThat(eventCount).isLessThan(roundCount);
+    }
+  }
+
+  @Test
   void holdsNewerDataUntilPinIsRaised() throws Exception {
     Path pinnedDirectory = fleet.joinDevice("pinned");
     Path currentDirectory = fleet.joinDevice("current");

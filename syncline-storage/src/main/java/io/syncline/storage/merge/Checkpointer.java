@@ -108,6 +108,7 @@ public final class Checkpointer implements AutoCloseable {
       LockSupport.parkNanos(RETRY_NANOS);
     }
     checkpointExclusively("RESTART", READER_TIMEOUT_MILLIS);
+    handoff.awaitNextCommit();
   }
 
   /** Holds the write lock, and waits at most {@code timeoutMillis} for each other connection. */
@@ -131,11 +132,15 @@ public final class Checkpointer implements AutoCloseable {
     }
   }
 
-  /** Call while idle. Merges reuse the WAL's space, so only this releases it. Never blocks. */
+  /**
+   * Call while idle. Merges reuse the WAL's space, so only this releases it. It waits for nobody,
+   * and holds the write lock while the file system frees the blocks.
+   */
   public void trimWal() {
     if (database.getWalFile().toFile().length() <= Database.MAX_IDLE_WAL_BYTES
         || isCheckpointPending()
-        || clock.getMonotonicNanos() - lastTransactionNanos < IDLE_NANOS) {
+        || clock.getMonotonicNanos() - lastTransactionNanos < IDLE_NANOS
+        || handoff.getActivity().isActive()) {
       return;
     }
     checkpointExclusively("TRUNCATE", 0);
@@ -151,8 +156,14 @@ public final class Checkpointer implements AutoCloseable {
   }
 
   private void awaitCheckpoint() {
-    if (deferredCheckpoint != null) {
-      deferredCheckpoint.finish();
+    if (deferredCheckpoint != null && !deferredCheckpoint.isDone()) {
+      try {
+        if (handoff.getActivity().isActive()) {
+          handoff.awaitWriters(); // A queued commit would race for the checkpoint and could win it.
+        }
+      } finally {
+        deferredCheckpoint.finish();
+      }
     }
   }
 

@@ -2,14 +2,14 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Sizes merge transactions. Large ones write each page once and are fastest, but hold the write
  * lock; so they are large while no application writes, and short while one does.
  *
- * <p>The cost per edit halves from one million to five million edits per transaction, so
- * transactions also grow with the time already spent on a backlog. See journal/merge-pacing.md.
+ * <p>The cost per edit halves from one million to five million edits per transaction. Only a server
+ * uses that: a transaction cannot yield to a plain client, which would exceed its busy timeout. See
+ * journal/merge-pacing.md.
  */
 final class MergePacer {
   private static final long MAX_EDIT_COUNT = 5_000_000;
@@ -19,21 +19,18 @@ final class MergePacer {
   private static final long IDLE_TRANSACTION_MILLIS = 2_500;
 
   /** Far below {@link Database#BUSY_TIMEOUT_MILLIS}, because the rate is only an estimate. */
-  private static final long MAX_TRANSACTION_MILLIS = 40_000;
+  private static final long SERVER_TRANSACTION_MILLIS = 40_000;
 
   /** Each second of a transaction beyond the idle one needs this many without a local write. */
   private static final long QUIET_TIME_FACTOR = 15;
 
   private static final long LIVE_REPLAY_TRANSACTION_MILLIS = 500;
-  private static final long CONTENDED_TRANSACTION_MILLIS = 110;
+  private static final long CONTENDED_TRANSACTION_MILLIS = 100;
 
   private final Clock clock;
   private final WriterActivity activity;
-  private final long idleTransactionMillis;
+  private final boolean isServer;
   private long lastLiveMergeMillis;
-
-  /** Grows by each transaction that used at least half of its budget, and halves with any other. */
-  private long backlogMillis;
 
   private double editsPerMillis = 210;
   private double contendedEditsPerMillis = 100;
@@ -41,7 +38,7 @@ final class MergePacer {
   MergePacer(WriterActivity activity, Clock clock, boolean isServer) {
     this.clock = clock;
     this.activity = activity;
-    this.idleTransactionMillis = isServer ? MAX_TRANSACTION_MILLIS : IDLE_TRANSACTION_MILLIS;
+    this.isServer = isServer;
   }
 
   /** A small merge means that live edits arrive, which must not wait long behind a replay. */
@@ -53,10 +50,7 @@ final class MergePacer {
 
   /** Updates the merge rate from a transaction that was large enough to show it. */
   void recordTransaction(long editCount, long elapsedNanos, MergeBudget budget) {
-    boolean isFull = editCount * 2 >= budget.maxEditCount();
-    backlogMillis =
-        isFull ? backlogMillis + TimeUnit.NANOSECONDS.toMillis(elapsedNanos) : backlogMillis / 2;
-    if (isFull && elapsedNanos > 0) {
+    if (editCount * 2 >= budget.maxEditCount() && elapsedNanos > 0) {
       double rate = editCount * 1e6 / elapsedNanos;
       if (budget.isContended()) {
         contendedEditsPerMillis = (contendedEditsPerMillis + rate) / 2;
@@ -81,10 +75,8 @@ final class MergePacer {
   /** A plain client gives no sign while it waits, so a recent write keeps transactions short. */
   private long getUncontendedMillis() {
     long limitMillis =
-        Math.min(MAX_TRANSACTION_MILLIS, activity.getQuietMillis() / QUIET_TIME_FACTOR);
-    return Math.max(
-        IDLE_TRANSACTION_MILLIS,
-        Math.min(limitMillis, Math.max(idleTransactionMillis, backlogMillis)));
+        Math.min(SERVER_TRANSACTION_MILLIS, activity.getQuietMillis() / QUIET_TIME_FACTOR);
+    return Math.max(IDLE_TRANSACTION_MILLIS, isServer ? limitMillis : 0);
   }
 
   MergeBudget getContendedBudget() {

@@ -79,7 +79,8 @@ public final class MergeResult {
     newKeys.limit(MAX_KEY_COUNT + 1L - keys.size()).forEach(keys::add);
   }
 
-  void addResult(MergeResult other) {
+  /** Adds what a later step did. */
+  public void addResult(MergeResult other) {
     appliedEditCount += other.appliedEditCount;
     heldEditCount += other.heldEditCount;
     failedBatchCount += other.failedBatchCount;

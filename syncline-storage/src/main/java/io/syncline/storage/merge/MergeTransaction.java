@@ -13,12 +13,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
 
   /** From this size on, a transaction gains from its background threads. */
   private static final long MIN_LARGE_EDIT_COUNT = 50_000;
+
+  private static final long MIN_PREALLOCATED_FRAME_COUNT = 4_000;
+  private static final double FRAMES_PER_EDIT = 0.65;
 
   private final MergeStores stores;
   private final Catalog catalog;
@@ -113,11 +117,10 @@ final class MergeTransaction {
   }
 
   private void writeRows(List<Batch> batches, BooleanSupplier shouldYield) {
-    boolean isLarge =
-        batches.stream().mapToLong(batch -> batch.header().editCount()).sum()
-            >= MIN_LARGE_EDIT_COUNT;
+    long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
+    boolean isLarge = editCount >= MIN_LARGE_EDIT_COUNT;
     try (ChangeWriter writer = new ChangeWriter(stores, catalog);
-        WalPreallocator unused = isLarge ? WalPreallocator.start(stores.database) : null;
+        WalPreallocator unused = startPreallocator(editCount);
         PagePrefetcher prefetcher = new PagePrefetcher(stores.database.getFile(), stores.clock)) {
       writer.prepareMerge();
       BatchFolder.foldBatches(
@@ -134,6 +137,22 @@ final class MergeTransaction {
           isLarge ? prefetcher::addBlock : block -> {});
       writer.flushWrites();
     }
+  }
+
+  /**
+   * A transaction below the large size fits the page cache, and writes all its frames at commit.
+   */
+  private @Nullable WalPreallocator startPreallocator(long editCount) {
+    if (editCount >= MIN_LARGE_EDIT_COUNT) {
+      return WalPreallocator.start(stores.database);
+    }
+    long frameCount =
+        Math.min(
+            (long) (editCount * FRAMES_PER_EDIT),
+            stores.database.queryLong("PRAGMA page_count") / 2);
+    return frameCount >= MIN_PREALLOCATED_FRAME_COUNT
+        ? WalPreallocator.start(stores.database, frameCount)
+        : null;
   }
 
   private void checkSchemaHash(BatchHeader header) {

@@ -10,18 +10,21 @@ import java.util.function.Supplier;
  * Leaves the write lock to applications between two transactions. SQLite has no queue for the lock:
  * a waiting client sleeps and retries, so it needs a pause as long as its sleep.
  *
- * <p>The pauses are in proportion to the time for which the lock was held, so a simulated clock,
- * under which transactions take no time, causes none. See journal/merge-pacing.md.
+ * <p>The pauses depend on the time for which the lock was held, so a simulated clock, under which
+ * transactions take no time, causes none. See journal/merge-pacing.md.
  */
 public final class WriterHandoff {
   /** Without a sign of a writer, the lock is held this long before a pause looks for one. */
   private static final long MAX_UNPAUSED_MILLIS = 2_000;
 
-  /** Covers the waiting writer's wake-up. */
-  private static final long RETRY_MARGIN_MILLIS = 3;
+  /** The longest sleep of SQLite's busy handler, and a margin for the wake-up. */
+  private static final long MAX_RETRY_MILLIS = 103;
 
-  /** Only a batch that exceeds its budget holds the lock longer. */
-  private static final long MAX_SHORT_LOCK_MILLIS = 150;
+  /** The same within the first 128 ms of a wait. */
+  private static final long SHORT_RETRY_MILLIS = 28;
+
+  /** A contended transaction holds the lock longer only if one batch exceeds its budget. */
+  private static final long MAX_SHORT_LOCK_MILLIS = 128;
 
   /** Commits that were queued behind the lock follow each other within this time. */
   private static final long MAX_QUEUED_GAP_MILLIS = 10;
@@ -34,9 +37,10 @@ public final class WriterHandoff {
   private final Clock clock;
   private final WriterActivity activity;
 
-  /** For how long the lock was held since the last pause. */
+  /** For how long the lock was held since a waiting writer certainly had its turn. */
   private long lockMillis;
 
+  private long lastTransactionMillis;
   private long releaseMillis;
   private long dataVersion;
 
@@ -58,27 +62,38 @@ public final class WriterHandoff {
     try {
       return transaction.get();
     } finally {
-      lockMillis += TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - startNanos);
+      lastTransactionMillis = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - startNanos);
+      lockMillis += lastTransactionMillis;
       releaseMillis = getNowMillis();
       dataVersion = readDataVersion();
     }
   }
 
-  private void awaitWriters() {
+  /** Waits briefly for an active writer's next commit. See {@link #awaitUnqueuedCommit}. */
+  void awaitNextCommit() {
+    if (lastTransactionMillis > MAX_SHORT_LOCK_MILLIS && activity.isActive()) {
+      dataVersion = readDataVersion();
+      awaitCommit(getNowMillis() + MAX_NEXT_COMMIT_MILLIS);
+    }
+  }
+
+  void awaitWriters() {
     boolean isWriterActive = activity.isActive();
-    long retryMillis =
-        releaseMillis + Math.min(lockMillis / 2, getRetryIntervalMillis() + RETRY_MARGIN_MILLIS);
-    if (getNowMillis() < retryMillis) {
-      if (!isWriterActive && lockMillis < MAX_UNPAUSED_MILLIS) {
-        return;
-      }
-      if (lockMillis <= MAX_SHORT_LOCK_MILLIS) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(retryMillis - getNowMillis()));
-      } else if (awaitCommit(retryMillis) || awaitRunningTransaction()) {
+    long gapMillis = getNowMillis() - releaseMillis;
+    if (gapMillis > lastTransactionMillis) {
+      lockMillis = 0;
+    } else if (isWriterActive && lockMillis <= MAX_SHORT_LOCK_MILLIS) {
+      long pauseMillis = Math.min(lockMillis / 2, SHORT_RETRY_MILLIS) - gapMillis;
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+      lockMillis = pollCommit() ? 0 : lockMillis;
+    } else if (isWriterActive || lockMillis >= MAX_UNPAUSED_MILLIS) {
+      // The site's bookkeeping may have held the lock during the gap.
+      long deadlineMillis = (isWriterActive ? getNowMillis() : releaseMillis) + MAX_RETRY_MILLIS;
+      if (awaitCommit(deadlineMillis) || awaitRunningTransaction()) {
         awaitUnqueuedCommit();
       }
+      lockMillis = 0;
     }
-    lockMillis = 0;
   }
 
   /**
@@ -121,11 +136,6 @@ public final class WriterHandoff {
 
   private long readDataVersion() {
     return database.queryLong("PRAGMA data_version");
-  }
-
-  /** Returns how long SQLite's busy handler sleeps once it has waited for {@link #lockMillis}. */
-  private long getRetryIntervalMillis() {
-    return lockMillis < 128 ? 25 : lockMillis < 228 ? 50 : 100;
   }
 
   private long getNowMillis() {

@@ -29,6 +29,7 @@ public final class RowClocks {
   /** A replacement keeps its row, values included, on the heap until it is encoded. */
   private static final long MAX_TASK_BYTES = 1 << 20;
 
+  private static final long MIN_PARALLEL_TASK_BYTES = 32 << 10;
   private static final long MAX_PENDING_BYTES = 24 << 20;
   private static final int ESTIMATED_RECORD_BYTES = 32;
 
@@ -150,7 +151,7 @@ public final class RowClocks {
     public void finish() {
       List<BlockChange> finished = changes;
       // A task with one huge row is not worth keeping that row queued.
-      boolean isParallel = taskBytes >= MAX_TASK_BYTES / 2 && taskBytes <= MAX_TASK_BYTES * 2;
+      boolean isParallel = taskBytes >= MIN_PARALLEL_TASK_BYTES && taskBytes <= MAX_TASK_BYTES * 2;
       Executor executor = isParallel ? ForkJoinPool.commonPool() : Runnable::run;
       pendingBlocks.add(
           new PendingBlocks(

@@ -23,7 +23,9 @@ import org.sqlite.SQLiteOpenMode;
  * synchronous=FULL, foreign_keys=OFF. Not thread-safe.
  */
 public final class Database implements AutoCloseable {
-  public static final int BUSY_TIMEOUT_MILLIS = 180_000;
+  /** Outlasts a migration or a merge that must be one transaction. */
+  public static final int BUSY_TIMEOUT_MILLIS = 600_000;
+
   private static final int MAX_CACHED_STATEMENT_COUNT = 512;
   public static final long MAX_IDLE_WAL_BYTES = 64 << 20;
 

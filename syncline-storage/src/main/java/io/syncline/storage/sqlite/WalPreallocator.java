@@ -21,24 +21,31 @@ import org.slf4j.LoggerFactory;
 public final class WalPreallocator implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WalPreallocator.class);
   private static final int WRITE_BYTES = 64 << 10;
-  private static final long LEAD_BYTES = 16 << 20;
+  private static final long LEAD_FRAME_COUNT = 4_096;
   private static final int WAL_HEADER_BYTES = 32;
   private static final int FRAME_HEADER_BYTES = 24;
   private static final long POLL_NANOS = 1_000_000;
 
   private final Path walFile;
   private final long frameBytes;
+  private final long leadBytes;
   private final Thread thread = new Thread(this::extendUntilClosed, "syncline-wal-preallocator");
   private volatile boolean isClosed;
 
-  private WalPreallocator(Database database) {
+  private WalPreallocator(Database database, long leadFrameCount) {
     walFile = database.getWalFile();
     frameBytes = FRAME_HEADER_BYTES + database.queryLong("PRAGMA page_size");
+    leadBytes = leadFrameCount * frameBytes;
   }
 
   /** Call inside a write transaction, and close the result before the transaction ends. */
   public static WalPreallocator start(Database database) {
-    WalPreallocator preallocator = new WalPreallocator(database);
+    return start(database, LEAD_FRAME_COUNT);
+  }
+
+  /** For a transaction that writes about {@code frameCount} frames at once, when it commits. */
+  public static WalPreallocator start(Database database, long frameCount) {
+    WalPreallocator preallocator = new WalPreallocator(database, frameCount);
     preallocator.thread.start();
     return preallocator;
   }
@@ -61,7 +68,7 @@ public final class WalPreallocator implements AutoCloseable {
 
   /** A frame starts with its page number, which is never zero. */
   private boolean isWriterNear(RandomAccessFile reader) throws IOException {
-    long frameIndex = (reader.length() - LEAD_BYTES) / frameBytes;
+    long frameIndex = (reader.length() - leadBytes) / frameBytes;
     if (frameIndex <= 0) {
       return true;
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.storage.ReplicaFixture;
 import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,31 +15,26 @@ class MergePacerTest {
   private MergePacer pacer;
   private long lastEditMillis;
 
-  @BeforeEach
-  void createPacer() {
+  private void createPacer(boolean isServer) {
     clock = new ReplicaFixture(directory);
-    pacer =
-        new MergePacer(
-            new WriterActivity(directory.resolve("data.db"), clock, () -> lastEditMillis),
-            clock,
-            false);
+    WriterActivity activity =
+        new WriterActivity(directory.resolve("data.db"), clock, () -> lastEditMillis);
+    pacer = new MergePacer(activity, clock, isServer);
   }
 
   @Test
-  void budgetGrowsDuringBacklogAndShrinksAfterIt() {
+  void deviceBudgetFollowsRateAndStaysShort() {
+    createPacer(false);
     assertThat(getMaxEditCount()).isBetween(500_000L, 600_000L);
 
     recordFullTransactions();
-    assertThat(getMaxEditCount()).isEqualTo(5_000_000);
 
-    for (int index = 0; index < 10; index++) {
-      pacer.recordTransaction(1, NANOS_PER_EDIT, pacer.getBudget(false));
-    }
-    assertThat(getMaxEditCount()).isLessThan(600_000);
+    assertThat(getMaxEditCount() * NANOS_PER_EDIT / 1e9).isBetween(2.4, 2.6);
   }
 
   @Test
-  void recentLocalEditLimitsBudget() {
+  void recentLocalEditLimitsServerBudget() {
+    createPacer(true);
     recordFullTransactions();
     lastEditMillis = clock.getEpochMillis();
     assertThat(pacer.getBudget(false).isContended()).isTrue();

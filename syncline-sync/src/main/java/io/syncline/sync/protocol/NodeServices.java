@@ -246,7 +246,7 @@ public final class NodeServices {
 
   private void runMigrations(Replica opened) {
     site.installMigrations(opened);
-    opened.getSchema().applyPendingMigrations();
+    opened.applyPendingMigrations();
   }
 
   private MergeResult mergeSnapshot(Replica opened, Path file) {
