@@ -39,6 +39,8 @@ final class PagePrefetcher implements AutoCloseable {
   /** Holds the blocks that are folded and not yet written, which bounds it. */
   private final Queue<TableChanges> blocks = new ConcurrentLinkedQueue<>();
 
+  private boolean hasStarted;
+
   PagePrefetcher(Path file, Clock clock) {
     this.file = file;
     this.clock = clock;
@@ -47,6 +49,7 @@ final class PagePrefetcher implements AutoCloseable {
   /** Call from any thread, when {@code block} has been folded. */
   synchronized void addBlock(TableChanges block) {
     if (!block.rows().isEmpty() && !executor.isShutdown()) {
+      hasStarted = true;
       blocks.add(block);
       executor.execute(this::prefetchNextBlock);
     }
@@ -95,6 +98,12 @@ final class PagePrefetcher implements AutoCloseable {
     return database;
   }
 
+  private void closeDatabase() {
+    if (database != null) {
+      database.close();
+    }
+  }
+
   /** Waits until the connection is closed, so that it never delays a checkpoint. */
   @Override
   public void close() {
@@ -102,13 +111,9 @@ final class PagePrefetcher implements AutoCloseable {
     synchronized (this) {
       blocks.clear();
       closed =
-          CompletableFuture.runAsync(
-              () -> {
-                if (database != null) {
-                  database.close();
-                }
-              },
-              executor);
+          hasStarted
+              ? CompletableFuture.runAsync(this::closeDatabase, executor)
+              : CompletableFuture.completedFuture(null);
       executor.shutdown();
     }
     closed.join();
