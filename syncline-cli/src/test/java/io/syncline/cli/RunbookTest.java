@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,11 @@ class RunbookTest {
     assertThat(fleet.readReport("status", "ben").required("schema_version").asInt()).isEqualTo(3);
 
     fleet.killNode(HEADQUARTERS);
+    for (String option : List.of("--assume-current", "--yes")) { // Neither publishes by itself.
+      fleet
+          .tryCommand("migrate", "copy", otherDirectory.toString(), option)
+          .checkExitCode(ExitCode.FAILED);
+    }
     fleet.runCommand("migrate", "copy", otherDirectory.toString(), "--yes", "--assume-current");
   }
 

@@ -62,7 +62,7 @@ final class MigrateCommand extends SiteCommand {
       List<MigrationPlan> plans = workflow.planDirectory(migrationDirectory);
       List<Report> reports = plans.stream().map(plan -> showPlan(workflow, plan)).toList();
       List<Path> archives = new ArrayList<>();
-      if (isAssumedCurrent && !isDryRun) {
+      if (plans.isEmpty() && isAssumedCurrent && !isDryRun) {
         Futures.awaitResult(headquarters.assumeChainIsCurrent());
       }
       if (!plans.isEmpty() && isDryRun) {
@@ -70,8 +70,13 @@ final class MigrateCommand extends SiteCommand {
           workflow.runOnCopy(plans, scratch.path());
         }
       } else if (!plans.isEmpty()) {
-        Futures.awaitResult(headquarters.checkChainIsCurrent());
+        if (!isAssumedCurrent) {
+          Futures.awaitResult(headquarters.checkChainIsCurrent());
+        }
         confirmPublishing(plans.size());
+        if (isAssumedCurrent) {
+          Futures.awaitResult(headquarters.assumeChainIsCurrent());
+        }
         try (ProgressBar bar = new ProgressBar(getContext())) {
           for (int index = 0; index < plans.size(); index++) {
             bar.updateProgress("migrate", ProgressBar.Unit.STEPS, index, plans.size());

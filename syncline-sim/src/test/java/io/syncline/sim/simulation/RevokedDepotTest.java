@@ -12,9 +12,11 @@ import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Headquarters;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,8 +64,7 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
     syncDevice(device, headquarters);
 
     Path copyDirectory = directory.resolve("copy");
-    Backup.restoreBackup(
-        copyDirectory, device.getDirectory().resolve("before-rebuild-1.backup"), device.getHost());
+    Backup.restoreBackup(copyDirectory, listBackups().get(0), device.getHost());
     assertThat(readJobs(fleet.addClone("clone", copyDirectory))).isEqualTo(earlierJobs);
   }
 
@@ -109,7 +110,9 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
     // The vector of a forged snapshot need not show the forged entries.
     Database database = joined.getReplica().getDatabase();
     database.execute("UPDATE _syncline_vector SET end_offset = 1");
-    database.execute("DELETE FROM _syncline_snapshot_range");
+    fleet.stopSite(joined);
+    DatabaseFiles.deleteDatabase(joined.getDirectory().resolve("log.db"));
+    fleet.startSite(joined);
     fleet.startSite(headquarters);
 
     syncDevice(joined, headquarters);
@@ -253,7 +256,16 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
     fleet.startSite(device);
 
     assertThat(readJobs(device)).contains("j3=own");
+    boolean isInterrupted = readJobs(device).contains("forged=x");
     assertConverged("j1=new", "j2=new", "j3=own");
+    assertThat(listBackups()).hasSizeBetween(1, isInterrupted ? 1 : 2);
+  }
+
+  private List<Path> listBackups() {
+    return Stream.of(device.getDirectory().toFile().listFiles())
+        .map(File::toPath)
+        .filter(file -> file.toString().endsWith(".backup"))
+        .toList();
   }
 
   private void isolateStolenDepot() {

@@ -39,16 +39,13 @@ final class ReplicaRebuilder {
   MergeResult rebuildReplica(Path snapshotFile, Runnable sealEdits) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       ReplicaFormat.checkFormat(snapshot);
-      stores.database.execute("ATTACH ? AS snapshot", Database.toUri(snapshotFile) + "?mode=ro");
-      try {
+      try (AttachedSnapshot unused = new AttachedSnapshot(stores.database, snapshotFile)) {
         for (int attempt = 0; attempt < MAX_SEAL_ATTEMPT_COUNT; attempt++) {
           sealEdits.run();
           if (stores.connection.callInTransaction(true, () -> tryReplaceContents(snapshot))) {
             return result;
           }
         }
-      } finally {
-        stores.database.executeScript("DETACH snapshot");
       }
     }
     throw new SynclineException(

@@ -19,10 +19,11 @@ final class TableCopier implements AutoCloseable {
   private static final int MIN_CLOCK_BYTES_PER_ROW = 4;
 
   private final Database database;
+  private final AttachedSnapshot attachment;
 
   TableCopier(Database database, Path snapshotFile) {
     this.database = database;
-    database.execute("ATTACH ? AS snapshot", Database.toUri(snapshotFile) + "?mode=ro");
+    attachment = new AttachedSnapshot(database, snapshotFile);
   }
 
   /** Returns whether copying is faster than joining the edited rows, and has the same effect. */
@@ -59,7 +60,7 @@ final class TableCopier implements AutoCloseable {
 
   @Override
   public void close() {
-    database.executeScript("DETACH snapshot");
+    attachment.close();
   }
 
   private boolean hasSameDefinition(Table table) {

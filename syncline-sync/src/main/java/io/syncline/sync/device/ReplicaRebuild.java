@@ -22,7 +22,9 @@ import io.syncline.sync.site.Backup;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +96,7 @@ final class ReplicaRebuild {
         .thenCompose(unused -> services.getControl().downloadSnapshot(connection, file, progress))
         .thenCompose(
             unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
-        .thenCompose(unused -> services.getReplica().submit(replica -> createBackup()))
+        .thenCompose(unused -> services.getReplica().submit(this::createBackup))
         .thenCompose(
             backupFile ->
                 replaceContents(file, agreement)
@@ -110,7 +112,7 @@ final class ReplicaRebuild {
       throw new SynclineException("the depot's clock is implausible; sync with another depot");
     }
     services.getSite().installMigrations(replica);
-    replica.getSchema().applyPendingMigrations();
+    replica.applyPendingMigrations();
     int version = replica.getSchema().getVersion();
     if (version < replica.getSchema().getLatestVersion()) {
       throw new SynclineException(
@@ -122,26 +124,33 @@ final class ReplicaRebuild {
     }
   }
 
-  /** Keeps the removed edits recoverable: an honest one among them can have no other copy. */
-  private Path createBackup() {
-    Path backupFile;
-    int number = 1;
-    do {
-      backupFile =
-          services.getSite().getDirectory().resolve("before-rebuild-" + number++ + ".backup");
-    } while (Files.exists(backupFile));
-    Backup.createBackup(services.getSite(), backupFile);
-    return backupFile;
+  /**
+   * Keeps the removed edits recoverable: an honest one among them can have no other copy. The name
+   * depends on the distrusted entries only, so an interrupted rebuild finds its earlier backup.
+   */
+  private BackupFile createBackup(Replica replica) {
+    FleetView view = services.getControl().getView();
+    Map<Long, Long> offsets = new TreeMap<>(replica.getAppliedVector());
+    offsets.keySet().removeIf(streamId -> !view.isDistrusted(StreamIds.getDepotId(streamId)));
+    String name =
+        "before-rebuild-%d-%08x.backup"
+            .formatted(view.countDistrustedDepots(), offsets.toString().hashCode());
+    Path file = services.getSite().getDirectory().resolve(name);
+    boolean isNew = !Files.exists(file);
+    if (isNew) {
+      Backup.createBackup(services.getSite(), file);
+    }
+    return new BackupFile(file, isNew);
   }
 
-  /** After a failure {@code data.db} still has every edit, since the log was merged before. */
-  private static void finishBackup(Path backupFile, boolean isRebuilt) {
+  /** After a failure {@code data.db} has every edit of a new backup, since the log was merged. */
+  private static void finishBackup(BackupFile backup, boolean isRebuilt) {
     if (isRebuilt) {
       LOGGER.warn(
           "rebuilt the replica without the unconfirmed edits of a revoked depot; {} has its earlier state",
-          backupFile);
-    } else {
-      DurableFiles.deleteRecursively(backupFile);
+          backup.file());
+    } else if (backup.isNew()) {
+      DurableFiles.deleteRecursively(backup.file());
     }
   }
 
@@ -192,6 +201,8 @@ final class ReplicaRebuild {
     isAttempted = true;
     return true;
   }
+
+  private record BackupFile(Path file, boolean isNew) {}
 
   /** Ignores the backlog, which the depot chose for the vector before the rebuild. */
   private static final class DiscardingListener implements Link.Listener {
