@@ -49,6 +49,7 @@ final class RecordExchange {
   private int forwardedSequence;
   private int unsentAcknowledgementRequestCount;
   private boolean isLastFramePending;
+  private boolean hasPeerRecords;
   private boolean isReading;
 
   private enum Phase {
@@ -208,7 +209,8 @@ final class RecordExchange {
     }
     startForwarding();
     if (peer.getChainLength() <= ownSummary.getChainLength()) {
-      completion.complete(null);
+      hasPeerRecords = true;
+      completeIfExchanged();
     }
   }
 
@@ -228,6 +230,17 @@ final class RecordExchange {
       channel.sendControlFrame(ControlFrame.newBuilder().setIsStored(true));
     }
     if (records.getIsLast()) {
+      hasPeerRecords = true;
+      completeIfExchanged();
+    }
+  }
+
+  /**
+   * Data follows the completion. The peer holds it back until it has this end's records, and then
+   * stops reading, so data that preceded them would deadlock the connection.
+   */
+  private void completeIfExchanged() {
+    if (hasPeerRecords && !isLastFramePending) {
       completion.complete(null);
     }
   }
@@ -256,6 +269,7 @@ final class RecordExchange {
     }
     channel.sendControlFrame(ControlFrame.newBuilder().setRecords(records));
     sendPendingRecords();
+    completeIfExchanged();
   }
 
   private <T> CompletableFuture<T> queryTable(Function<RecordTable, T> query) {
