@@ -1,12 +1,12 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.sim.simulation.fleet.Frames;
-import io.syncline.sync.protocol.wire.Message.BodyCase;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.sim.simulation.fleet.Frames;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.NetworkSettings;
 import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.protocol.wire.Message.BodyCase;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import java.util.List;
