@@ -12,15 +12,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies the WAL into the database after merges, so that no application's commit has to.
  *
- * <p>Without an application, a series of merges shares one checkpoint, which writes a page that
- * several of them changed once. Its fsync would stall an application's for seconds. So while one
- * writes, each merge is copied during the next, when the application cannot commit anyway.
+ * <p>Without an application, a short series of merges shares one checkpoint, which writes a page
+ * that several of them changed once. Its fsync would stall an application's for seconds. So while
+ * one writes, each merge is copied during the next, when the application cannot commit anyway.
  */
 public final class Checkpointer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
   private static final long MIN_FRAME_COUNT = 1_000;
   private static final long MIN_BACKGROUND_FRAME_COUNT = 4_000;
   private static final long MIN_DEFERRING_EDIT_COUNT = 1_000;
+
+  /** More is copied during the next merge, which shortens the wait at the WAL's restart. */
+  private static final long MAX_DEFERRED_FRAME_COUNT = 100_000;
 
   /** Between these bounds, the WAL may grow to the size of the database. */
   private static final long MIN_LIMIT_FRAME_COUNT = 65_536;
@@ -68,14 +71,16 @@ public final class Checkpointer implements AutoCloseable {
     DeferredCheckpoint checkpoint = postponeCheckpoint();
     try {
       return handoff.callAfterWriters(
-          () ->
-              handoff.getActivity().isActive()
-                  ? checkpoint.callWhileCopying(transaction)
-                  : transaction.get());
+          () -> isCopyDue() ? checkpoint.callWhileCopying(transaction) : transaction.get());
     } finally {
       lastTransactionNanos = clock.getMonotonicNanos();
       checkpoint.startDelay();
     }
+  }
+
+  private boolean isCopyDue() {
+    return handoff.getActivity().isActive()
+        || readWalState().pendingFrameCount() > MAX_DEFERRED_FRAME_COUNT;
   }
 
   private DeferredCheckpoint postponeCheckpoint() {
