@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Runs a device: one thread commits transactions, and another syncs and injects faults. */
 final class DeviceDriver implements SiteDriver {
@@ -148,7 +149,12 @@ final class DeviceDriver implements SiteDriver {
     }
     isRefusedByAllDepots = true;
     lastCommitLatch.await();
-    runRound(Duration.ZERO);
+    if (site.plan().revokesDepot()) {
+      // A revoked depot that is restored from an older backup cannot learn of any revocation.
+      runRound(Duration.ZERO, "--depot=" + site.plan().depotAddresses().get(0));
+    } else {
+      runRound(Duration.ZERO);
+    }
     site.recordAudit(AuditStage.REVOKED);
   }
 
@@ -202,10 +208,13 @@ final class DeviceDriver implements SiteDriver {
     return CheckPlan.usesWatch(deviceIndex) && !isRevoked();
   }
 
-  private int runRound(Duration clockOffset) throws IOException, InterruptedException {
+  private int runRound(Duration clockOffset, String... options)
+      throws IOException, InterruptedException {
     long startMillis = site.timeline().getTimeMillis();
     long initialOffsetMillis = site.timeline().measureClockOffsetMillis();
-    int exitCode = site.runner().startCommand(clockOffset, "sync", site.directory()).waitFor();
+    Object[] arguments =
+        Stream.concat(Stream.of("sync", site.directory()), Stream.of(options)).toArray();
+    int exitCode = site.runner().startCommand(clockOffset, arguments).waitFor();
     long machineOffsetMillis =
         Math.min(initialOffsetMillis, site.timeline().measureClockOffsetMillis());
     site.log()

@@ -85,12 +85,17 @@ public final class LogReader {
     return start;
   }
 
+  /** A damaged record does not match. */
   boolean matchesAllRanges(Interval interval, Predicate<Range> predicate) {
-    Optional<Range> range = readRange(interval, SCAN_BYTES);
-    while (range.isPresent() && predicate.test(range.get())) {
-      range = readRange(interval.skipTo(range.get().getEndOffset()), SCAN_BYTES);
+    try {
+      Optional<Range> range = readRange(interval, SCAN_BYTES);
+      while (range.isPresent() && predicate.test(range.get())) {
+        range = readRange(interval.skipTo(range.get().getEndOffset()), SCAN_BYTES);
+      }
+      return range.isEmpty();
+    } catch (CorruptRangeException e) {
+      return false;
     }
-    return range.isEmpty();
   }
 
   boolean isReadable(long streamId, long offset) {

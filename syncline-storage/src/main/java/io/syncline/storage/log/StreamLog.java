@@ -206,8 +206,8 @@ public final class StreamLog implements AutoCloseable {
   }
 
   /**
-   * Empties every stream that has a range which {@code isTrusted} rejects, and deletes the records
-   * outside each stream's floor and head, which it does not see.
+   * Empties every stream that has a damaged range or one that {@code isTrusted} rejects, and
+   * deletes the records outside each stream's floor and head, which it does not see.
    */
   public void retainStreams(Predicate<Range> isTrusted) {
     database.runInTransaction(
@@ -267,10 +267,19 @@ public final class StreamLog implements AutoCloseable {
     return suffix;
   }
 
+  /**
+   * Records may overlap, since a signed record cannot be cut at its end. None lies within a record
+   * that starts earlier, so the first record that ends after an offset contains it.
+   */
   private void insertRecord(Range range, long startByte) {
     long streamId = range.streamId();
+    if (getReader().findRecordStart(streamId, range.getEndOffset() - 1) < range.startOffset()) {
+      return;
+    }
     database.execute(
-        "DELETE FROM stream_range WHERE stream_id = ? AND end_offset > ? AND end_offset <= ?",
+        """
+        DELETE FROM stream_range
+        WHERE stream_id = ?1 AND end_offset > ?2 AND end_offset <= ?3 AND start_offset >= ?2""",
         streamId,
         range.startOffset(),
         range.getEndOffset());

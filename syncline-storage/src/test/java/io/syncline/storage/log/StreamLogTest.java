@@ -213,6 +213,37 @@ class StreamLogTest {
         .hasMessageContaining("upgrade");
   }
 
+  @Test
+  void keepsRecordThatStartsBeforeAnOverlappingSnapshotRange() {
+    appendRanges(0, 2, 6);
+
+    log.addDetachedRange(createRange(4, 9));
+
+    assertThat(log.getHeadOffset(STREAM_ID)).isEqualTo(9);
+    assertThat(readBatchNumbers(0, 9)).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+  }
+
+  @Test
+  void ignoresSnapshotRangeWithinADetachedRecord() {
+    log.addDetachedRange(createRange(2, 8));
+    log.addDetachedRange(createRange(4, 6));
+    log.addDetachedRange(createRange(5, 8));
+
+    appendRanges(0, 2);
+
+    assertThat(readBatchNumbers(0, 8)).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  @Test
+  void retainsNoStreamWithAMissingRecord() {
+    appendRanges(0, 2, 4, 6);
+    executeSql("DELETE FROM stream_range WHERE start_offset = 2");
+
+    log.retainStreams(range -> true);
+
+    assertThat(log.getHeadOffset(STREAM_ID)).isZero();
+  }
+
   private void appendRanges(int... boundaries) {
     for (int index = 1; index < boundaries.length; index++) {
       log.appendRange(createRange(boundaries[index - 1], boundaries[index]));
