@@ -101,7 +101,8 @@ final class DepotSession implements Link.Listener, PushSender.Target {
       services
           .getApplier()
           .setMergeGate(
-              () -> link.isClosed() || pullState != PullState.RECEIVING || parts.isWorthMerging());
+              () ->
+                  link.isClosed() || pullState != PullState.RECEIVING || parts.decideEarlyMerge());
       services.getApplier().requestStep();
       mergeIfReceived();
     }

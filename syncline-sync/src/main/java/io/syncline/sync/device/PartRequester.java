@@ -43,8 +43,8 @@ final class PartRequester {
   }
 
   /** Returns whether to merge what has arrived although more is to come. */
-  boolean isWorthMerging() {
-    return progress == null || progress.isWorthMerging();
+  boolean decideEarlyMerge() {
+    return progress == null || progress.decideEarlyMerge();
   }
 
   void recordRange(StoredRange range, boolean isPartEnd) {

@@ -11,6 +11,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class PullProgress {
   private static final long MAX_WAIT_MILLIS = 1_000;
+
+  /** Once a part is divided, an idle writer costs more than one further merge. */
+  private static final long MAX_LATER_WAIT_MILLIS = 300;
+
   private static final double MIN_MERGED_FRACTION = 1.0 / 6;
 
   private final Clock clock;
@@ -20,6 +24,7 @@ final class PullProgress {
   private long lastRangeNanos;
   private long byteCount;
   private long editCount;
+  private boolean isDivided;
 
   /** The part ends at whichever of the two counts it reaches first. */
   PullProgress(Clock clock, long maxByteCount, long maxEditCount) {
@@ -37,15 +42,21 @@ final class PullProgress {
   }
 
   /** Returns whether to merge what has arrived although more of the part is to come. */
-  boolean isWorthMerging() {
+  boolean decideEarlyMerge() {
+    boolean isMergeDue = isWaitLongerThan(isDivided ? MAX_LATER_WAIT_MILLIS : MAX_WAIT_MILLIS);
+    isDivided |= isMergeDue && byteCount > 0;
+    return isMergeDue;
+  }
+
+  private boolean isWaitLongerThan(long maxWaitMillis) {
     long nowNanos = clock.getMonotonicNanos();
-    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > MAX_WAIT_MILLIS) {
+    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRangeNanos) > maxWaitMillis) {
       return true;
     }
     double fraction =
         Math.max((double) byteCount / maxByteCount, (double) editCount / maxEditCount);
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos);
     return fraction >= MIN_MERGED_FRACTION
-        && elapsedMillis * (1 - fraction) / fraction > MAX_WAIT_MILLIS;
+        && elapsedMillis * (1 - fraction) / fraction > maxWaitMillis;
   }
 }

@@ -47,7 +47,7 @@ public final class RangeCodec {
    * specially.
    */
   public static int chooseBacklogPieceBytes(long totalByteCount, SyncSettings settings) {
-    return divideTransfer(totalByteCount, settings.maxRangeBytes() * 15 / 8);
+    return divideTransfer(totalByteCount, settings.maxRangeBytes() * 9 / 4);
   }
 
   private static int divideTransfer(long totalByteCount, int maxByteCount) {

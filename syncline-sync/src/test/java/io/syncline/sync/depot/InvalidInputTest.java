@@ -118,10 +118,10 @@ class InvalidInputTest {
   @Test
   void refusesANewerProtocol() {
     assertThat(
-            exchangeFrames(createHello().setProtocolVersion(3).build())
+            exchangeFrames(createHello().setProtocolVersion(2).build())
                 .getRefusal()
                 .getDescription())
-        .contains("protocolVersion=3", "upgrade");
+        .contains("protocolVersion=2", "upgrade");
   }
 
   @Test
