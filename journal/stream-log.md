@@ -30,7 +30,8 @@ One large merge is faster than several small ones, but waiting for a slow downlo
 2. Waiting while the estimated rest of the download is under 0.5 s, with at most 4 MiB as the first part. In the
    storm at one tenth of the fleet, a depot has far more than one merge to send, so the estimate never allowed a
    wait. Times fell into two groups, 6 to 7 s and 13 to 19 s, which fits a small merge followed by a full one.
-3. Kept: the estimate runs to one full merge (16 MiB), and a long backlog may wait 2 s. Its own gain was not measured.
+3. The estimate runs to one full merge (16 MiB), and a long backlog may wait 2 s. The full storm defeated it, and
+   [pulls in parts](pull-pipeline.md) replaced it.
 
 ## Log or snapshot
 
@@ -63,3 +64,4 @@ reason why new handshakes timed out.
 
 A device pulls its own batches back in its next round, because its log must have every entry of a stream. That adds
 4% to the usual backlog, but doubles the traffic of a device that is the only writer.
+[The pull's journal](pull-pipeline.md#not-done) has the two designs that would avoid it.
