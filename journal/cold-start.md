@@ -38,3 +38,44 @@ that the distribution archive holds and runs its launcher, so there is one way t
 
 The demo runs its read-only checks in its own JVM and its children with C1. It then took 15 s and 26 s
 in two runs on the loaded machine, and 36 s when confined to two of its busy cores.
+
+## A cold sync of the full backlog
+
+The sections above concern a command with nothing to do. With 500,000 edits, a cold `syncline sync` took 2.5 times
+the baseline. About 2 s of that was the final checkpoint, which has [its own entry](exit-checkpoint.md). A CPU profile
+showed the other surprise: the optimizing compiler (C2) used 5.8 s of CPU time, as much as the merge's thread.
+
+Seconds until the result is printed, three alternating runs on an idle 32-core AMD EPYC virtual machine, with the
+files on tmpfs. The baseline took 2.58 s there, on the disk. Runs differ by 0.3 s, so only the CPU time and the
+two-core figures are decisive.
+
+| Option, each by itself | 32 cores | CPU time in user mode | 2 cores | Kept |
+|---|---|---|---|---|
+| Default | 4.13, 4.42, 4.45 | 10.3 to 11.8 | 5.36, 5.33, 4.41 | |
+| C1 only | 3.85, 4.23, 4.47 | 4.7 to 5.7 | 5.11, 4.35, 4.07 | In the form below |
+| Less inlining in C2 | 4.39, 6.81, 4.61 | 7.8 to 10.4 | 5.32, 4.38, 4.77 | No |
+| Lower thresholds for C1 | 4.49, 5.10, 4.12 | 11.0 to 12.9 | | No |
+| Parallel collector | 4.25, 4.31, 4.32 | 9.7 to 11.1 | | No |
+| Huge pages for the heap | 4.40, 4.17, 4.17 | 9.7 to 10.5 | | No |
+| Huge pages and 64 MB of padding in `malloc` | 4.12, 3.95, 4.26 | 10.1 to 10.4 | | No: Linux only, and it would help the baseline as much |
+
+C1 has no SHA-256 intrinsic: 300 MB took 3.3 s instead of 0.4 s, which would have added 20 s to a catch-up by
+snapshot. So `conf/one-shot.options` gives C2 a node limit at which it abandons every method at once, and lifts the
+limit for the digest classes. A compiler directives file can say the same, but makes the JVM print a line. On four
+busy cores:
+
+| Compilers | Seconds | CPU time in user mode | 5 million edits, one run |
+|---|---|---|---|
+| Default | 6.84, 5.95, 6.27 | 11.3 to 12.0 | 37.3 s |
+| C1 only | 5.62, 5.22, 5.82 | 6.2 to 7.1 | 39.5 s |
+| C2 for the digests only (chosen) | 5.96, 4.69, 5.94 | 6.2 to 7.6 | 42.4 s |
+
+A long backlog loses up to 14%, so `sync --watch` keeps the default.
+
+Configuring the logging on another thread (its service lookup opens all 47 jars) and compiling string concatenation
+without `invokedynamic` together took an idle sync from 639 to 599 ms (means of 12 runs, four busy cores).
+
+**What remains.** In one trace on four busy cores, the merge wrote its first row 1.3 s after the start: 0.25 s for the
+JVM, picocli and the site's keys, 0.15 s to open the replica and connect, 0.55 s for the seal's encoding and the
+migrations, side by side and mostly interpreted, and 0.35 s to commit the seal and to hash and decompress the
+backlog. A warm process needs about a third of that.

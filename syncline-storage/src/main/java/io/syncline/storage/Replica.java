@@ -366,6 +366,7 @@ public final class Replica implements AutoCloseable {
         checkpointer;
         openMerger) {
       sealPreparer.close();
+      checkpointer.startDeferredCheckpoint(); // Overlaps the merger's unmapping of the file.
     }
   }
 }

@@ -151,6 +151,13 @@ public final class Checkpointer implements AutoCloseable {
     checkpointExclusively("TRUNCATE", 0);
   }
 
+  /** Ends the delay of a pending checkpoint, unless an application's commit could race for it. */
+  public void startDeferredCheckpoint() {
+    if (deferredCheckpoint != null && !handoff.getActivity().isActive()) {
+      deferredCheckpoint.start();
+    }
+  }
+
   @Override
   public void close() {
     awaitCheckpoint();

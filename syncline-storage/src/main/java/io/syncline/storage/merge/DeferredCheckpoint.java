@@ -93,12 +93,15 @@ final class DeferredCheckpoint {
     return completion.isDone();
   }
 
-  /** Starts the checkpoint without further delay, and waits for its end. */
+  /** Starts the checkpoint without further delay. */
+  synchronized void start() {
+    state = State.STARTED;
+    notifyAll();
+  }
+
+  /** Starts the checkpoint if necessary, and waits for its end. */
   void finish() {
-    synchronized (this) {
-      state = State.STARTED;
-      notifyAll();
-    }
+    start();
     completion.join();
   }
 
