@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Runs Syncline commands as child processes, with their output in one log file. Thread-safe. */
@@ -41,14 +42,19 @@ final class CommandRunner implements AutoCloseable {
   }
 
   JsonNode queryJson(Object... arguments) throws IOException, InterruptedException {
+    return tryQueryJson(arguments)
+        .orElseThrow(
+            () ->
+                new SynclineException("%s failed; see %s".formatted(List.of(arguments), logFile)));
+  }
+
+  /** Returns empty unless the exit code is 0. */
+  Optional<JsonNode> tryQueryJson(Object... arguments) throws IOException, InterruptedException {
     Process process =
         startProcess(
             createBuilder(Duration.ZERO, arguments).redirectOutput(ProcessBuilder.Redirect.PIPE));
     JsonNode output = EventLog.JSON.readTree(process.getInputStream());
-    if (process.waitFor() != 0) {
-      throw new SynclineException("%s failed; see %s".formatted(List.of(arguments), logFile));
-    }
-    return output;
+    return process.waitFor() == 0 ? Optional.of(output) : Optional.empty();
   }
 
   /** Sends {@code STOP} or {@code CONT}, for which Java has no API. */

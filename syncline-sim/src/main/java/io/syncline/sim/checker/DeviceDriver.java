@@ -125,11 +125,23 @@ final class DeviceDriver implements SiteDriver {
     if (CheckPlan.findPinnedVersion(deviceIndex).isPresent()) {
       releasePin();
     } else {
-      while (!checkConvergence()) {
+      while (!checkConvergence() || (site.plan().revokesDepot() && !confirmRebuild())) {
         continueSync();
       }
     }
     site.recordAudit(AuditStage.FINAL);
+  }
+
+  /**
+   * A device that cannot rebuild its replica still converges, but each round reports a problem. A
+   * rebuild can remove transactions until the next pull, so convergence is checked again.
+   */
+  private boolean confirmRebuild() throws IOException, InterruptedException, SQLException {
+    return site.runner()
+            .tryQueryJson("sync", site.directory(), "--json")
+            .filter(result -> result.required("pull_problem").isNull())
+            .isPresent()
+        && checkConvergence();
   }
 
   /** Excludes the writer, so that the record has this site's reads and commits in their order. */
