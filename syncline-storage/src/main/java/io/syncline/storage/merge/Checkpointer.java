@@ -56,14 +56,24 @@ public final class Checkpointer implements AutoCloseable {
 
   /** Runs {@code merge} with room in the WAL, after the waiting writers. */
   <T> T callMerge(long editCount, Supplier<T> merge) {
-    return editCount < MIN_DEFERRING_EDIT_COUNT
+    return editCount < MIN_DEFERRING_EDIT_COUNT || isDatabaseSmall()
         ? handoff.callAfterWriters(merge)
         : callLargeTransaction(editCount / EDITS_PER_FRAME, merge);
   }
 
   /** Runs {@code migration} after the waiting writers. A following merge shares its checkpoint. */
   public <T> T callMigration(Supplier<T> migration) {
-    return callLargeTransaction(0, migration);
+    if (!isDatabaseSmall()) {
+      return callLargeTransaction(0, migration);
+    }
+    T result = handoff.callAfterWriters(migration);
+    scheduleCheckpoint();
+    return result;
+  }
+
+  /** Its checkpoint costs less than a thread, whose timing a simulation could not repeat. */
+  private boolean isDatabaseSmall() {
+    return database.queryLong("PRAGMA page_count") < MIN_FRAME_COUNT;
   }
 
   private <T> T callLargeTransaction(long expectedFrameCount, Supplier<T> transaction) {
