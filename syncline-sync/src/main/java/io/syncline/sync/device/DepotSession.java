@@ -98,11 +98,8 @@ final class DepotSession implements Link.Listener, PushSender.Target {
       link.continueWith(
           services.getApplier().awaitApplied(new VersionVector()), unused -> loadSnapshot());
     } else {
-      services
-          .getApplier()
-          .setMergeGate(
-              () ->
-                  link.isClosed() || pullState != PullState.RECEIVING || parts.decideEarlyMerge());
+      // A closed link counts as a stall, so a quick failover still leaves the part to one merge.
+services.getApplier().setMergeGate(() -> pullState != PullState.RECEIVING || parts.decideEarlyMerge());
       services.getApplier().requestStep();
       mergeIfReceived();
     }
