@@ -99,7 +99,9 @@ final class DepotSession implements Link.Listener, PushSender.Target {
           services.getApplier().awaitApplied(new VersionVector()), unused -> loadSnapshot());
     } else {
       // A closed link counts as a stall, so a quick failover still leaves the part to one merge.
-services.getApplier().setMergeGate(() -> pullState != PullState.RECEIVING || parts.decideEarlyMerge());
+      services
+          .getApplier()
+          .setMergeGate(() -> pullState != PullState.RECEIVING || parts.decideEarlyMerge());
       services.getApplier().requestStep();
       mergeIfReceived();
     }
