@@ -52,7 +52,7 @@ public record SyncSettings(
           1_000,
           4,
           16 << 20,
-          12_000);
+          13_000);
 
   public SyncSettings {
     checkBounds("heartbeatMillis", heartbeatMillis, 1, Integer.MAX_VALUE);
