@@ -96,7 +96,7 @@ public final class Checkpointer implements AutoCloseable {
   private DeferredCheckpoint postponeCheckpoint() {
     if (deferredCheckpoint == null || !deferredCheckpoint.tryPostpone()) {
       awaitCheckpoint();
-      deferredCheckpoint = DeferredCheckpoint.startPostponed(database.getFile(), clock);
+      deferredCheckpoint = DeferredCheckpoint.startPostponed(database.getFile());
     }
     return deferredCheckpoint;
   }
@@ -141,7 +141,7 @@ public final class Checkpointer implements AutoCloseable {
     lastTransactionNanos = clock.getMonotonicNanos();
     long pendingFrameCount = isCheckpointPending() ? 0 : readWalState().pendingFrameCount();
     if (pendingFrameCount >= MIN_BACKGROUND_FRAME_COUNT) {
-      deferredCheckpoint = DeferredCheckpoint.startNow(database.getFile(), clock);
+      deferredCheckpoint = DeferredCheckpoint.startNow(database.getFile());
     } else if (pendingFrameCount >= MIN_FRAME_COUNT) {
       runCheckpoint(database::checkpointWal);
     }

@@ -44,21 +44,21 @@ final class DeferredCheckpoint {
   private State state;
   private long postponementCount;
 
-  private DeferredCheckpoint(Path file, Clock clock, State state) {
+  private DeferredCheckpoint(Path file, State state) {
     this.state = state;
     completion =
         CompletableFuture.runAsync(
-            () -> Checkpointer.runCheckpoint(() -> awaitAndCheckpoint(file, clock)),
+            () -> Checkpointer.runCheckpoint(() -> awaitAndCheckpoint(file)),
             task -> new Thread(task, "syncline-checkpoint").start());
   }
 
-  static DeferredCheckpoint startNow(Path file, Clock clock) {
-    return new DeferredCheckpoint(file, clock, State.STARTED);
+  static DeferredCheckpoint startNow(Path file) {
+    return new DeferredCheckpoint(file, State.STARTED);
   }
 
   /** The caller must call {@link #startDelay} or {@link #finish}. */
-  static DeferredCheckpoint startPostponed(Path file, Clock clock) {
-    return new DeferredCheckpoint(file, clock, State.POSTPONED);
+  static DeferredCheckpoint startPostponed(Path file) {
+    return new DeferredCheckpoint(file, State.POSTPONED);
   }
 
   /** Suspends the delay until {@link #startDelay}. Returns false if the checkpoint has started. */
@@ -110,10 +110,11 @@ final class DeferredCheckpoint {
     notifyAll();
   }
 
-  private void awaitAndCheckpoint(Path file, Clock clock) {
-    try (Database reader = Database.openWithoutSchema(file, clock)) {
+  /** The replica's clock may be a commit observer, which is confined to the replica's thread. */
+  private void awaitAndCheckpoint(Path file) {
+    try (Database reader = Database.openWithoutSchema(file, Clock.SYSTEM)) {
       takeSnapshot(reader);
-      try (Database database = Database.open(file, clock)) {
+      try (Database database = Database.open(file, Clock.SYSTEM)) {
         for (Task task = awaitTask(); task != Task.FINISH; task = awaitTask()) {
           if (task == Task.COPY) {
             reader.executeScript("COMMIT");

@@ -20,7 +20,7 @@ class DeferredCheckpointTest {
   void startCheckpoint(@TempDir Path directory) {
     application = Database.create(directory.resolve("data.db"), Clock.SYSTEM);
     application.executeScript("CREATE TABLE job(note)");
-    checkpoint = DeferredCheckpoint.startPostponed(application.getFile(), Clock.SYSTEM);
+    checkpoint = DeferredCheckpoint.startPostponed(application.getFile());
     do { // The snapshot is taken on the checkpoint's thread.
       application.executeScript("INSERT INTO job VALUES ('new'); PRAGMA wal_checkpoint");
     } while (countPendingFrames() == 0);
