@@ -119,19 +119,24 @@ final class StormReport {
       String name, List<SyncRecord> members, ToDoubleFunction<SyncRecord> seconds) {
     Latencies times = collectLatencies(members, seconds);
     Latencies ratios =
-        collectLatencies(
-            members,
-            sync ->
-                seconds.applyAsDouble(sync)
-                    / Objects.requireNonNull(machinesByIndex.get(sync.machineIndex()))
-                        .loneSeconds());
+        collectLatencies(members, sync -> seconds.applyAsDouble(sync) / findLoneSeconds(sync));
+    double maxExtraSeconds =
+        members.stream()
+            .mapToDouble(sync -> seconds.applyAsDouble(sync) - findLoneSeconds(sync))
+            .max()
+            .orElse(Double.NaN);
     return new ResultLine(name)
         .addField("count", times.getCount())
         .addField("p50_s", times.getSecondsAt(50))
         .addField("p99_s", times.getSecondsAt(99))
         .addField("max_s", times.getSecondsAt(100))
         .addField("p50_over_lone", ratios.getSecondsAt(50))
-        .addField("p99_over_lone", ratios.getSecondsAt(99));
+        .addField("p99_over_lone", ratios.getSecondsAt(99))
+        .addField("max_minus_lone_s", maxExtraSeconds);
+  }
+
+  private double findLoneSeconds(SyncRecord sync) {
+    return Objects.requireNonNull(machinesByIndex.get(sync.machineIndex())).loneSeconds();
   }
 
   private static Latencies collectLatencies(

@@ -55,7 +55,8 @@ class StormReportTest {
   void acceptsACompleteRunAndDividesByTheLoneSync() throws IOException {
     appendRecord(createCheck(2, 1, List.of()));
 
-    assertThat(printReport()).contains("p99_over_lone=1.50", "contents=ok");
+    assertThat(printReport())
+        .contains("p99_over_lone=1.50", "max_minus_lone_s=1.000", "contents=ok");
   }
 
   @Test
