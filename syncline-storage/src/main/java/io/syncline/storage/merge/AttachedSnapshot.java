@@ -3,13 +3,14 @@ package io.syncline.storage.merge;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 
-/** A file attached read-only as {@code snapshot}. Create and close it outside a transaction. */
+/** A file attached as {@code snapshot}. Create and close it outside a transaction. */
 final class AttachedSnapshot implements AutoCloseable {
   private final Database database;
 
   AttachedSnapshot(Database database, Path snapshotFile) {
     this.database = database;
-    // Nothing writes the file. But SQLite omits the CHECK constraints of a read-only one, and copies
+    // Nothing writes the file. But SQLite omits the CHECK constraints of a read-only one, and
+    // copies
     // whole records only between tables with equal constraints.
     database.execute("ATTACH ? AS snapshot", Database.toUri(snapshotFile) + "?mode=rw&nolock=1");
   }

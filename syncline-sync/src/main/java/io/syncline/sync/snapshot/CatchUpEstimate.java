@@ -12,7 +12,7 @@ public record CatchUpEstimate(
   private static final double MERGE_SECONDS_PER_BYTE = 15e-9;
 
   /** Writing the snapshot at the depot, and loading it at the device. */
-  private static final double STORAGE_SECONDS_PER_BYTE = 18e-9;
+  private static final double STORAGE_SECONDS_PER_BYTE = 15e-9;
 
   /** Compressing and transferring it, however fast the link is. */
   private static final double TRANSFER_SECONDS_PER_BYTE = 3.5e-9;
