@@ -10,8 +10,7 @@ final class AttachedSnapshot implements AutoCloseable {
   AttachedSnapshot(Database database, Path snapshotFile) {
     this.database = database;
     // Nothing writes the file. But SQLite omits the CHECK constraints of a read-only one, and
-    // copies
-    // whole records only between tables with equal constraints.
+    // copies whole records only between tables with equal constraints.
     database.execute("ATTACH ? AS snapshot", Database.toUri(snapshotFile) + "?mode=rw&nolock=1");
   }
 
