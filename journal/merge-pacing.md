@@ -45,7 +45,7 @@ application's fsync and the wait for its next commit. The statements are 55% row
 **Why the replay misses 250 ms.** As the clock table grows, a batch touches more of its pages: a transaction rose from
 230 ms to 390 ms over 100 batches (busy). A client that has waited 228 ms sleeps until 328 ms, which is the p99.
 
-**Scenario 21** has the same limit. Its keys are random, so 20,000 rows touch a few hundred pages of an empty table and
+**`LargeMergeTest`'s 2 million rows** have the same limit. Their keys are random, so 20,000 rows touch a few hundred pages of an empty table and
 tens of thousands of a full one. Only larger transactions would hold the rate, and the application would wait for them.
 
 ## A long backlog
