@@ -5,6 +5,8 @@ import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.FaultKind;
 import io.syncline.sim.checker.Event.Round;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -129,7 +131,16 @@ final class DeviceDriver implements SiteDriver {
         continueSync();
       }
     }
+    if (site.plan().revokesDepot() && hasRebuildBackup()) {
+      site.recordFault(FaultKind.REBUILD);
+    }
     site.recordAudit(AuditStage.FINAL);
+  }
+
+  private boolean hasRebuildBackup() throws IOException {
+    try (Stream<Path> files = Files.list(site.directory())) {
+      return files.anyMatch(file -> file.getFileName().toString().startsWith("before-rebuild-"));
+    }
   }
 
   /**

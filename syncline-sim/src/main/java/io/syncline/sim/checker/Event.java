@@ -91,6 +91,7 @@ sealed interface Event {
     PAUSE,
     EMPTY,
     RESTORE,
+    REBUILD,
     CLOCK_OFFSET,
     MIGRATION,
     REVOCATION,

@@ -113,7 +113,7 @@ final class HistoryVerifier {
       } else if (event instanceof Fault fault) {
         report.addCount("events " + fault.kind(), 1);
         // A power loss, a restore or a snapshot can change whether an edit preceded a drop.
-        if (Set.of(FaultKind.RECORDER_START, FaultKind.EMPTY, FaultKind.RESTORE)
+        if (Set.of(FaultKind.RECORDER_START, FaultKind.EMPTY, FaultKind.RESTORE, FaultKind.REBUILD)
             .contains(fault.kind())) {
           firstReads.clear();
         }
