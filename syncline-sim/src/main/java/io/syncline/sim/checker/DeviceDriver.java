@@ -131,15 +131,17 @@ final class DeviceDriver implements SiteDriver {
         continueSync();
       }
     }
-    if (site.plan().revokesDepot() && hasRebuildBackup()) {
-      site.recordFault(FaultKind.REBUILD);
-    }
+    recordRebuild();
     site.recordAudit(AuditStage.FINAL);
   }
 
-  private boolean hasRebuildBackup() throws IOException {
+  /** A rebuild shows by the backup that it leaves. */
+  private void recordRebuild() throws IOException {
     try (Stream<Path> files = Files.list(site.directory())) {
-      return files.anyMatch(file -> file.getFileName().toString().startsWith("before-rebuild-"));
+      if (site.plan().revokesDepot()
+          && files.anyMatch(file -> file.getFileName().toString().startsWith("before-rebuild-"))) {
+        site.recordFault(FaultKind.REBUILD);
+      }
     }
   }
 
@@ -209,6 +211,7 @@ final class DeviceDriver implements SiteDriver {
     if (!site.plan().containsAllAuthors(finishedAuthors)) {
       return false;
     }
+    recordRebuild();
     site.log().appendEvent(audit);
     return true;
   }
