@@ -45,7 +45,8 @@ application's fsync and the wait for its next commit. The statements are 55% row
 **Why the replay misses 250 ms.** As the clock table grows, a batch touches more of its pages: a transaction rose from
 230 ms to 390 ms over 100 batches (busy). A client that has waited 228 ms sleeps until 328 ms, which is the p99.
 
-**`LargeMergeTest`'s 2 million rows** have the same limit. Their keys are random, so 20,000 rows touch a few hundred pages of an empty table and
+**Two million random keys beside a busy application** (`LargeMergeTest`) have the same limit: 110,000 rows/s fall to
+15,000, against 55,000 and 13,000 before. A batch's 20,000 rows touch a few hundred pages of an empty table and
 tens of thousands of a full one. Only larger transactions would hold the rate, and the application would wait for them.
 
 ## A long backlog
@@ -74,3 +75,12 @@ first transaction; a `kill -9` and restart did not reproduce it. Syncline's own 
 over 17 million edits with the 20 s limit, in 449 MB (busy, tmpfs). But a waiting plain client leaves no trace in the
 file, so a transaction cannot yield to it, and its usual timeout of 3 to 5 s would fail a user's save. `1fa2e71` removed
 it. A device therefore misses the target for 60 million edits, and a depot meets it.
+
+| 60 million edits at `41f07d6` (busy, disk, tests running beside it) | Time | µs per edit | Longest lock | Memory |
+|---|---|---|---|---|
+| The 500,000-edit job, for comparison, at earlier commits | 3.9 to 4.3 s | 7.8 to 8.5 | 3.7 s | 461 to 579 MB |
+| Depot, applying its log | 381 s | 6.3, steady | 34 s | Not sampled |
+| Device, the whole sync; sampled rows checked | 1,441 s | 24.0 | 5.3 s | 455 MB |
+
+The device began at 15 µs and reached 27 µs. As the clock table grew, the fixed cost filled its 2.5 s, and transactions
+shrank to 100,000 edits.
