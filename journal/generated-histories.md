@@ -76,3 +76,20 @@ joining sites and 13% opening connections, all of which parse or create the capt
 a schema and its joined files among ten seeds, ending at the newest version that any site knows, and
 25 steps on average instead of 32 together took it from 200 ms (after more checks) to 147 ms, JVM warm-up
 included. The changes were not timed separately.
+
+## The largest run
+
+Seeds 0 to 99,999 ran at commit `43180f42ff03274949110eea8499f0e4e5038d7f`, 4,000 on each of 25 virtual
+machines with eight AMD EPYC cores.
+
+| Count | Value |
+|---|---|
+| Histories, and those that ended with constraint violations | 100,000 and 24,108 |
+| Statements, and those that a constraint rejected | 2,249,808 and 417,520 |
+| Sealed edits, and those that were restamped | 3,109,791 and 617,296 |
+| Delivered batches, and those ten or more versions early or late | 2,529,557 and 34,259 |
+| Merges onto unsealed edits | 118,210 |
+| Conflicts between equal timestamps | 4,218 |
+| Migrations applied, snapshots, clones | 415,816, 44,930 and 48,094 |
+| Comparisons with the model, and those with held edits | 971,139 and 50,721 |
+| **Failed histories** | **0** |
