@@ -96,6 +96,28 @@ class RebuildTest {
   }
 
   @Test
+  void listsDroppedValuesFromBeforeDuringAndAfterTheRebuild() {
+    Batch earlier =
+        fleet.commitBatch(fleet.joinFrom(depot), "UPDATE job SET state = 'before' WHERE id = 'a'");
+    Batch inSnapshot =
+        fleet.commitBatch(fleet.joinFrom(depot), "UPDATE job SET state = 'during' WHERE id = 'a'");
+    Batch later =
+        fleet.commitBatch(fleet.joinFrom(depot), "UPDATE job SET state = 'after' WHERE id = 'a'");
+    fleet.publishMigration("ALTER TABLE job DROP COLUMN state");
+    fleet.applyMigrations(depot);
+    fleet.applyMigrations(device);
+    mergeBatches(device, earlier);
+    mergeBatches(depot, inSnapshot);
+
+    rebuildDevice();
+    mergeBatches(device, later);
+
+    assertThat(queryRows(device, "SELECT value FROM _syncline_dropped"))
+        .containsExactlyInAnyOrder("'before'", "'during'", "'after'");
+    assertThat(device.getStatus().droppedValueCount()).isEqualTo(3);
+  }
+
+  @Test
   void changesNothingForASnapshotOfAnotherVersion() {
     mergeBatches(device, fleet.commitBatch(forger, "DELETE FROM job WHERE id = 'a'"));
     fleet.publishMigration("ALTER TABLE job ADD note");
