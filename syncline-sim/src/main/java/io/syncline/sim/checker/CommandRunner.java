@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.SynclineException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -55,6 +56,13 @@ final class CommandRunner implements AutoCloseable {
             createBuilder(Duration.ZERO, arguments).redirectOutput(ProcessBuilder.Redirect.PIPE));
     JsonNode output = EventLog.JSON.readTree(process.getInputStream());
     return process.waitFor() == 0 ? Optional.of(output) : Optional.empty();
+  }
+
+  /** Counts the lines with {@code text} in the output of all commands so far. */
+  long countOutputLines(String text) throws IOException {
+    try (Stream<String> lines = Files.lines(logFile, StandardCharsets.ISO_8859_1)) {
+      return lines.filter(line -> line.contains(text)).count();
+    }
   }
 
   /** Sends {@code STOP} or {@code CONT}, for which Java has no API. */

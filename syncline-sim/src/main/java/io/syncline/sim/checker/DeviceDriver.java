@@ -5,8 +5,6 @@ import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.FaultKind;
 import io.syncline.sim.checker.Event.Round;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -23,6 +21,7 @@ final class DeviceDriver implements SiteDriver {
   private static final int MAX_TRANSACTION_INTERVAL_MILLIS = 1000;
   private static final int POLL_INTERVAL_MILLIS = 500;
   private static final Duration FAST_CLOCK_OFFSET = Duration.ofHours(2);
+  private static final Duration MIGRATION_TIMEOUT = Duration.ofSeconds(30);
 
   private final RecordedSite site;
   private final int deviceIndex;
@@ -33,6 +32,8 @@ final class DeviceDriver implements SiteDriver {
   private final CountDownLatch joinLatch = new CountDownLatch(1);
   private final CountDownLatch lastCommitLatch = new CountDownLatch(1);
   private long roundDurationMillis = 1000;
+  private long rebuildCount;
+  private boolean hasConfirmedHeadquarters;
   private volatile boolean isRefusedByAllDepots;
 
   DeviceDriver(RecordedSite site, int deviceIndex) {
@@ -128,6 +129,7 @@ final class DeviceDriver implements SiteDriver {
       releasePin();
     } else {
       while (!checkConvergence() || (site.plan().revokesDepot() && !confirmRebuild())) {
+        confirmHeadquarters();
         continueSync();
       }
     }
@@ -135,14 +137,39 @@ final class DeviceDriver implements SiteDriver {
     site.recordAudit(AuditStage.FINAL);
   }
 
-  /** A rebuild shows by the backup that it leaves. */
+  /** Records a rebuild that a sync process has reported since the last call. */
   private void recordRebuild() throws IOException {
-    try (Stream<Path> files = Files.list(site.directory())) {
-      if (site.plan().revokesDepot()
-          && files.anyMatch(file -> file.getFileName().toString().startsWith("before-rebuild-"))) {
+    if (site.plan().revokesDepot()) {
+      long reportedCount = site.runner().countOutputLines("rebuilt the replica");
+      if (reportedCount > rebuildCount) {
+        rebuildCount = reportedCount;
         site.recordFault(FaultKind.REBUILD);
       }
     }
+  }
+
+  /**
+   * After headquarters and all depots have lost their disks together, {@code migrate} refuses until
+   * every site has synced with headquarters. A device does so if the last migration is overdue.
+   */
+  private void confirmHeadquarters() throws IOException, InterruptedException {
+    if (!hasConfirmedHeadquarters
+        && site.timeline().hasDrainedFor(MIGRATION_TIMEOUT)
+        && queryLatestVersion() < Workload.LAST_VERSION) {
+      hasConfirmedHeadquarters = runHeadquartersRound() == 0;
+      site.recordFault(FaultKind.HEADQUARTERS_ROUND);
+    }
+  }
+
+  private int queryLatestVersion() throws IOException, InterruptedException {
+    return site.runner()
+        .queryJson("status", site.directory(), "--json")
+        .required("latest_schema_version")
+        .asInt();
+  }
+
+  private int runHeadquartersRound() throws IOException, InterruptedException {
+    return runRound(Duration.ZERO, "--depot=" + site.plan().depotAddresses().get(0));
   }
 
   /**
@@ -176,7 +203,7 @@ final class DeviceDriver implements SiteDriver {
     lastCommitLatch.await();
     if (site.plan().revokesDepot()) {
       // A revoked depot that is restored from an older backup cannot learn of any revocation.
-      runRound(Duration.ZERO, "--depot=" + site.plan().depotAddresses().get(0));
+      runHeadquartersRound();
     } else {
       runRound(Duration.ZERO);
     }
@@ -187,6 +214,7 @@ final class DeviceDriver implements SiteDriver {
   private void releasePin() throws IOException, InterruptedException, SQLException {
     watcher.killProcess();
     while (!tryPinnedAudit()) {
+      confirmHeadquarters();
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
     site.runner().requireSuccess("unpin", site.directory());
@@ -196,12 +224,7 @@ final class DeviceDriver implements SiteDriver {
   }
 
   private boolean tryPinnedAudit() throws IOException, InterruptedException, SQLException {
-    if (runRound(Duration.ZERO) != 0
-        || site.runner()
-                .queryJson("status", site.directory(), "--json")
-                .required("latest_schema_version")
-                .asInt()
-            < Workload.LAST_VERSION) {
+    if (runRound(Duration.ZERO) != 0 || queryLatestVersion() < Workload.LAST_VERSION) {
       return false;
     }
     RecordedSite.Quarantine quarantine = site.readQuarantine();
@@ -227,6 +250,7 @@ final class DeviceDriver implements SiteDriver {
       watcher.ensureRunning();
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
+    recordRebuild();
   }
 
   /** The revoked device runs single rounds, whose exit codes show whether it was served. */

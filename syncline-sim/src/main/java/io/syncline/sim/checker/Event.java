@@ -94,6 +94,7 @@ sealed interface Event {
     REBUILD,
     CLOCK_OFFSET,
     MIGRATION,
+    HEADQUARTERS_ROUND,
     REVOCATION,
     DEPOT_REVOCATION
   }

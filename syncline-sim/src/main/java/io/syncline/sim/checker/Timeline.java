@@ -1,5 +1,7 @@
 package io.syncline.sim.checker;
 
+import java.time.Duration;
+
 /**
  * True time and the phases of a run. True time is the wall clock at construction plus monotonic
  * time, so the machine's clock must be right when a recorder starts. Thread-safe.
@@ -36,8 +38,12 @@ final class Timeline {
     return hasReached(0) && !hasReached(1);
   }
 
+  boolean hasDrainedFor(Duration duration) {
+    return hasReached(1 + (double) duration.toSeconds() / plan.loadSeconds());
+  }
+
   boolean hasTimedOut() {
-    return hasReached(1 + (double) plan.drainTimeoutSeconds() / plan.loadSeconds());
+    return hasDrainedFor(Duration.ofSeconds(plan.drainTimeoutSeconds()));
   }
 
   void waitUntil(double fraction) throws InterruptedException {
