@@ -36,12 +36,14 @@ final class ScaleRun {
   private static final int IDLE_SECONDS = 10;
   private static final int MAX_CHECK_COUNT = 3_000;
   private static final int PROGRESS_DEVICE_COUNT = 1_000;
-  private static final int MAINTENANCE_DEVICE_COUNT = 10 * DEVICES_PER_SECOND;
+
+  /** A device holds up to 15 file descriptors, and 1,000 depots leave 2,500 of 20,000. */
+  private static final int MAX_RUNNING_DEVICE_COUNT = 100;
 
   /** The virtual time that a storage task waits at most. Longer periods group more work. */
   private static final long DEVICE_TASK_MILLIS = 20;
 
-  private static final long DEPOT_TASK_MILLIS = 100;
+  private static final long DEPOT_TASK_MILLIS = 200;
   private static final long DEPOT_MERGE_MILLIS = 10_000;
 
   private final ScaleOptions options;
@@ -113,16 +115,21 @@ final class ScaleRun {
   /** Returns when the last round ended. */
   private long syncDevices(List<SimulatedSite> depots, List<CredentialsFile> devices) {
     long startNanos = System.nanoTime();
+    long startMillis = fleet.getScheduler().getEpochMillis();
     for (int index = 0; index < devices.size(); index += options.groupSize) {
       if (index % DEVICES_PER_SECOND < options.groupSize) {
         provisioner.refreshSnapshot();
       }
-      if (index % MAINTENANCE_DEVICE_COUNT < options.groupSize) {
-        pool.runInParallel(
-            depots.stream().<Runnable>map(site -> () -> truncateWals(site)).toList());
+      while (rounds.size() > MAX_RUNNING_DEVICE_COUNT) {
+        fleet.getScheduler().runFor(DEVICE_TASK_MILLIS);
+        removeFinishedDevices();
       }
       if (index > 0 && index % PROGRESS_DEVICE_COUNT < options.groupSize) {
-        progress.printf("devices=%d seconds=%.0f%n", index, (System.nanoTime() - startNanos) / 1e9);
+        progress.printf(
+            "devices=%d seconds=%.0f virtual_seconds=%d%n",
+            index,
+            (System.nanoTime() - startNanos) / 1e9,
+            (fleet.getScheduler().getEpochMillis() - startMillis) / 1000);
         progress.flush();
       }
       startRounds(
@@ -152,16 +159,6 @@ final class ScaleRun {
     int siteId = device.getCredentials().getIdentity().siteId();
     device.getReplica().getDatabase().execute("INSERT INTO visit VALUES (?)", siteId);
     device.closeReplica();
-  }
-
-  /** A thousand depots' WAL files would otherwise take tens of gigabytes. */
-  private static void truncateWals(SimulatedSite depot) {
-    Site site = depot.findSite().orElseThrow();
-    for (Path file : List.of(site.getDatabaseFile(), site.getLogFile())) {
-      try (Database database = Database.open(file, Clock.SYSTEM)) {
-        database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
-      }
-    }
   }
 
   private void removeFinishedDevices() {
