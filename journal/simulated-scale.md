@@ -10,7 +10,7 @@ traffic and vectors. Bounded gossip also had to be compared with a full mesh.
 | Option | For | Against |
 |---|---|---|
 | A model of the gossip logic over in-memory logs | Reaches the full size | Measures the model. Status records, heartbeats and handshakes would be assumed |
-| Production nodes on real files, in the simulator | Every byte is the product's | 1.5 to 2.5 ms per batch and depot in one thread, so the two dimensions must be run apart |
+| Production nodes on real files, in the simulator | Every byte is the product's | 1.5 to 2.5 ms per batch and depot in one thread |
 
 The second was built. The figures are in `docs/testing-simulator.md`.
 
@@ -20,7 +20,30 @@ The second was built. The figures are in `docs/testing-simulator.md`.
   and `control.db` is copied.
 - The first attempt ran out of file descriptors at a limit of 20,000. A depot held 23, twelve of them for its
   connections to the log. The number of log readers became a setting.
-- Each depot's WAL files grow to several megabytes, so the run truncates them once per virtual second.
+- Each depot's WAL files grow to several megabytes, so the first version truncated them once per virtual second.
+
+## Both dimensions together
+
+1,000 depots and 40,000 devices are 40 million deliveries. At 1.6 ms each that was a day, and the profile was flat:
+a third in merge steps, a quarter in log commits, a tenth in signatures. Work took no virtual time, so every batch
+got its own transactions, which a loaded depot would have grouped.
+
+| Change | Effect |
+|---|---|
+| Storage tasks run at fixed periods, and the hosts in parallel (`WorkerPool`) | With groups of 10, about 0.5 ms of CPU per delivery at 200 depots, the devices included |
+| A depot's 40 devices arrive together | Their batches share a range and a signature check. This understates range and announcement bytes, so the runs with single arrivals stay in the docs |
+| A status record is looked up before it is written (a product change) | `mergeRecord` fell from 11% of the profile to 4% |
+| One `control.db` for all sites | 41,000 enrolments take 30 MB per site, 30 GB in all |
+| A heartbeat of 15 s | Each heartbeat measures every stream and lists every peer |
+
+The first full run ended after 68 minutes at device 34,850, out of file descriptors. A depot opens two more when its
+first device arrives, and SQLite keeps the descriptors with which the run truncated WAL files. The truncation is gone,
+and the number of running devices is bounded.
+
+No product cost grew with the devices beyond one enrolment and one status record each. Several grow with the depots
+and were left, since a real depot pays them once and not a thousand times: each merge step reads both vectors, opening a site
+parses two records per depot, and every depot's own status reaches every other once in five minutes (about 100 bytes
+each, which the idle figure's ten seconds do not include).
 
 ## Result
 

@@ -33,8 +33,36 @@ Going from four compression workers to eight did not show a gain: the transfer t
 6.1 to 8.8 s with eight, against 4.7 s for an fsynced `cp`. The noise of the shared disk was larger than the effect.
 
 The first join also waits for the build. `VACUUM INTO` took 7.7 s, or 6.0 s without its fsync, and a page copy
-3.0 s (one run each). A depot copies pages, unless it has `local_*` or unreplicated tables, whose deleted rows
-could remain in a page. The result is reused for the joins that follow.
+3.0 s (one run each). The result is reused for the joins that follow.
+
+## Speeding up `join`
+
+`bench files` on four cores of the same machine, on its disk, where an fsynced copy took 1.2 to 1.7 s. A profile of a
+12.7 s join showed 3.5 s in SQLite's backup, 1.2 s erasing page slack, 0.5 s adding ranges, 0.7 s hashing, and a 6 s
+transfer in which zstd used 13 core-seconds.
+
+| Version | Three joins in one process | Median over the copy |
+|---|---|---|
+| Before | 15.0, 14.6, 12.9 s | 10.3x |
+| A plain file copy without fsync | 11.5, 10.0, 8.6 s | 7.3x |
+| Also uncompressed chunks on a very fast link | 10.9, 6.7, 6.3 s | 4.7x |
+
+The benchmark's depot and laptop shared one event loop in the first row, which separate processes do not. With the
+third row's code, separating them took the joins from 10.9, 8.5 and 8.8 s to 8.7, 7.1 and 5.9 s.
+
+| Way to copy 1.95 GB | Time |
+|---|---|
+| SQLite's backup, which writes page by page; with `mmap` | 4.3 s; 4.1 s |
+| The same without a journal or fsync | 3.5 s |
+| `sqlite_dbpage` | Not compiled into the driver |
+| Chosen: the kernel's file copy, inside a read transaction, after a complete checkpoint | 1.0 s |
+
+Closing a descriptor of `data.db` would release SQLite's locks, so the site keeps it open until it closes. If a
+reader prevents the checkpoint, the depot uses the backup.
+
+What remains is a sequence: the copy (1 s), erasing slack (1.2 s), ranges (0.5 s), hashing (0.7 s) and the transfer
+(3 s, TLS and SHA-256). Overlapping the build with the transfer was not tried. The manifest names the hash of every
+finished chunk before the first is sent, and resuming depends on that.
 
 ## Bugs found
 

@@ -44,8 +44,8 @@ that ends at 380 MB. One run each, on loopback, with a load average of about 40 
 | Snapshot, including writing it | 20.1 s | 58.6 | 555 MB |
 
 The first rule chose a snapshot from an eighth of the database's size, on the guess that merging one is ten times
-faster per byte. The two are about equal at a fifth, where the snapshot still has 2.6 times the bytes. So the rule is
-now a third. It does not consider the link's speed.
+faster per byte. The two are about equal at a fifth, where the snapshot still has 2.6 times the bytes. So the rule was
+then a third. [A comparison at full size](snapshot-catch-up.md) has replaced it.
 
 ## Memory with 1,000 connections
 
@@ -59,6 +59,16 @@ now a third. It does not consider the link's speed.
 
 Without the limit on reads, each turn of the event loop encrypted a step for every connection, which is the likely
 reason why new handshakes timed out.
+
+Those runs used a client that was not kept. `bench connections` repeats the reading case: 1,000 enrolled devices,
+each with its own TLS connection, pull the whole log and check its offsets. They have no replica and push nothing.
+The depot has the 1.95 GB database and a 512 MB heap, and shared two cores with the devices. All 1,000 were connected
+before the first had finished. One run each:
+
+| Backlog | Sent | Time | Peak resident size | Without mapped files |
+|---|---|---|---|---|
+| 500,000 edits | 9.9 GB | 54 s | 379 MB | 351 MB |
+| 5 million edits (`--writers 250`) | 99 GB | 448 s | 660 MB | 633 MB |
 
 ## Not done
 

@@ -1,19 +1,16 @@
 package io.syncline.sim.simulation.scale;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.sim.simulation.runtime.WorkerPool;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.wire.Message.BodyCase;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
-import io.syncline.sync.site.Site;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.HashSet;
