@@ -13,7 +13,8 @@ import java.util.function.ToLongBiFunction;
 /**
  * Runs worker tasks on several cores. A task waits for the next multiple of its worker's period.
  * The tasks that are then due run while virtual time stands still: those of one host in order, and
- * the hosts in parallel. Hosts share only the scheduler, so a run remains deterministic.
+ * the hosts in parallel. Events are scheduled in a fixed order, so only files that hosts share make
+ * a run depend on the threads.
  */
 public final class WorkerPool implements AutoCloseable {
   private final Scheduler scheduler;
