@@ -21,7 +21,7 @@ final class DeviceDriver implements SiteDriver {
   private static final int MAX_TRANSACTION_INTERVAL_MILLIS = 1000;
   private static final int POLL_INTERVAL_MILLIS = 500;
   private static final Duration FAST_CLOCK_OFFSET = Duration.ofHours(2);
-  private static final Duration MIGRATION_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration MIGRATION_TIMEOUT = Duration.ofSeconds(60);
 
   private final RecordedSite site;
   private final int deviceIndex;
@@ -156,8 +156,8 @@ final class DeviceDriver implements SiteDriver {
     if (!hasConfirmedHeadquarters
         && site.timeline().hasDrainedFor(MIGRATION_TIMEOUT)
         && queryLatestVersion() < Workload.LAST_VERSION) {
-      hasConfirmedHeadquarters = runHeadquartersRound() == 0;
       site.recordFault(FaultKind.HEADQUARTERS_ROUND);
+      hasConfirmedHeadquarters = runHeadquartersRound() == 0;
     }
   }
 

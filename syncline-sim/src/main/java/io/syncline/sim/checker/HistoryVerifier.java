@@ -30,6 +30,9 @@ final class HistoryVerifier {
   private static final int EXIT_ISOLATED = 5;
   private static final int NO_DEVICE = -1;
 
+  /** The time that a migration has to reach a device once the faults have stopped. */
+  private static final long MIGRATION_DELIVERY_MILLIS = 30_000;
+
   private final CheckPlan plan;
   private final Function<String, List<Event>> eventsBySite;
   private final List<List<Transaction>> transactionsByAuthor = new ArrayList<>();
@@ -37,6 +40,9 @@ final class HistoryVerifier {
   private final Report report = new Report();
   private @Nullable Audit referenceAudit;
   private long lastCommitMillis;
+
+  /** From the record of headquarters, which is checked first. */
+  private long lastMigrationMillis;
 
   private HistoryVerifier(CheckPlan plan, Function<String, List<Event>> eventsBySite) {
     this.plan = plan;
@@ -112,6 +118,7 @@ final class HistoryVerifier {
         checkAudit(audit);
       } else if (event instanceof Fault fault) {
         report.addCount("events " + fault.kind(), 1);
+        checkMigrationDelivery(fault);
         // A power loss, a restore or a snapshot can change whether an edit preceded a drop.
         if (Set.of(FaultKind.RECORDER_START, FaultKind.EMPTY, FaultKind.RESTORE, FaultKind.REBUILD)
             .contains(fault.kind())) {
@@ -143,6 +150,19 @@ final class HistoryVerifier {
             siteName,
             "no %s audit within drainTimeoutSeconds=%d"
                 .formatted(expectedStage, plan.drainTimeoutSeconds()));
+      }
+    }
+
+    /** A round with headquarters may end a refused publication, but never deliver a migration. */
+    private void checkMigrationDelivery(Fault fault) {
+      if (fault.kind() == FaultKind.MIGRATION) {
+        lastMigrationMillis = fault.timeMillis();
+      } else if (fault.kind() == FaultKind.HEADQUARTERS_ROUND
+          && fault.timeMillis() > lastMigrationMillis + MIGRATION_DELIVERY_MILLIS) {
+        addViolation(
+            Rule.PROGRESS,
+            fault.timeMillis(),
+            "lacks the migration published at " + Instant.ofEpochMilli(lastMigrationMillis));
       }
     }
 

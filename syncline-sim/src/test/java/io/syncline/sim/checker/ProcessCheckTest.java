@@ -7,6 +7,8 @@ import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.BulkRows;
 import io.syncline.sim.checker.Event.Committed;
 import io.syncline.sim.checker.Event.Edit;
+import io.syncline.sim.checker.Event.Fault;
+import io.syncline.sim.checker.Event.FaultKind;
 import io.syncline.sim.checker.Event.Operation;
 import io.syncline.sim.checker.Event.Prepared;
 import io.syncline.sim.checker.Event.Read;
@@ -258,6 +260,20 @@ class ProcessCheckTest {
         verifyAltered(HEADQUARTERS, event -> event instanceof Audit audit ? audit.read() : event);
 
     assertThat(report.getViolatedRules()).containsExactly(Rule.PROGRESS);
+  }
+
+  @Test
+  void acceptsHeadquartersRoundOnlyBeforeTheLastMigration() {
+    assertThat(verifyHeadquartersRound(0).getViolatedRules()).isEmpty();
+    assertThat(verifyHeadquartersRound(Long.MAX_VALUE).getViolatedRules())
+        .containsExactly(Rule.PROGRESS);
+  }
+
+  private static Report verifyHeadquartersRound(long timeMillis) {
+    return verifyAltered(
+        WRITER,
+        event ->
+            event instanceof Round ? new Fault(timeMillis, FaultKind.HEADQUARTERS_ROUND) : event);
   }
 
   private static Report verifyAltered(String alteredSite, UnaryOperator<Event> alteration) {
