@@ -58,12 +58,68 @@ also times the first 500,000 edits in the depot's order. With 4 depots and 116 l
 | Any 500,000 edits are merged | 8.0 s | 14.0 s | 1.8, 3.3 |
 
 The order explains about 60% of the median's excess. Sealing and pushing, which the lone sync omits, take about 0.9 s
-of the remaining 3.3 s. The rest was not profiled. No product fix was made after the full run.
+of the remaining 3.3 s. The rest was not profiled. That order was later changed after all.
+
+## The fixes, and their confirmation
+
+[The pull's journal](pull-pipeline.md) has the new order, the parts and the reasons, and
+[the pacing journal](merge-pacing.md) the depots' larger transactions. The figures are in [docs/storm.md](../docs/storm.md).
+
+| Run at one tenth | First | Confirmation |
+|---|---|---|
+| Window | 400 s | 600 s |
+| Backlog without a fault, p50 and p99 | 13.4, 19.5 s | 5.9, 11.0 s |
+| Burst, p50 and p99 | 13.1, 19.1 s | 7.7, 11.6 s |
+| Pinned laptop | 49.6 s | 24.1 s |
+| Baseline; lone sync | 4.3; 5.6 s, without sealing and pushing | 4.3; 6.1 s, with them |
+
+272 of the 273 ordinary and connected laptops had the backlog after one transaction. The two backlog measures now agree.
+
+### The lone sync
+
+It omitted sealing and pushing, because its edits would have entered the storm and the other lone syncs. A depot on the
+laptop's own machine would have used its two cores and lengthened the reference. Copies of the real headquarters failed in
+the first test: they found the real one while publishing their migrations. A second fleet, served from the real depots'
+processes, has neither problem.
+
+### Depot memory
+
+| Two-core depot with a 512 MB heap | Peak |
+|---|---|
+| Builds its site in the same process, and hosts 13 lone depots | 1,094 MB |
+| Hosts 13 or 14 lone depots, with 5 million edits per transaction | 1,033 and 1,115 MB |
+| Neither, with `MALLOC_ARENA_MAX=1` | 760 MB |
+| Neither, with the default of 2 | 767 MB |
+| Built separately, four lone depots, in the confirmation | 719 to 860 MB |
+
+The guess was that glibc keeps SQLite's freed cache in both arenas. It was wrong: one arena changed nothing. Much of the
+excess was the benchmark's own, so it now builds a depot in another process. The full run built in the depot's process too,
+and its 1,034 MB were not split by cause. The product's memory was not reduced on purpose.
+
+### The tail
+
+`vmstat` ran on every machine. Seconds of CPU time per sync, of two cores:
+
+| Laptops without a fault | Count | Time | User | Kernel | Stolen |
+|---|---|---|---|---|---|
+| At most 1.5 times the lone sync | 169 | 5.8 s | 4.5 | 3.5 | 0.2 |
+| More | 13 | 8.8 s | 4.9 | 5.8 | 3.0 |
+| Burst, at most 2 times | 23 | 7.5 s | 4.9 | 4.4 | 0.4 |
+| Burst, more | 2 | 11.5 s | 6.3 | 6.6 | 4.9 |
+
+On an idle VM of this kind, writing 670 MB to memory took 0.3 to 1.2 s from one attempt to the next. A merge writes that
+much to its WAL. So the tail is mostly the machines', and the product is exposed to it by its dirty pages. The targets
+still count as missed.
+
+A rehearsal had one outlier that was not explained. A depot that was stopped during a transaction, with 20 million edits
+applied, needed 165 s for its next 5 million, and 45 s for those after. A later `kill -9` and restart did not reproduce it.
 
 ## Next bottlenecks
 
-1. The merge rate on two cores. Depots apply about half of the storm's arrival rate. In the run at one tenth, a depot
-   wrote 100 to 290 MB/s to apply 15,000 edits a second: dirty pages are the bound, as on a laptop.
-2. A laptop downloads and fsyncs the rest of the log, up to 950 MB, while it merges the first part on the same two
-   cores. A depot sent 13 GB. Bounding that read-ahead is untried.
-3. The wait for one full merge is a constant, which a burst defeats.
+1. The 670 MB of WAL per sync, which are most of a laptop's kernel time and of its variance.
+2. A burst divides the part. The 12 laptops that merged early took 9.1 s, and the 13 that waited 6.6 s, although those also
+   had their download about 0.8 s sooner. With two slow cores, waiting longer than the fixed 1 s would probably win. The
+   threshold should follow the measured merge rate.
+3. A laptop that stays connected merges about 41,000 edits a second, because a device keeps its transactions short for
+   the application's sake. The full run's laptops reached about 50,000; the
+   difference was not profiled. A depot's transactions have 5 million edits, and it applies 93,000 to 123,000.
