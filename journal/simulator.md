@@ -54,3 +54,36 @@ Each first looked like a product bug.
 | A power loss failed on a missing directory | The site had not begun its join | Skipped |
 | A planted bug that skipped the schema version check was not caught in 900 seeds | It was no bug: the batch failed on its unknown column, was held, and applied after the migration. An earlier run had counted a real bug as its catch | The patch also drops the unknown column, and planted bugs are judged only on seeds that the unpatched code passes |
 | A depot with two slots never served a third device | Two watching devices held the slots | Runs with few slots do not watch; the depot now counts only rounds |
+
+## The run of 100,000 seeds
+
+`./syncline simulate --seeds 100000` at commit `43180f4`, split over 25 machines with 8 AMD EPYC cores each.
+A seed takes about 0.85 core-seconds.
+
+**99,998 seeds passed.** Seeds 24655 and 53331 violated P5: an edit kept 8 to 10 seconds of a clock error
+that was corrected during a short sleep. That is fixed, and both seeds pass with the fix. The full range has
+not been run again since, nor with three exemptions of the P3 and P8 checkers that were narrowed later. No seed lost an edit, diverged or stalled.
+Seeds 300001 to 301800 pass at `b20961e`, which has all of those changes. Another 3,000 seeds passed on the product code of commit `9785fc6`, with the fix.
+
+| Count | |
+|---|---|
+| Edits | 5,570,922 in 2,786,193 transactions |
+| Edits under an observed clock error | 59,035 |
+| Edits of revoked or impersonating sites | 304,047 |
+| Distinct replica states checked | 10,794,196 |
+| Complete rounds checked | 2,261,872, of which 183,959 loaded a snapshot |
+| Commits undone by a power loss | 330,081 |
+| Faults and operator actions | 1,777,893 |
+
+| Of those | |
+|---|---|
+| Partitions, two-way and one-way | 93,027 and 93,019 |
+| Resets, delays, duplicate pushes, defective peers | 97,105; 96,742; 72,308; 95,809 |
+| Kills, power losses, crashes armed between commits | 97,034; 96,357; 95,671 |
+| Pauses, long absences | 96,151; 53,892 |
+| Restores of devices, depots, headquarters | 26,215; 10,150; 18,650 |
+| Emptied and destroyed depots | 32,890; 33,144 |
+| Clones of devices and of headquarters | 86,920; 11,325 |
+| Clock steps on devices and depots | 94,520; 39,445 |
+| Attempted migrations, pins | 230,841; 95,835 |
+| Enrolments, revocations, impersonations | 53,547; 26,122; 31,174 |
