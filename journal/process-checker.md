@@ -30,7 +30,7 @@ Their chains agreed and a chain without voters needs no vote, so `serve` appoint
 that the other depots already had. They refused headquarters from then on, and the last three migrations were
 never published. The guard that had just been added to `migrate` did not cover this automatic publication.
 Restoring headquarters alone did not reproduce it in 12 attempts; restoring both while the other depots are
-paused does. The run on 22 machines had passed with this bug present.
+paused does. A run on 22 machines (112 sites, 191,446 edits, `43180f4`) had passed with this bug present.
 
 Since `388db8a` such a headquarters waits until three depots, or all, have answered. That reproduction no longer
 forks, and seed 3 passes at `79a014f`, as does the new seed 4 at `b20961e`. The split remains possible if
@@ -50,6 +50,44 @@ their shell.
 
 Verifying the record of 112 sites first took 405 s, with a tree lookup per author, column and read. It
 now uses an array per author and column, and checks reads in parallel: 64 s with up to eight threads, and 206 s of CPU.
+
+## Large backlogs and a revoked depot
+
+Two small transactions a second reach no long merge, partial pull or rebuild, so `--bulk-rows` and `--revoke-depot`
+were added. Every run since is listed here or in the [manual](../docs/testing-processes.md#results), except a passing
+40 s rehearsal for the run on 13 machines.
+
+| Seed | Result | Cause and change |
+|---|---|---|
+| 11, bulk | `PROGRESS` | Four oversubscribed cores: a merging depot got 3 s of CPU in 100 s. No change |
+| 12, bulk | `REVOCATION` | The revoked device synced with the revoked depot, which a restore had left without either revocation. That is a documented limit. Its last round now names headquarters if a depot is revoked |
+| The same run's logs | **A product bug**, which no rule saw | See below. A device must now have a round without a problem, and seed 12 then passed |
+| 14, bulk | `EDIT_ACCOUNTING`, one value | It reached the device in a rebuild's snapshot, whose depot did not list it. A rebuild now counts like a restore, and the guarantee names the case |
+| 21, 13 machines | `EDIT_ACCOUNTING`, 1,626 values | The same on a pinned device, whose rebuild was recorded only after its first audit. All became visible within 20 ms of the rebuild's log line. Recording at the audit also exempted the whole run, so a rebuild is now recorded when it is reported. Without any exemption, the record has no other unlisted value |
+| 5 | `PROGRESS` | Headquarters and all three depots were restored or emptied within 2.3 s, so `migrate` waited for two devices that sync with other depots. Edits kept flowing, and on the kept sites the printed remedy worked. The checker now follows it |
+| 5 (twice), 6, 15 (bulk), 16 (bulk) | Passed | None met the refusal again. Restoring all three depots by hand during seed 30 did: 37 refusals, 5 rounds with headquarters, no violation |
+
+**A device never rebuilt its replica**, and reported a corrupt `log.db` in each of 21 rounds. Importing a snapshot's
+ranges deleted every record that ended within one of them, including a record that began earlier, which left a hole
+below the stream's head. Since `484ab78` such a record stays, and a rebuild empties a damaged stream instead of failing.
+
+**Not fixed:** a depot reuses a snapshot for ten times its build time, even after a migration. A rebuild in that
+period downloads it, fails with `the snapshot has schemaVersion=3 and this site 4`, and is repeated. On 13 machines
+that cost six devices 28 rounds; all of them rebuilt later. Invalidating the snapshot on a schema change would avoid it.
+
+Six one-off scenarios, which are not in the repository, compared every value and type with a last-writer model. They
+killed the commands under test at increasing delays, mostly while an application wrote. All passed at `0122c6f`.
+
+| Scenario | Edits |
+|---|---|
+| Sites and a backup written by `5ce8465`, with unsent edits and held batches | 215,565 |
+| A revoked depot with forged edits; pinned and restored devices; a table mirrored by local triggers | 230,535 |
+| Conflicting migrations at a restored headquarters; a cloned device | 20,000 |
+| Snapshot loads over unsent edits; three syncs at once on one directory | 1,409,840 |
+| Backlogs, replay after `unpin`, `join`, a deleted `data.db`, deleted data in snapshots | 1,365,900 |
+| A transaction of a million edits; the driver with `sync=true` and assigned keys; a UNIQUE clash | 3,000,000 |
+
+They found that each interrupted rebuild wrote another backup, seven on one device, which `4c168f0` fixed.
 
 ## Caveats that covered a fault
 
