@@ -100,3 +100,9 @@ sequence took 260 ms, and a bare scan takes 83 ms, so it was left.
   an integer; foreign-key violations ignored the collation of the parent's key.
 - The comparison with plain SQLite disagreed once in our favour: without triggers, SQLite 3.40 and 3.54 let a
   multi-row REPLACE on a self-referencing table leave an orphan.
+
+## Did local commits get slower?
+
+One invocation of `bench local` at `37049c3` gave 1.34x, after 1.15x at `ef8a15c`. Alternating on an idle 32-core
+machine, `5ce8465` gave 1.23x and 1.09x, and the same product code as `37049c3` gave 1.24x and 1.15x. A third pair was
+not run. The spread between invocations exceeds the difference, so these runs show no regression and would miss a small one.
