@@ -38,7 +38,9 @@ got its own transactions, which a loaded depot would have grouped.
 
 The first full run ended after 68 minutes at device 34,850, out of file descriptors. A depot opens two more when its
 first device arrives, and SQLite keeps the descriptors with which the run truncated WAL files. The truncation is gone,
-and the number of running devices is bounded.
+and the number of running devices is bounded. The second run took 60 minutes: every entry crossed into every depot
+once, with 142 bytes per batch and depot, of which 130 are status records. Those grow slowly with the fleet (110 at
+100 depots), probably because the depots' own periodic status is counted with them.
 
 No product cost grew with the devices beyond one enrolment and one status record each. Several grow with the depots
 and were left, since a real depot pays them once and not a thousand times: each merge step reads both vectors, opening a site

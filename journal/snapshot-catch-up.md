@@ -48,9 +48,10 @@ the contents check, which at 80 million edits covers one row in 14.
 | 5 million | Loopback | 68.9 s | 40.9 s | Not run | 79 MB; 989 MB |
 | 5 million | 35 Mbit/s, 50 ms | 78.8 s | 244 s | Log | 79 MB; 930 MB |
 | 80 million | Loopback | 1,740 s | 67.6 s | Snapshot | 1,268 MB; 1,738 MB |
+| 80 million | 35 Mbit/s, 50 ms | Not run | 446 s | Snapshot | 1,673 MB for the snapshot |
 
-Each figure is one run; the 2-million row, the throttled runs and the 80-million log had two cores. The laptop's
-private memory peaked at 410 to 464 MB.
+Each figure is one run; the 2-million row, the 5-million throttled runs and the 80-million log had two cores. The laptop's
+private memory peaked at 387 to 464 MB.
 
 Earlier runs, none left out. With the read-only attachment, the snapshot took 53.8, 55.5, 53.7 and 58.3 s at 5
 million edits, and 100.8, 90.2 and 80.4 s at 80 million; the first two of those also predate the faster
