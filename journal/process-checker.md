@@ -109,3 +109,9 @@ default settings:
 | Three exemptions in the simulator's checkers (`eee2d21`) | Each follows from the design, and each was wider than its reason: all edits of an author with one deferred batch; every isolated round of a depot that was ever restored; all revocations while one had not returned. `eb496fb` narrows all three |
 | `InterruptedPushTest`, with seeded keys and a 4 KiB send buffer (`12c3e5c`) | As strict as its first version, with the same buffer and limit. With the 16 KiB buffer in between, five losses of the buffer alone exceed the limit |
 | This checker's revocation rule (`bae2257`), reviewed by the simulator's author | As strict. It relies on control records travelling before edits |
+
+## Seed 21 on 13 machines, with the corrected recorder
+
+The first run of this plan had 17,104 transactions and printed `FAILED` with 1,626 unlisted dropped values, all on one
+pinned device and all from the snapshot of its rebuild. The plan ran once more after the recorder was corrected, on the same
+product code and with the same kinds and numbers of machine faults, though not at the same times. It passed.
