@@ -88,7 +88,7 @@ public final class HeldBatches {
     database.execute(
         "UPDATE _syncline_held SET error = ?, error_cookie = ? WHERE hash = ?",
         error,
-        readSchemaCookie(database),
+        database.readSchemaCookie(),
         hash);
   }
 
@@ -118,7 +118,7 @@ public final class HeldBatches {
         bodies::mapBatch,
         schemaVersion,
         maxClock,
-        readSchemaCookie(database));
+        database.readSchemaCookie());
   }
 
   /** Returns the batches that can apply once {@code predecessor} has. */
@@ -135,10 +135,5 @@ public final class HeldBatches {
 
   public List<Batch> listBatches() {
     return database.queryList(SELECT + "ORDER BY site_id, max_clock", bodies::mapBatch);
-  }
-
-  /** Returns SQLite's counter of schema changes, local objects included. */
-  static long readSchemaCookie(Database database) {
-    return database.queryLong("PRAGMA schema_version");
   }
 }

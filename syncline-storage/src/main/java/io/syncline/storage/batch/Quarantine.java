@@ -147,7 +147,7 @@ public final class Quarantine {
     return new Object[] {
       schema.getVersion(),
       Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS),
-      HeldBatches.readSchemaCookie(database)
+      database.readSchemaCookie()
     };
   }
 }

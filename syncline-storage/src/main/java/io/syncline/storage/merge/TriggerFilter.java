@@ -41,7 +41,7 @@ final class TriggerFilter {
    * transaction. It only saves time, so it does not wait for the write lock.
    */
   void refreshSchema() {
-    if (readSchemaCookie() != filteredSchemaCookie && tryBeginTransaction()) {
+    if (database.readSchemaCookie() != filteredSchemaCookie && tryBeginTransaction()) {
       try {
         loadFilteredSchema();
       } finally {
@@ -52,7 +52,7 @@ final class TriggerFilter {
 
   /** Call it first in each write transaction. */
   void hideTriggers() {
-    if (readSchemaCookie() != filteredSchemaCookie || areTriggersActive()) {
+    if (database.readSchemaCookie() != filteredSchemaCookie || areTriggersActive()) {
       loadFilteredSchema();
     }
   }
@@ -78,10 +78,6 @@ final class TriggerFilter {
     }
   }
 
-  private long readSchemaCookie() {
-    return database.queryLong("PRAGMA schema_version");
-  }
-
   private boolean areTriggersActive() {
     return database.execute("UPDATE _syncline_trigger_probe SET value = 0") == 0;
   }
@@ -100,7 +96,7 @@ final class TriggerFilter {
     }
     database.executeScript("SELECT 1 FROM _syncline_trigger_probe; ROLLBACK TO hide; RELEASE hide");
     checkTriggersHidden();
-    filteredSchemaCookie = readSchemaCookie();
+    filteredSchemaCookie = database.readSchemaCookie();
   }
 
   /**

@@ -100,7 +100,7 @@ final class PendingMigrations {
       }
       long endNanos = clock.getMonotonicNanos();
       retryTimeNanos = endNanos + RETRY_DELAY_FACTOR * (endNanos - startNanos);
-      failedSchemaCookie = SchemaObject.readSchemaCookie(database);
+      failedSchemaCookie = database.readSchemaCookie();
       if (group.size() == 1) {
         recordFailure(group.get(0), e);
       }
@@ -120,7 +120,7 @@ final class PendingMigrations {
   }
 
   private boolean isRetryDue() {
-    return failedSchemaCookie != SchemaObject.readSchemaCookie(database)
+    return failedSchemaCookie != database.readSchemaCookie()
         || clock.getMonotonicNanos() - retryTimeNanos >= 0;
   }
 

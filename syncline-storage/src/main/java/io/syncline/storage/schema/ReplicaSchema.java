@@ -192,7 +192,7 @@ public final class ReplicaSchema {
   SchemaInspection inspectSchema() {
     return database.callInSnapshot(
         () -> {
-          long schemaCookie = SchemaObject.readSchemaCookie(database);
+          long schemaCookie = database.readSchemaCookie();
           if (inspection == null || inspectedSchemaCookie != schemaCookie) {
             inspection = new SchemaInspection(database, getCatalog());
             inspectedSchemaCookie = schemaCookie;

@@ -94,9 +94,9 @@ final class SchemaDraft {
 
   /** Runs a CREATE statement and returns the new object; IF NOT EXISTS can make it a no-op. */
   private Optional<SchemaObject> executeCreate(String type, SqlStatement statement) {
-    long schemaCookie = SchemaObject.readSchemaCookie(database);
+    long schemaCookie = database.readSchemaCookie();
     database.executeScript(statement.getSql());
-    return SchemaObject.readSchemaCookie(database) == schemaCookie
+    return database.readSchemaCookie() == schemaCookie
         ? Optional.empty()
         : SchemaObject.find(database, type, statement.getObjectName());
   }

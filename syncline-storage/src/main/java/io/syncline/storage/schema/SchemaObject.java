@@ -46,7 +46,7 @@ record SchemaObject(String type, String name, String tableName, String sql) {
    * Runs {@code edit}, which writes sqlite_schema, and makes every connection reload the schema.
    */
   static void editSchemaTable(Database database, Runnable edit) {
-    long schemaCookie = readSchemaCookie(database);
+    long schemaCookie = database.readSchemaCookie();
     database.executeScript("PRAGMA writable_schema = ON");
     try {
       edit.run();
@@ -54,11 +54,6 @@ record SchemaObject(String type, String name, String tableName, String sql) {
     } finally {
       reloadSchema(database);
     }
-  }
-
-  /** Returns SQLite's counter of schema changes. */
-  static long readSchemaCookie(Database database) {
-    return database.queryLong("PRAGMA schema_version");
   }
 
   /** Discards the parsed schema of this connection, and ends write access to sqlite_schema. */

@@ -249,6 +249,11 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Returns SQLite's counter of schema changes, local objects included. */
+  public long readSchemaCookie() {
+    return queryLong("PRAGMA schema_version");
+  }
+
   public boolean isInTransaction() {
     return transactionDepth > 0;
   }
