@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.syncline.cli.command.ExitCode;
 import io.syncline.cli.process.SynclineLauncher;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,10 +30,11 @@ class FullDiskTest {
   private static final long MAX_LIMIT_BYTES = 64 << 20;
   private static final int ROW_COUNT = 300;
   private static final String INSERT_SQL =
-      """
+      Text.format(
+          """
       WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
-      INSERT INTO photo(image) SELECT randomblob(10000) FROM n"""
-          .formatted(ROW_COUNT);
+      INSERT INTO photo(image) SELECT randomblob(10000) FROM n""",
+          ROW_COUNT);
 
   @TempDir Path root;
   private TestFleet fleet;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.command.ExitCode;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -57,10 +58,11 @@ class InspectionTest {
       fleet.runCommand(
           "sql",
           name,
-          """
+          Text.format(
+              """
           WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
-          INSERT INTO job(id, state) SELECT 'job-' || i, printf('%%.100000c', '%s') FROM n"""
-              .formatted(rowCount, name));
+          INSERT INTO job(id, state) SELECT 'job-' || i, printf('%%.100000c', '%s') FROM n""",
+              rowCount, name));
     }
     settleFleet();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.cli.command.ExitCode;
 import io.syncline.cli.process.SynclineLauncher;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -83,10 +84,11 @@ class KilledProcessTest {
       fleet.runCommand(
           "sql",
           name,
-          """
+          Text.format(
+              """
           WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < %d)
-          INSERT INTO visit SELECT '%s-%d-' || n, n FROM series"""
-              .formatted(ROWS_PER_ROUND, name, roundCount));
+          INSERT INTO visit SELECT '%s-%d-' || n, n FROM series""",
+              ROWS_PER_ROUND, name, roundCount));
     }
     fleet.syncDevices("writer");
   }

@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -37,8 +38,8 @@ record ConnectionOptions(
       String[] nameAndValue = option.split("=", 2);
       if (nameAndValue.length < 2 || !NAMES.contains(nameAndValue[0])) {
         throw new SQLException(
-            "invalid URL option '%s'; expected NAME=VALUE with a name in %s"
-                .formatted(option, NAMES));
+            Text.format(
+                "invalid URL option '%s'; expected NAME=VALUE with a name in %s", option, NAMES));
       }
       properties.put(nameAndValue[0], nameAndValue[1]);
     }
@@ -86,7 +87,7 @@ record ConnectionOptions(
     String text = properties.getProperty(name);
     if (text != null && !text.matches("[0-9]{1,9}")) {
       throw new SQLException(
-          "invalid %s=%s; expected a non-negative integer".formatted(name, text));
+          Text.format("invalid %s=%s; expected a non-negative integer", name, text));
     }
     return text == null ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(text));
   }

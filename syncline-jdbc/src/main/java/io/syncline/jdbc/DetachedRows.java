@@ -2,6 +2,7 @@ package io.syncline.jdbc;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -65,8 +66,9 @@ final class DetachedRows implements AutoCloseable {
       aliases.add("c" + index + " AS " + quoteIdentifier(database.column_name(pointer, index)));
     }
     statement.executeUpdate(
-        "CREATE TABLE header(%s); CREATE TABLE result(%s)".formatted(declarations, valueColumns));
-    return "SELECT %s FROM header UNION ALL SELECT * FROM result".formatted(aliases);
+        Text.format(
+            "CREATE TABLE header(%s); CREATE TABLE result(%s)", declarations, valueColumns));
+    return Text.format("SELECT %s FROM header UNION ALL SELECT * FROM result", aliases);
   }
 
   private void copyRows(DB database, long pointer) throws SQLException {

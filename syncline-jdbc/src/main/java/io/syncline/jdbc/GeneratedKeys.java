@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.Text;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
 import java.sql.ResultSet;
@@ -64,7 +65,7 @@ final class GeneratedKeys {
     for (int columnIndex : columnIndexes) {
       if (columnIndex < 1 || columnIndex > names.size()) {
         throw new SQLException(
-            "table %s has no columnIndex=%d".formatted(tables.get(0), columnIndex));
+            Text.format("table %s has no columnIndex=%d", tables.get(0), columnIndex));
       }
     }
     return Arrays.stream(columnIndexes)

@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.Text;
 import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlSyntaxException;
@@ -52,7 +53,7 @@ final class StatementGuard {
     List<CheckedSql> statements = checkScript(sql);
     if (statements.size() > 1) {
       throw new SQLException(
-          "expected one statement, found %d; run them one by one".formatted(statements.size()));
+          Text.format("expected one statement, found %d; run them one by one", statements.size()));
     }
     return statements.get(0);
   }
@@ -135,16 +136,18 @@ final class StatementGuard {
         && !targetsTemporaryObject(statement)
         && !dropsObjectOfLocalTable(statement)) {
       throw new SQLException(
-          ("cannot create, alter or drop %s: the replicated schema changes only by migration."
+          Text.format(
+              "cannot create, alter or drop %s: the replicated schema changes only by migration."
                   + " Publish one with 'syncline migrate' at headquarters, or use the prefix local_"
-                  + " for an object of this site only")
-              .formatted(statement.getObjectName()));
+                  + " for an object of this site only",
+              statement.getObjectName()));
     } else if (statement.containsSequence("CREATE", "UNIQUE", "INDEX")
         && !SqlText.isLocalName(statement.getTableName())
         && !targetsTemporaryObject(statement)) {
       throw new SQLException(
-          "a local UNIQUE index on the replicated table %s would make merges fail; drop UNIQUE"
-              .formatted(statement.getTableName()));
+          Text.format(
+              "a local UNIQUE index on the replicated table %s would make merges fail; drop UNIQUE",
+              statement.getTableName()));
     }
   }
 

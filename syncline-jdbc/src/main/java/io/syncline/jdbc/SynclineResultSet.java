@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.Text;
 import java.lang.reflect.Field;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
@@ -41,8 +42,9 @@ final class SynclineResultSet extends JDBC4ResultSet {
     long value = getLong(columnIndex);
     if (value != (int) value) {
       throw new SQLDataException(
-          "value=%d of column %s does not fit in an int; use getLong"
-              .formatted(value, getColumnLabel(columnIndex)),
+          Text.format(
+              "value=%d of column %s does not fit in an int; use getLong",
+              value, getColumnLabel(columnIndex)),
           OUT_OF_RANGE_SQL_STATE);
     }
     return (int) value;

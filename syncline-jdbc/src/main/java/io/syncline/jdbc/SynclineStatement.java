@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import java.sql.BatchUpdateException;
 import java.sql.PreparedStatement;
@@ -155,7 +156,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   static BatchUpdateException createBatchFailure(SQLException cause, long[] completedCounts) {
     return new BatchUpdateException(
-        "batch entry %d: %s".formatted(completedCounts.length, cause.getMessage()),
+        Text.format("batch entry %d: %s", completedCounts.length, cause.getMessage()),
         cause.getSQLState(),
         cause.getErrorCode(),
         completedCounts,

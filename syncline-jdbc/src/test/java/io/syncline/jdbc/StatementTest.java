@@ -7,6 +7,7 @@ import static java.sql.Statement.RETURN_GENERATED_KEYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.Text;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -83,11 +84,12 @@ class StatementTest extends FleetTestBase {
   @ValueSource(strings = {"TRIGGER local_log", "TEMP TRIGGER log"})
   void hidesKeyMarkerFromNewTrigger(String declaration) throws SQLException {
     statement.execute(
-        """
+        Text.format(
+            """
         CREATE TABLE local_audit(title);
         CREATE %s BEFORE INSERT ON work_order
-        BEGIN INSERT INTO local_audit VALUES(NEW.title); END"""
-            .formatted(declaration));
+        BEGIN INSERT INTO local_audit VALUES(NEW.title); END""",
+            declaration));
     statement.execute(INSERT);
 
     assertThat(queryColumn(connection, "SELECT title FROM local_audit")).containsExactly("pump");

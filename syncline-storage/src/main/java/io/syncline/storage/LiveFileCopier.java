@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.io.EOFException;
@@ -45,7 +46,7 @@ public final class LiveFileCopier implements AutoCloseable {
             return true;
           } catch (IOException e) {
             throw new SynclineException(
-                "cannot copy %s to %s: %s".formatted(source.getFile(), target, e), e);
+                Text.format("cannot copy %s to %s: %s", source.getFile(), target, e), e);
           }
         });
   }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,11 +67,12 @@ final class PageScrubber {
               .toArray());
       scrubber.scrubFreelist();
     } catch (IOException | UncheckedIOException e) {
-      throw new SynclineException("cannot erase the unused bytes of %s: %s".formatted(file, e), e);
+      throw new SynclineException(
+          Text.format("cannot erase the unused bytes of %s: %s", file, e), e);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new SynclineException(
-          "%s is a copy of a corrupt database; run PRAGMA integrity_check on data.db"
-              .formatted(file),
+          Text.format(
+              "%s is a copy of a corrupt database; run PRAGMA integrity_check on data.db", file),
           e);
     }
   }

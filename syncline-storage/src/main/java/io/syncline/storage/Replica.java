@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
@@ -309,8 +310,9 @@ public final class Replica implements AutoCloseable {
       }
     }
     throw new SynclineException(
-        "cannot write a snapshot: local writes did not pause in %d attempts; retry"
-            .formatted(MAX_SNAPSHOT_ATTEMPT_COUNT));
+        Text.format(
+            "cannot write a snapshot: local writes did not pause in %d attempts; retry",
+            MAX_SNAPSHOT_ATTEMPT_COUNT));
   }
 
   /** Joins a snapshot at or below this schema version, keeping unsent edits and local objects. */

@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
@@ -30,7 +31,7 @@ final class SnapshotWriter {
     try {
       Files.deleteIfExists(target);
     } catch (IOException e) {
-      throw new SynclineException("cannot replace %s: %s".formatted(target, e), e);
+      throw new SynclineException(Text.format("cannot replace %s: %s", target, e), e);
     }
     copier.accept(target);
     List<Integer> rootPageNumbers;
@@ -57,8 +58,9 @@ final class SnapshotWriter {
             copy.queryList(
                 "SELECT type, name FROM sqlite_schema WHERE name LIKE 'local!_%' ESCAPE '!' ORDER BY type = 'table', sql NOT LIKE 'CREATE VIRTUAL%'",
                 row ->
-                    "DROP %s IF EXISTS %s"
-                        .formatted(row.getString(0), SqlText.quoteIdentifier(row.getString(1)))));
+                    Text.format(
+                        "DROP %s IF EXISTS %s",
+                        row.getString(0), SqlText.quoteIdentifier(row.getString(1)))));
     schema
         .findUnreplicatedTables()
         .forEach(name -> statements.add("DROP TABLE IF EXISTS " + SqlText.quoteIdentifier(name)));

@@ -4,6 +4,7 @@ import static io.syncline.storage.ReplicaFixture.mergeBatches;
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -89,9 +90,10 @@ class BulkMergeTest {
   private Batch insertJobs(Replica author, int rowCount, String state) {
     return fleet.commitBatch(
         author,
-        """
+        Text.format(
+            """
         WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < %d)
-        INSERT INTO job SELECT id, '%s', NULL FROM ids"""
-            .formatted(rowCount, state));
+        INSERT INTO job SELECT id, '%s', NULL FROM ids""",
+            rowCount, state));
   }
 }

@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
@@ -35,7 +36,7 @@ class LargeValueTest {
       Replica receiver = fleet.createReplica();
       for (int id = 1; id <= 9; id++) {
         fleet.executeSql(
-            author, "INSERT INTO document VALUES (%d, randomblob(30000000))".formatted(id));
+            author, Text.format("INSERT INTO document VALUES (%d, randomblob(30000000))", id));
       }
       author.sealEdits();
       receiver.mergeBatches(author.getSealedBatches().listBatches(0, 9), Map.of());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,12 +27,13 @@ class PageScrubberTest {
     List<Integer> rootPageNumbers;
     try (Database database = Database.create(file, Clock.SYSTEM)) {
       database.executeScript(
-          """
+          Text.format(
+              """
           PRAGMA journal_mode = DELETE;
           PRAGMA page_size = %d; PRAGMA auto_vacuum = %s; VACUUM; PRAGMA secure_delete = OFF;
           CREATE TABLE note(id INTEGER PRIMARY KEY, body); CREATE INDEX note_body ON note(body);
-          CREATE TABLE tag(name PRIMARY KEY) WITHOUT ROWID; CREATE TABLE empty(value)"""
-              .formatted(pageBytes, autoVacuum));
+          CREATE TABLE tag(name PRIMARY KEY) WITHOUT ROWID; CREATE TABLE empty(value)""",
+              pageBytes, autoVacuum));
       database.runInTransaction(() -> writeRandomRows(database, pageBytes));
       expectedRows = database.queryList(SELECT_ROWS, row -> row.getString(0));
       rootPageNumbers =

@@ -5,6 +5,7 @@ import static io.syncline.storage.ReplicaFixture.queryRows;
 import static io.syncline.storage.ReplicaFixture.sealBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Value;
 import io.syncline.storage.batch.Quarantine;
@@ -253,8 +254,9 @@ class ReplicaTest {
       batches.add(
           fleet.commitBatch(
               first,
-              "WITH RECURSIVE n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 9999) INSERT INTO job SELECT i * 3 + 10 + %d, 's', i FROM n"
-                  .formatted(index)));
+              Text.format(
+                  "WITH RECURSIVE n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 9999) INSERT INTO job SELECT i * 3 + 10 + %d, 's', i FROM n",
+                  index)));
     }
     new WriterSignal(second.getDatabase().getFile(), fleet).signalWriter();
 

@@ -5,6 +5,7 @@ import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.row.Timestamp;
@@ -160,8 +161,9 @@ class SealTest {
   private void insertRows(int firstId, int rowCount, String stateSql) {
     fleet.executeSql(
         author,
-        "WITH n(i) AS (SELECT %d UNION ALL SELECT i + 1 FROM n LIMIT %d) INSERT INTO job(id, state) SELECT i, %s FROM n"
-            .formatted(firstId, rowCount, stateSql));
+        Text.format(
+            "WITH n(i) AS (SELECT %d UNION ALL SELECT i + 1 FROM n LIMIT %d) INSERT INTO job(id, state) SELECT i, %s FROM n",
+            firstId, rowCount, stateSql));
   }
 
   private void assertSealIsCancelled() {

@@ -13,6 +13,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.syncline.cli.output.JsonFormat;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.runtime.Address;
 import java.io.IOException;
 import java.io.InputStream;
@@ -74,8 +75,9 @@ public final class AdminServer implements AutoCloseable {
       return HttpServer.create(address, 0);
     } catch (IOException exception) {
       throw new SynclineException(
-          "cannot listen on admin address %s:%d (%s); choose another --admin address"
-              .formatted(address.getHostString(), address.getPort(), exception.getMessage()),
+          Text.format(
+              "cannot listen on admin address %s:%d (%s); choose another --admin address",
+              address.getHostString(), address.getPort(), exception.getMessage()),
           exception);
     }
   }

@@ -1,6 +1,7 @@
 package io.syncline.cli.admin;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -29,8 +30,9 @@ public final class AdminToken {
     String token = Files.readString(file).strip();
     if (token.length() < MIN_LENGTH) {
       throw new SynclineException(
-          "%s has fewer than %d characters; delete it to generate a new token"
-              .formatted(file, MIN_LENGTH));
+          Text.format(
+              "%s has fewer than %d characters; delete it to generate a new token",
+              file, MIN_LENGTH));
     }
     return token;
   }

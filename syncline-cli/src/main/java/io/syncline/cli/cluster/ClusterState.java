@@ -3,6 +3,7 @@ package io.syncline.cli.cluster;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,8 +28,9 @@ record ClusterState(int formatVersion, List<ClusterNode> nodes) {
       ClusterState state = MAPPER.readValue(file.toFile(), ClusterState.class);
       if (state.formatVersion != FORMAT_VERSION) {
         throw new SynclineException(
-            "%s has formatVersion=%d, expected %d; use the release that started the cluster"
-                .formatted(file, state.formatVersion, FORMAT_VERSION));
+            Text.format(
+                "%s has formatVersion=%d, expected %d; use the release that started the cluster",
+                file, state.formatVersion, FORMAT_VERSION));
       }
       return state.nodes;
     } catch (IOException exception) {

@@ -6,6 +6,7 @@ import io.syncline.cli.cluster.ClusterNode;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.output.Report;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,8 +56,9 @@ final class ClusterCommand {
     public Integer call() {
       checkUsage(
           depotCount >= 0 && deviceCount >= 0 && (long) depotCount + deviceCount <= MAX_NODE_COUNT,
-          "--depots and --devices must not be negative, and at most %d together"
-              .formatted(MAX_NODE_COUNT));
+          Text.format(
+              "--depots and --devices must not be negative, and at most %d together",
+              MAX_NODE_COUNT));
       String javaOptions = System.getenv().getOrDefault("JAVA_OPTS", "");
       LocalCluster cluster =
           new LocalCluster(

@@ -5,6 +5,7 @@ import io.syncline.cli.input.EnrolmentRow;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.EnrolmentRequest;
 import io.syncline.sync.files.DurableFiles;
@@ -85,8 +86,9 @@ final class EnrollCommand extends SiteCommand {
     reportOption.printOutcome(
         getContext(),
         csvFile == null ? reports.get(0) : new Report().addField("sites", reports),
-        "Enrolled %s. Copy each credentials file privately to its machine, and run there:%n%s"
-            .formatted(TextFormat.formatCount(rows.size(), "site"), String.join("\n", lines)));
+        Text.format(
+            "Enrolled %s. Copy each credentials file privately to its machine, and run there:%n%s",
+            TextFormat.formatCount(rows.size(), "site"), String.join("\n", lines)));
     return ExitCode.DONE;
   }
 
@@ -135,8 +137,9 @@ final class EnrollCommand extends SiteCommand {
   private String formatJoinCommand(EnrolmentRow row) {
     String file = getOutputFile(row).toString();
     boolean needsQuotes = !file.matches("[\\p{L}\\p{N}_@./:\\\\-]+");
-    return "syncline join %s --credentials %s"
-        .formatted(row.name(), needsQuotes ? "'" + file.replace("'", "'\\''") + "'" : file);
+    return Text.format(
+        "syncline join %s --credentials %s",
+        row.name(), needsQuotes ? "'" + file.replace("'", "'\\''") + "'" : file);
   }
 
   private Path getOutputFile(EnrolmentRow row) {

@@ -4,6 +4,7 @@ import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.report.StatusReport;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.schema.Adoption;
 import io.syncline.sync.site.Headquarters;
@@ -80,13 +81,13 @@ final class InitCommand extends BaseCommand {
             .addField("obstacles", obstacles.stream().map(StatusReport::describeObstacle).toList()),
         obstacles.isEmpty()
             ? file + " can be adopted as it is."
-            : "%s has %s:%n%s"
-                .formatted(
-                    file,
-                    TextFormat.formatCount(obstacles.size(), "obstacle"),
-                    obstacles.stream()
-                        .map(obstacle -> "- " + obstacle)
-                        .collect(Collectors.joining("\n"))));
+            : Text.format(
+                "%s has %s:%n%s",
+                file,
+                TextFormat.formatCount(obstacles.size(), "obstacle"),
+                obstacles.stream()
+                    .map(obstacle -> "- " + obstacle)
+                    .collect(Collectors.joining("\n"))));
     return obstacles.isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
   }
 }

@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -122,6 +123,7 @@ final class MigrateCommand extends SiteCommand {
     }
     PrintWriter output = getContext().standardError();
     output.printf(
+        Locale.ROOT,
         "Publish %s to the whole fleet? This cannot be undone. [y/N] ",
         TextFormat.formatCount(migrationCount, "migration"));
     String answer =

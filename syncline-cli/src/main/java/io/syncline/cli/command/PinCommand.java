@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.sync.site.Site;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ final class PinCommand extends ReplicaCommand {
     reportOption.printOutcome(
         getContext(),
         new Report().addField("pinned_version", version).addField("schema_version", schemaVersion),
-        "Pinned to version %d; the site is on version %d.".formatted(version, schemaVersion));
+        Text.format("Pinned to version %d; the site is on version %d.", version, schemaVersion));
     return ExitCode.DONE;
   }
 }

@@ -5,6 +5,7 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.cli.report.StatusReport;
+import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;
@@ -43,14 +44,14 @@ final class ReportOption {
       printOutcome(
           context,
           StatusReport.createReport(site, replica),
-          "Created %s at schema version %d. Its database is %s.%nNext: syncline %s"
-              .formatted(
-                  identity.name(),
-                  replica.getSchema().getVersion(),
-                  site.getDatabaseFile(),
-                  identity.role().isDepot()
-                      ? "serve " + site.getDirectory() + " --listen HOST:PORT"
-                      : "sync " + site.getDirectory()));
+          Text.format(
+              "Created %s at schema version %d. Its database is %s.%nNext: syncline %s",
+              identity.name(),
+              replica.getSchema().getVersion(),
+              site.getDatabaseFile(),
+              identity.role().isDepot()
+                  ? "serve " + site.getDirectory() + " --listen HOST:PORT"
+                  : "sync " + site.getDirectory()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.cli.command;
 
+import io.syncline.core.Text;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
@@ -32,8 +33,9 @@ final class RestoreCommand extends BaseCommand {
     replacedDirectory.ifPresent(
         path ->
             printWarning(
-                "the previous files are in %1$s; run 'syncline sync %1$s' to send the edits that only they hold"
-                    .formatted(path)));
+                Text.format(
+                    "the previous files are in %1$s; run 'syncline sync %1$s' to send the edits that only they hold",
+                    path)));
     return ExitCode.DONE;
   }
 }

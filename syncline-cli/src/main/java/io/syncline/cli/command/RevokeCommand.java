@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.core.Text;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
@@ -39,8 +40,9 @@ final class RevokeCommand extends SiteCommand {
     reportOption.printOutcome(
         getContext(),
         new Report().addField("revoked_site", name).addField("notified_depot_count", depotCount),
-        "Revoked %s. %s confirmed it; the others receive it by gossip."
-            .formatted(name, TextFormat.formatCount(depotCount, "depot")));
+        Text.format(
+            "Revoked %s. %s confirmed it; the others receive it by gossip.",
+            name, TextFormat.formatCount(depotCount, "depot")));
     if (depotCount == 0) {
       printWarning("no depot knows of the revocation yet; run 'serve' on headquarters");
     }

@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import picocli.CommandLine.Parameters;
@@ -25,8 +26,9 @@ abstract class SiteCommand extends BaseCommand {
   final void checkDepot(Site site) {
     if (!site.getIdentity().role().isDepot()) {
       throw new SynclineException(
-          "%s is a device; run '%s' on a depot or headquarters"
-              .formatted(directory, specification.name()));
+          Text.format(
+              "%s is a device; run '%s' on a depot or headquarters",
+              directory, specification.name()));
     }
   }
 

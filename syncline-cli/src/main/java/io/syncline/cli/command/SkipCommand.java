@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.SiteNames;
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
@@ -34,7 +35,7 @@ final class SkipCommand extends SiteCommand {
   void validateArguments() {
     checkUsage(
         batchHash.matches("\\p{XDigit}{" + 2 * Hash.BYTE_COUNT + "}"),
-        "--batch must be %d hexadecimal digits".formatted(2 * Hash.BYTE_COUNT));
+        Text.format("--batch must be %d hexadecimal digits", 2 * Hash.BYTE_COUNT));
   }
 
   @Override
@@ -48,7 +49,8 @@ final class SkipCommand extends SiteCommand {
     reportOption.printOutcome(
         getContext(),
         new Report().addField("site", authorName).addField("skipped_batch", hash),
-        "Skipped batch %s of %s. Each site replays at its next sync.".formatted(hash, authorName));
+        Text.format(
+            "Skipped batch %s of %s. Each site replays at its next sync.", hash, authorName));
     return ExitCode.DONE;
   }
 }

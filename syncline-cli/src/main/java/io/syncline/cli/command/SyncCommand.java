@@ -8,6 +8,7 @@ import io.syncline.cli.output.Logging;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ShutdownSignal;
 import io.syncline.cli.process.Writeback;
+import io.syncline.core.Text;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncResult;
@@ -111,21 +112,21 @@ final class SyncCommand extends SiteCommand {
   }
 
   private static String summarizeResult(SyncResult result) {
-    return "Synced with %s in %s: pushed %s, pulled %s (%s received%s). Schema version %d%s.%s"
-        .formatted(
-            result.depotName(),
-            formatDuration(Duration.ofMillis(result.durationMillis())),
-            formatCount(result.pushedEditCount(), "edit"),
-            formatCount(result.pulledEditCount()),
-            formatBytes(result.receivedByteCount()),
-            result.isSnapshotLoaded() ? ", with a snapshot" : "",
-            result.schemaVersion(),
-            result.schemaVersion() == result.initialSchemaVersion()
-                ? ""
-                : ", from " + result.initialSchemaVersion(),
-            result.quarantinedEditCount() == 0
-                ? ""
-                : " In quarantine: " + formatCount(result.quarantinedEditCount(), "edit") + ".");
+    return Text.format(
+        "Synced with %s in %s: pushed %s, pulled %s (%s received%s). Schema version %d%s.%s",
+        result.depotName(),
+        formatDuration(Duration.ofMillis(result.durationMillis())),
+        formatCount(result.pushedEditCount(), "edit"),
+        formatCount(result.pulledEditCount()),
+        formatBytes(result.receivedByteCount()),
+        result.isSnapshotLoaded() ? ", with a snapshot" : "",
+        result.schemaVersion(),
+        result.schemaVersion() == result.initialSchemaVersion()
+            ? ""
+            : ", from " + result.initialSchemaVersion(),
+        result.quarantinedEditCount() == 0
+            ? ""
+            : " In quarantine: " + formatCount(result.quarantinedEditCount(), "edit") + ".");
   }
 
   /** Prints each round, and logs a failure unless it repeats the previous one. */

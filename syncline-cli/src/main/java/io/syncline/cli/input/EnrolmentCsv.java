@@ -2,6 +2,7 @@ package io.syncline.cli.input;
 
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
 import java.io.IOException;
@@ -56,8 +57,9 @@ public final class EnrolmentCsv {
       }
     }
     throw new SynclineException(
-        "%s is not CSV with a column 'name'%s; start it with the header name,role,depot"
-            .formatted(file, syntaxError));
+        Text.format(
+            "%s is not CSV with a column 'name'%s; start it with the header name,role,depot",
+            file, syntaxError));
   }
 
   private static String readText(Path file) throws IOException {
@@ -65,7 +67,7 @@ public final class EnrolmentCsv {
       throw new SynclineException(file + " is a directory; pass a CSV file");
     } else if (Files.size(file) > MAX_FILE_BYTES) {
       throw new SynclineException(
-          "%s is larger than %d bytes; split it".formatted(file, MAX_FILE_BYTES));
+          Text.format("%s is larger than %d bytes; split it", file, MAX_FILE_BYTES));
     }
     String text = TextInput.readText(Files.newInputStream(file), file.toString());
     // NFKC also turns a spreadsheet's non-breaking spaces into spaces.
@@ -101,13 +103,11 @@ public final class EnrolmentCsv {
     }
     if (!errors.isEmpty()) {
       throw new SynclineException(
-          "%s has %s, so nothing was enrolled:\n%s"
-              .formatted(
-                  file,
-                  TextFormat.formatCount(errors.size(), "invalid row"),
-                  errors.stream()
-                      .limit(MAX_REPORTED_ERROR_COUNT)
-                      .collect(Collectors.joining("\n"))));
+          Text.format(
+              "%s has %s, so nothing was enrolled:\n%s",
+              file,
+              TextFormat.formatCount(errors.size(), "invalid row"),
+              errors.stream().limit(MAX_REPORTED_ERROR_COUNT).collect(Collectors.joining("\n"))));
     } else if (rowsByName.isEmpty()) {
       throw new SynclineException(file + " has no row below its header; add one row per site");
     }
@@ -124,8 +124,9 @@ public final class EnrolmentCsv {
   private EnrolmentRow parseRow(List<String> header, List<String> cells) {
     if (cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
       throw new SynclineException(
-          "%d cells under %d columns; quote a cell that contains the delimiter"
-              .formatted(cells.size(), header.size()));
+          Text.format(
+              "%d cells under %d columns; quote a cell that contains the delimiter",
+              cells.size(), header.size()));
     }
     String role = readCells(header, cells, "role");
     List<Address> depots =

@@ -1,6 +1,7 @@
 package io.syncline.cli.input;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Affinity;
@@ -28,11 +29,11 @@ public final class KeyArgument {
     List<Column> columns = table.getKeyColumns();
     if (words.size() != columns.size()) {
       throw new SynclineException(
-          "the key of table %s is (%s); pass one KEY per column, not %d"
-              .formatted(
-                  table.getName(),
-                  columns.stream().map(Column::name).collect(Collectors.joining(", ")),
-                  words.size()));
+          Text.format(
+              "the key of table %s is (%s); pass one KEY per column, not %d",
+              table.getName(),
+              columns.stream().map(Column::name).collect(Collectors.joining(", ")),
+              words.size()));
     }
     return RowKey.of(
         table,

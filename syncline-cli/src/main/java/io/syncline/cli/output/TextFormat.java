@@ -1,8 +1,8 @@
 package io.syncline.cli.output;
 
+import io.syncline.core.Text;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.Locale;
 
 /** Locale-independent text for people. */
 public final class TextFormat {
@@ -12,7 +12,7 @@ public final class TextFormat {
 
   /** Returns {@code count} with thousands separators. */
   public static String formatCount(long count) {
-    return String.format(Locale.ROOT, "%,d", count);
+    return Text.format("%,d", count);
   }
 
   /** Returns the count and the regular English {@code noun} in the matching number. */
@@ -27,7 +27,7 @@ public final class TextFormat {
     }
     int unitIndex = Math.min((int) Math.log10((double) byteCount) / 3, BYTE_UNITS.length) - 1;
     double scaledCount = byteCount / Math.pow(1000, unitIndex + 1);
-    return String.format(Locale.ROOT, "%.1f %s", scaledCount, BYTE_UNITS[unitIndex]);
+    return Text.format("%.1f %s", scaledCount, BYTE_UNITS[unitIndex]);
   }
 
   /** Returns a non-negative duration in its two largest units. */
@@ -37,7 +37,7 @@ public final class TextFormat {
     } else if (duration.toMinutes() > 0) {
       return duration.toMinutes() + " min " + duration.toSecondsPart() + " s";
     }
-    return String.format(Locale.ROOT, "%.1f s", duration.toMillis() / 1000.0);
+    return Text.format("%.1f s", duration.toMillis() / 1000.0);
   }
 
   /** Describes a clock whose time minus the true time is {@code offsetMillis}. */

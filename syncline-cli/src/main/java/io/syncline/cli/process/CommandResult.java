@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.util.List;
 
 /** The outcome of a {@code syncline} command that has exited. */
@@ -14,13 +15,13 @@ public record CommandResult(
   public CommandResult checkExitCode(int expectedExitCode) {
     if (exitCode != expectedExitCode) {
       throw new SynclineException(
-          "'syncline %s' exited with code %d, expected %d:%n%s%s"
-              .formatted(
-                  String.join(" ", arguments),
-                  exitCode,
-                  expectedExitCode,
-                  standardOutput,
-                  standardError));
+          Text.format(
+              "'syncline %s' exited with code %d, expected %d:%n%s%s",
+              String.join(" ", arguments),
+              exitCode,
+              expectedExitCode,
+              standardOutput,
+              standardError));
     }
     return this;
   }

@@ -2,6 +2,7 @@ package io.syncline.cli.report;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.core.Text;
 import io.syncline.sync.control.EnrolledSite;
 import io.syncline.sync.depot.FleetStatus;
 import io.syncline.sync.depot.SiteStatus;
@@ -99,11 +100,11 @@ public record FleetMember(
     if (lastRefusal == null || (problem != null && !isClockRefused())) {
       return problem;
     }
-    return "clock %s at %s: %s"
-        .formatted(
-            isClockRefused() ? "refused" : "was refused",
-            Instant.ofEpochSecond(lastRefusal.epochMillis() / 1000),
-            TextFormat.formatClockOffset(lastRefusal.offsetMillis()));
+    return Text.format(
+        "clock %s at %s: %s",
+        isClockRefused() ? "refused" : "was refused",
+        Instant.ofEpochSecond(lastRefusal.epochMillis() / 1000),
+        TextFormat.formatClockOffset(lastRefusal.offsetMillis()));
   }
 
   private interface SyncField {

@@ -1,5 +1,6 @@
 package io.syncline.cli.shell;
 
+import io.syncline.core.Text;
 import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
@@ -55,12 +56,10 @@ record ScriptStatement(String sql, int line, StatementKind kind) {
 
   String describeLocation() {
     String text = sql.replaceAll("\\s+", " ");
-    return "in the statement at line %d: %s"
-        .formatted(
-            line,
-            text.length() <= MAX_QUOTED_LENGTH
-                ? text
-                : text.substring(0, MAX_QUOTED_LENGTH) + "...");
+    return Text.format(
+        "in the statement at line %d: %s",
+        line,
+        text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...");
   }
 
   private static void addStatements(

@@ -1,5 +1,6 @@
 package io.syncline.cli.shell;
 
+import io.syncline.core.Text;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jline.reader.Candidate;
@@ -16,12 +17,13 @@ final class SqlCompleter implements Completer {
       INTO IS JOIN LEFT LIKE LIMIT NOT NULL OFFSET ON OR ORDER PRAGMA RETURNING ROLLBACK SAVEPOINT
       SELECT SET TABLE THEN UNION UPDATE VALUES VIEW WHEN WHERE WITH""";
   private static final String NAME_QUERY =
-      """
+      Text.format(
+          """
       WITH object AS (SELECT name, type FROM sqlite_schema WHERE type IN ('table', 'view') AND %s)
       SELECT name FROM object
       UNION SELECT info.name FROM object, pragma_table_xinfo(object.name) AS info
-      WHERE object.type = 'table'"""
-          .formatted(SqlShell.VISIBLE_OBJECT_CONDITION);
+      WHERE object.type = 'table'""",
+          SqlShell.VISIBLE_OBJECT_CONDITION);
 
   private final SqlExecutor executor;
 

@@ -3,6 +3,7 @@ package io.syncline.cli.shell;
 import io.syncline.cli.output.RowFormat;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -117,8 +118,9 @@ public final class SqlShell {
   private void printSchemaColumn(String expression, String condition) {
     executor
         .queryStrings(
-            "SELECT %s FROM sqlite_schema WHERE %s AND %s ORDER BY tbl_name, type <> 'table', name"
-                .formatted(expression, VISIBLE_OBJECT_CONDITION, condition))
+            Text.format(
+                "SELECT %s FROM sqlite_schema WHERE %s AND %s ORDER BY tbl_name, type <> 'table', name",
+                expression, VISIBLE_OBJECT_CONDITION, condition))
         .forEach(output::println);
   }
 

@@ -4,6 +4,7 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.cli.report.ViolationReport;
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.storage.capture.Violation;
 import io.syncline.storage.inspect.ReplicaStatus;
@@ -85,7 +86,7 @@ final class GeneratedFleet implements AdminSource {
   }
 
   private void addDepot(int siteId) {
-    String name = "depot-%03d".formatted(siteId);
+    String name = Text.format("depot-%03d", siteId);
     boolean isConnected = siteId % 20 == 2;
     long lagEntryCount = isConnected ? random.nextInt(40) : 0;
     peers.add(
@@ -119,7 +120,7 @@ final class GeneratedFleet implements AdminSource {
                 NOW_MILLIS - random.nextLong(HOUR_MILLIS), 1, 2 * HOUR_MILLIS)
             : null;
     SiteIdentity identity =
-        new SiteIdentity(DEPOT_COUNT + number, "laptop-%04d".formatted(number), Role.DEVICE);
+        new SiteIdentity(DEPOT_COUNT + number, Text.format("laptop-%04d", number), Role.DEVICE);
     String depotName = peers.get(number % peers.size()).name();
     members.add(new FleetMember(identity, false, sync, depotName, refusal));
   }

@@ -1,5 +1,6 @@
 package io.syncline.core.batch;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
@@ -60,8 +61,8 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
       offset += prefix.length - reader.getRemaining();
       if (length > body.getSize() - offset) {
         throw new MalformedDataException(
-            "truncated batch: chunkLength=%d, remaining=%d"
-                .formatted(length, body.getSize() - offset));
+            Text.format(
+                "truncated batch: chunkLength=%d, remaining=%d", length, body.getSize() - offset));
       }
       long chunkOffset = offset;
       consumer.accept(() -> new Chunk(header.siteId(), body.read(chunkOffset, length)));

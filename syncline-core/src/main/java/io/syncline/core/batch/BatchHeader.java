@@ -1,5 +1,6 @@
 package io.syncline.core.batch;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
@@ -66,8 +67,9 @@ public record BatchHeader(
     int formatVersion = reader.readByte();
     if (formatVersion != FORMAT_VERSION) {
       throw new MalformedDataException(
-          "batch formatVersion=%d is not supported (expected %d); upgrade Syncline"
-              .formatted(formatVersion, FORMAT_VERSION));
+          Text.format(
+              "batch formatVersion=%d is not supported (expected %d); upgrade Syncline",
+              formatVersion, FORMAT_VERSION));
     }
     return new BatchHeader(
         reader.readBoundedInt("siteId", Timestamp.MAX_SITE_ID),

@@ -1,5 +1,6 @@
 package io.syncline.core.batch;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
@@ -173,7 +174,7 @@ public final class BatchValidator {
                 && !(isNumber && column.affinity() == Affinity.TEXT);
     if (!isStorable) {
       throw createError(
-          "column %s.%s cannot store %s".formatted(table.getName(), column.name(), type));
+          Text.format("column %s.%s cannot store %s", table.getName(), column.name(), type));
     }
   }
 
@@ -189,7 +190,8 @@ public final class BatchValidator {
 
   private MalformedDataException createError(String violation) {
     return new MalformedDataException(
-        "invalid batch (siteId=%d, sequence=%d, schemaVersion=%d): %s"
-            .formatted(header.siteId(), header.sequence(), header.schemaVersion(), violation));
+        Text.format(
+            "invalid batch (siteId=%d, sequence=%d, schemaVersion=%d): %s",
+            header.siteId(), header.sequence(), header.schemaVersion(), violation));
   }
 }

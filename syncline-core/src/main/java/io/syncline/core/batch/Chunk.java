@@ -3,6 +3,7 @@ package io.syncline.core.batch;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
@@ -230,7 +231,7 @@ public final class Chunk {
       byte[] content = Zstd.decompress(compressed, length);
       if (content.length != length) {
         throw new MalformedDataException(
-            "a stream has %d bytes, expected %d".formatted(content.length, length));
+            Text.format("a stream has %d bytes, expected %d", content.length, length));
       }
       return content;
     } catch (ZstdException e) {

@@ -1,5 +1,6 @@
 package io.syncline.core.batch;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
@@ -168,7 +169,8 @@ public final class Section {
       key =
           key.readSuccessor(sharedLength, streams[KEY_LENGTHS].readInt("keyLength"), streams[KEYS]);
       if (key.compareTo(previousKey) <= 0) {
-        throw new MalformedDataException("the keys of tableId=%d do not ascend".formatted(tableId));
+        throw new MalformedDataException(
+            Text.format("the keys of tableId=%d do not ascend", tableId));
       }
     }
 

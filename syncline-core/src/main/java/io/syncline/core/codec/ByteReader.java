@@ -1,5 +1,6 @@
 package io.syncline.core.codec;
 
+import io.syncline.core.Text;
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} writes; invalid input throws {@link MalformedDataException}. */
@@ -60,8 +61,8 @@ public final class ByteReader {
     long value = readVarint();
     if (value < 0 || value > maximum) {
       throw new MalformedDataException(
-          "%s=%s exceeds the limit of %d"
-              .formatted(fieldName, Long.toUnsignedString(value), maximum));
+          Text.format(
+              "%s=%s exceeds the limit of %d", fieldName, Long.toUnsignedString(value), maximum));
     }
     return value;
   }
@@ -112,8 +113,8 @@ public final class ByteReader {
   private void checkRemaining(int byteCount) {
     if (byteCount > limit - position || byteCount < 0) {
       throw new MalformedDataException(
-          "truncated data: expected %d more bytes, found %d"
-              .formatted(byteCount, limit - position));
+          Text.format(
+              "truncated data: expected %d more bytes, found %d", byteCount, limit - position));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.core.row;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
@@ -81,7 +82,7 @@ public final class RowKey implements Comparable<RowKey> {
   public RowKey readSuccessor(int sharedLength, int suffixLength, ByteReader suffix) {
     if (sharedLength > bytes.length || suffixLength > suffix.getRemaining()) {
       throw new MalformedDataException(
-          "invalid key: sharedLength=%d, suffixLength=%d".formatted(sharedLength, suffixLength));
+          Text.format("invalid key: sharedLength=%d, suffixLength=%d", sharedLength, suffixLength));
     }
     byte[] successor = Arrays.copyOf(bytes, sharedLength + suffixLength);
     suffix.readBytes(successor, sharedLength, suffixLength);

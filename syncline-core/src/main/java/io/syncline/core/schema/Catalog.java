@@ -1,5 +1,6 @@
 package io.syncline.core.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -47,7 +48,7 @@ public final class Catalog {
     Table table = findTable(tableId);
     if (table == null) {
       throw new MalformedDataException(
-          "tableId=%d is unknown at schemaVersion=%d".formatted(tableId, version));
+          Text.format("tableId=%d is unknown at schemaVersion=%d", tableId, version));
     }
     return table;
   }

@@ -1,5 +1,6 @@
 package io.syncline.core.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
@@ -51,8 +52,9 @@ final class MigrationCodec {
     int formatVersion = reader.readInt("formatVersion");
     if (formatVersion != FORMAT_VERSION) {
       throw new MalformedDataException(
-          "migration formatVersion=%d is not supported (expected %d); upgrade Syncline"
-              .formatted(formatVersion, FORMAT_VERSION));
+          Text.format(
+              "migration formatVersion=%d is not supported (expected %d); upgrade Syncline",
+              formatVersion, FORMAT_VERSION));
     }
     Migration.Header header =
         new Migration.Header(

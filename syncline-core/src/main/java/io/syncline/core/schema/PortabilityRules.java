@@ -1,5 +1,6 @@
 package io.syncline.core.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.Expressions.Call;
 import io.syncline.core.sql.SqlStatement;
@@ -94,7 +95,7 @@ public final class PortabilityRules {
       obstacles.add(
           createObstacle(
               object,
-              "%s() with %d arguments".formatted(name, argumentCount),
+              Text.format("%s() with %d arguments", name, argumentCount),
               "use CASE or the form that SQLite 3.40 documents"));
     } else if (TIME_FUNCTIONS.contains(name)) {
       call.getTopLevelTokens().stream()

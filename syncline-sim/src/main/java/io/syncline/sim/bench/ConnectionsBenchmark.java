@@ -2,6 +2,7 @@ package io.syncline.sim.bench;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
@@ -44,7 +45,7 @@ final class ConnectionsBenchmark extends BenchmarkCommand {
   void runBenchmark() throws Exception {
     if (deviceCount < 1 || writerCount < 1) {
       throw new SynclineException(
-          "devices=%d and writers=%d must be at least 1".formatted(deviceCount, writerCount));
+          Text.format("devices=%d and writers=%d must be at least 1", deviceCount, writerCount));
     }
     int editCount = options.getEditCount();
     Fixture fixture =

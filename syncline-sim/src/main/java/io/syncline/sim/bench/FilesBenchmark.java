@@ -2,6 +2,7 @@ package io.syncline.sim.bench;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sim.bench.workload.ContentsChecker;
 import io.syncline.sim.bench.workload.ExpectedContents;
 import io.syncline.sim.bench.workload.SqlClient;
@@ -132,12 +133,13 @@ final class FilesBenchmark extends BenchmarkCommand {
         String name = table.name();
         long equalCount =
             database.queryLong(
-                "SELECT count(*) FROM main.%s NATURAL JOIN plain.%s".formatted(name, name));
+                Text.format("SELECT count(*) FROM main.%s NATURAL JOIN plain.%s", name, name));
         long rowCount = database.queryLong("SELECT count(*) FROM main." + name);
         if (equalCount != table.rowCount() || rowCount != table.rowCount()) {
           throw new SynclineException(
-              "%s in %s: expectedRowCount=%d, actualRowCount=%d, equalRowCount=%d"
-                  .formatted(name, file, table.rowCount(), rowCount, equalCount));
+              Text.format(
+                  "%s in %s: expectedRowCount=%d, actualRowCount=%d, equalRowCount=%d",
+                  name, file, table.rowCount(), rowCount, equalCount));
         }
       }
     }

@@ -2,6 +2,7 @@ package io.syncline.sim.bench;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sim.bench.workload.SqlClient;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
@@ -48,8 +49,9 @@ final class ProbeWriter {
               "SELECT count(*) FROM latency_probe WHERE id BETWEEN 1 AND ?", expectedRowCount);
       if (rowCount != expectedRowCount) {
         throw new SynclineException(
-            "latency_probe in %s: expectedRowCount=%d, actualRowCount=%d"
-                .formatted(file, expectedRowCount, rowCount));
+            Text.format(
+                "latency_probe in %s: expectedRowCount=%d, actualRowCount=%d",
+                file, expectedRowCount, rowCount));
       }
     }
   }

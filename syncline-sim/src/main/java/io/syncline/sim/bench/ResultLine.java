@@ -1,8 +1,8 @@
 package io.syncline.sim.bench;
 
+import io.syncline.core.Text;
 import java.io.PrintWriter;
 import java.util.Collection;
-import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 
 /** One line of benchmark output: a name, then {@code key=value} pairs that scripts can parse. */
@@ -14,7 +14,7 @@ public final class ResultLine {
   }
 
   public ResultLine addField(String key, double value) {
-    return addField(key, String.format(Locale.ROOT, "%.3f", value));
+    return addField(key, Text.format("%.3f", value));
   }
 
   public ResultLine addField(String key, long value) {

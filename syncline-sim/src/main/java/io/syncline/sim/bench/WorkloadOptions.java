@@ -1,6 +1,7 @@
 package io.syncline.sim.bench;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.Profile;
 import io.syncline.sim.bench.workload.Workload;
@@ -50,8 +51,9 @@ final class WorkloadOptions implements AutoCloseable {
   void checkValues() {
     if (!(scale > 0 && scale <= 100) || repeatCount < 1) {
       throw new SynclineException(
-          "scale=%s must be above 0 and at most 100, and repeats=%d at least 1"
-              .formatted(scale, repeatCount));
+          Text.format(
+              "scale=%s must be above 0 and at most 100, and repeats=%d at least 1",
+              scale, repeatCount));
     }
     if (Integer.bitCount(pageSize) != 1 || pageSize < 512 || pageSize > 65_536) {
       throw new SynclineException(
@@ -73,7 +75,7 @@ final class WorkloadOptions implements AutoCloseable {
       temporaryDirectory = Files.createTempDirectory("syncline-bench");
       workDirectory = temporaryDirectory;
     }
-    String name = "%s-scale%s-seed%d-page%d".formatted(owner, scale, seed, pageSize);
+    String name = Text.format("%s-scale%s-seed%d-page%d", owner, scale, seed, pageSize);
     return Files.createDirectories(workDirectory.resolve(name.toLowerCase(Locale.ROOT)));
   }
 

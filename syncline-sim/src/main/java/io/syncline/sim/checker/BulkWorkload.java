@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.core.Text;
 import io.syncline.sim.checker.Event.BulkRows;
 import java.util.List;
 import java.util.Map;
@@ -32,31 +33,31 @@ record BulkWorkload(int rowCount) {
     }
     int firstId = author * rowCount;
     int lastId = firstId + rowCount - 1;
-    String remainder = "(id + %d) %% %d".formatted(sequence, DELETION_PERIOD);
+    String remainder = Text.format("(id + %d) %% %d", sequence, DELETION_PERIOD);
     return List.of(
-        "DELETE FROM bulk WHERE id BETWEEN %d AND %d AND %s = 0"
-            .formatted(firstId, lastId, remainder),
-        """
+        Text.format(
+            "DELETE FROM bulk WHERE id BETWEEN %d AND %d AND %s = 0", firstId, lastId, remainder),
+        Text.format(
+            """
         %s INSERT INTO bulk SELECT id, %d, %s FROM ids WHERE %s != 0
-        ON CONFLICT(id) DO UPDATE SET sequence = excluded.sequence, payload = excluded.payload"""
-            .formatted(
-                formatIdSeries(firstId, lastId, 1),
-                sequence,
-                PAYLOAD.formatted(sequence),
-                remainder));
+        ON CONFLICT(id) DO UPDATE SET sequence = excluded.sequence, payload = excluded.payload""",
+            formatIdSeries(firstId, lastId, 1),
+            sequence,
+            Text.format(PAYLOAD, sequence),
+            remainder));
   }
 
   /** The query's columns are the author and the components of {@link BulkRows}. */
   String formatQuery(int stride) {
-    return """
+    return Text.format(
+        """
         %s SELECT id / %d, min(sequence), max(sequence), count(*),
           sum(payload IS %s AND (id + sequence) %% %d != 0)
-        FROM ids CROSS JOIN bulk USING (id) GROUP BY 1"""
-        .formatted(
-            formatIdSeries(0, AUTHOR_COUNT * rowCount - 1, stride),
-            rowCount,
-            PAYLOAD.formatted("sequence"),
-            DELETION_PERIOD);
+        FROM ids CROSS JOIN bulk USING (id) GROUP BY 1""",
+        formatIdSeries(0, AUTHOR_COUNT * rowCount - 1, stride),
+        rowCount,
+        Text.format(PAYLOAD, "sequence"),
+        DELETION_PERIOD);
   }
 
   /** Returns the result of {@link #formatQuery} on a site that has exactly these transactions. */
@@ -89,7 +90,8 @@ record BulkWorkload(int rowCount) {
   }
 
   private static String formatIdSeries(int firstId, int lastId, int stride) {
-    return "WITH RECURSIVE ids(id) AS (SELECT %d UNION ALL SELECT id + %d FROM ids WHERE id + %d <= %d)"
-        .formatted(firstId, stride, stride, lastId);
+    return Text.format(
+        "WITH RECURSIVE ids(id) AS (SELECT %d UNION ALL SELECT id + %d FROM ids WHERE id + %d <= %d)",
+        firstId, stride, stride, lastId);
   }
 }

@@ -1,6 +1,7 @@
 package io.syncline.sim.checker;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,8 +40,9 @@ record CheckPlan(
         || faultIntervalSeconds < 1
         || drainTimeoutSeconds < 1) {
       throw new SynclineException(
-          "a check needs at least 3 depots, %d devices and positive durations; got %d depots and %d devices"
-              .formatted(MIN_DEVICE_COUNT, depotAddresses.size(), deviceCount));
+          Text.format(
+              "a check needs at least 3 depots, %d devices and positive durations; got %d depots and %d devices",
+              MIN_DEVICE_COUNT, depotAddresses.size(), deviceCount));
     }
   }
 

@@ -3,6 +3,7 @@ package io.syncline.sim.checker;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -38,7 +39,7 @@ final class CommandRunner implements AutoCloseable {
     int exitCode = runCommand(arguments);
     if (exitCode != 0) {
       throw new SynclineException(
-          "%s ended with exit code %d; see %s".formatted(List.of(arguments), exitCode, logFile));
+          Text.format("%s ended with exit code %d; see %s", List.of(arguments), exitCode, logFile));
     }
   }
 
@@ -46,7 +47,8 @@ final class CommandRunner implements AutoCloseable {
     return tryQueryJson(arguments)
         .orElseThrow(
             () ->
-                new SynclineException("%s failed; see %s".formatted(List.of(arguments), logFile)));
+                new SynclineException(
+                    Text.format("%s failed; see %s", List.of(arguments), logFile)));
   }
 
   /** Returns empty unless the exit code is 0. */
@@ -87,7 +89,7 @@ final class CommandRunner implements AutoCloseable {
     }
     Files.writeString(
         logFile,
-        "%s %s %s%n".formatted(Instant.now(), clockOffset, words),
+        Text.format("%s %s %s%n", Instant.now(), clockOffset, words),
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
     ProcessBuilder.Redirect log = ProcessBuilder.Redirect.appendTo(logFile.toFile());

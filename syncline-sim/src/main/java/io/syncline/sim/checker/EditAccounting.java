@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.core.Text;
 import io.syncline.sim.checker.Event.Audit;
 import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.Edit;
@@ -43,7 +44,8 @@ final class EditAccounting {
       }
     }
     if (expectedChecksum != audit.privateRowChecksums().get(author)) {
-      addViolation("the private rows of author %d differ from its transactions".formatted(author));
+      addViolation(
+          Text.format("the private rows of author %d differ from its transactions", author));
     }
   }
 
@@ -63,8 +65,9 @@ final class EditAccounting {
     }
     if (audit.stage() != AuditStage.PINNED || !audit.heldValues().containsAll(expectedValues)) {
       addViolation(
-          "transaction %d:%d is missing from the %s audit"
-              .formatted(transaction.author(), transaction.sequence(), audit.stage()));
+          Text.format(
+              "transaction %d:%d is missing from the %s audit",
+              transaction.author(), transaction.sequence(), audit.stage()));
     }
   }
 
@@ -80,7 +83,7 @@ final class EditAccounting {
       report.addCount("values dropped and listed", 1);
     } else if (Workload.isPrivateKey(edit.key()) && arrivedAfterDrop(transaction, columnId)) {
       addViolation(
-          "value %s arrived after its column was dropped, and is not listed".formatted(value));
+          Text.format("value %s arrived after its column was dropped, and is not listed", value));
     } else {
       report.addCount("values dropped with their column", 1);
     }

@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.core.Text;
 import io.syncline.sim.checker.Event.Audit;
 import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.BulkRows;
@@ -148,8 +149,9 @@ final class HistoryVerifier {
         report.addViolation(
             Rule.PROGRESS,
             siteName,
-            "no %s audit within drainTimeoutSeconds=%d"
-                .formatted(expectedStage, plan.drainTimeoutSeconds()));
+            Text.format(
+                "no %s audit within drainTimeoutSeconds=%d",
+                expectedStage, plan.drainTimeoutSeconds()));
       }
     }
 
@@ -177,8 +179,8 @@ final class HistoryVerifier {
           addViolation(
               Rule.TRANSACTION_ORDER,
               read.timeMillis(),
-              "author %d has %d ledger rows up to transaction %d"
-                  .formatted(author, rowCount, sequence));
+              Text.format(
+                  "author %d has %d ledger rows up to transaction %d", author, rowCount, sequence));
         }
       }
       reads.add(read);
@@ -196,7 +198,7 @@ final class HistoryVerifier {
         addViolation(
             Rule.BULK_CONTENTS,
             read.timeMillis(),
-            "bulkRows=%s, expected %s".formatted(read.bulkRows(), expectedRows));
+            Text.format("bulkRows=%s, expected %s", read.bulkRows(), expectedRows));
       }
     }
 
@@ -224,15 +226,15 @@ final class HistoryVerifier {
         addViolation(
             Rule.READ_YOUR_WRITES,
             read.timeMillis(),
-            "committed transaction %d, but reads %d".formatted(committedSequence, sequence));
+            Text.format("committed transaction %d, but reads %d", committedSequence, sequence));
       }
       int pinnedVersion = CheckPlan.findPinnedVersion(deviceIndex).orElse(Workload.LAST_VERSION);
       if (read.schemaVersion() > pinnedVersion && !auditStages.contains(AuditStage.PINNED)) {
         addViolation(
             Rule.PIN,
             read.timeMillis(),
-            "schemaVersion=%d exceeds pinnedVersion=%d"
-                .formatted(read.schemaVersion(), pinnedVersion));
+            Text.format(
+                "schemaVersion=%d exceeds pinnedVersion=%d", read.schemaVersion(), pinnedVersion));
       }
     }
 
@@ -284,8 +286,9 @@ final class HistoryVerifier {
         addViolation(
             Rule.EQUAL_CONTENTS,
             read.timeMillis(),
-            "differs from the first final audit: schemaVersion=%d, sequences=%s, expected %s"
-                .formatted(read.schemaVersion(), read.sequences(), expected.sequences()));
+            Text.format(
+                "differs from the first final audit: schemaVersion=%d, sequences=%s, expected %s",
+                read.schemaVersion(), read.sequences(), expected.sequences()));
       }
     }
 

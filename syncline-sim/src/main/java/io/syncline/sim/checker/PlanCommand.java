@@ -1,6 +1,7 @@
 package io.syncline.sim.checker;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,19 +71,19 @@ final class PlanCommand implements Callable<Integer> {
     List<String> lines = new ArrayList<>(List.of("name,role,depot"));
     for (int index = 1; index < addresses.size(); index++) {
       lines.add(
-          "%s,depot,%s %s"
-              .formatted(
-                  CheckPlan.getDepotName(index),
-                  addresses.get(0),
-                  addresses.get(1 + index % (addresses.size() - 1))));
+          Text.format(
+              "%s,depot,%s %s",
+              CheckPlan.getDepotName(index),
+              addresses.get(0),
+              addresses.get(1 + index % (addresses.size() - 1))));
     }
     for (int index = 0; index < plan.deviceCount(); index++) {
       lines.add(
-          "%s,device,%s %s"
-              .formatted(
-                  CheckPlan.getDeviceName(index),
-                  addresses.get(index % addresses.size()),
-                  addresses.get((index + 1) % addresses.size())));
+          Text.format(
+              "%s,device,%s %s",
+              CheckPlan.getDeviceName(index),
+              addresses.get(index % addresses.size()),
+              addresses.get((index + 1) % addresses.size())));
     }
     return lines;
   }

@@ -1,6 +1,7 @@
 package io.syncline.sim.checker;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sim.checker.Event.FaultKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -129,7 +130,7 @@ final class Recorder implements AutoCloseable {
   private static void checkIndex(String role, int index, int count) {
     if (index < 0 || index >= count) {
       throw new SynclineException(
-          "%s index %d is outside the plan's range 0 to %d".formatted(role, index, count - 1));
+          Text.format("%s index %d is outside the plan's range 0 to %d", role, index, count - 1));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.core.Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,11 +60,11 @@ final class Report {
 
   String formatReport() {
     StringBuilder text = new StringBuilder();
-    counts.forEach((name, count) -> text.append("%-44s %,12d%n".formatted(name, count)));
+    counts.forEach((name, count) -> text.append(Text.format("%-44s %,12d%n", name, count)));
     violations.forEach(
         (rule, examples) ->
             examples.forEach(
-                example -> text.append("%s (%s) %s%n".formatted(rule, rule.promises, example))));
+                example -> text.append(Text.format("%s (%s) %s%n", rule, rule.promises, example))));
     return text.append(violations.isEmpty() ? "PASSED" : "FAILED").toString();
   }
 }

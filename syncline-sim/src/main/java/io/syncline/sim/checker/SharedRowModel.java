@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.core.Text;
 import io.syncline.sim.checker.Event.Edit;
 import io.syncline.sim.checker.Event.Operation;
 import io.syncline.sim.checker.Event.Read;
@@ -99,7 +100,8 @@ final class SharedRowModel {
                     .ifPresent(mismatches::add));
         if (!columnNames.values().containsAll(row.keySet())) {
           mismatches.add(
-              "%s has columns %s, expected %s".formatted(key, row.keySet(), columnNames.values()));
+              Text.format(
+                  "%s has columns %s, expected %s", key, row.keySet(), columnNames.values()));
         }
       }
     }
@@ -122,14 +124,14 @@ final class SharedRowModel {
     return isAllowed
         ? Optional.empty()
         : Optional.of(
-            "%s is %s, expected one of %s"
-                .formatted(
-                    register,
-                    value,
-                    candidates.stream()
-                        .filter(write -> canWin(write, candidates))
-                        .map(Write::value)
-                        .toList()));
+            Text.format(
+                "%s is %s, expected one of %s",
+                register,
+                value,
+                candidates.stream()
+                    .filter(write -> canWin(write, candidates))
+                    .map(Write::value)
+                    .toList()));
   }
 
   private static boolean canWin(Write write, List<Write> candidates) {

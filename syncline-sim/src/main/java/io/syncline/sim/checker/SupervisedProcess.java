@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,8 @@ final class SupervisedProcess {
   Process ensureRunning() throws IOException {
     if (process != null && !process.isAlive()) {
       site.recordFailure(
-          "%s exited by itself with exit code %d".formatted(arguments.get(0), process.exitValue()));
+          Text.format(
+              "%s exited by itself with exit code %d", arguments.get(0), process.exitValue()));
       process = null;
     }
     if (process == null) {

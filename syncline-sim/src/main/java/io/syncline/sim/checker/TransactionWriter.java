@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.core.Text;
 import io.syncline.sim.checker.Event.Committed;
 import io.syncline.sim.checker.Event.Prepared;
 import io.syncline.sim.checker.Event.Read;
@@ -70,7 +71,7 @@ final class TransactionWriter {
       recordCommit(transaction);
     } else {
       site.recordFailure(
-          "sql with clockOffset=%s ended with exit code %d".formatted(clockOffset, exitCode));
+          Text.format("sql with clockOffset=%s ended with exit code %d", clockOffset, exitCode));
     }
   }
 

@@ -2,6 +2,7 @@ package io.syncline.sim.checker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.syncline.core.Text;
 import io.syncline.sim.checker.Event.Edit;
 import io.syncline.sim.checker.Event.Operation;
 import io.syncline.sim.checker.Event.Prepared;
@@ -80,8 +81,9 @@ final class Workload {
     return VERSIONS.get(schemaVersion - 1).alterations().stream()
             .map(alteration -> "ALTER TABLE item " + alteration + ";\n")
             .collect(Collectors.joining())
-        + "ALTER TABLE version_marker RENAME COLUMN v%d TO v%d;\n"
-            .formatted(schemaVersion - 1, schemaVersion);
+        + Text.format(
+            "ALTER TABLE version_marker RENAME COLUMN v%d TO v%d;\n",
+            schemaVersion - 1, schemaVersion);
   }
 
   static String formatValue(int author, int sequence, int columnId) {
@@ -152,9 +154,10 @@ final class Workload {
             .collect(Collectors.joining(", "));
     return switch (edit.operation()) {
       case INSERT ->
-          "REPLACE INTO item(id, %s) VALUES ('%s', %s)".formatted(names, edit.key(), values);
-      case UPDATE -> "UPDATE item SET %s = %s WHERE id = '%s'".formatted(names, values, edit.key());
-      case DELETE -> "DELETE FROM item WHERE id = '%s'".formatted(edit.key());
+          Text.format("REPLACE INTO item(id, %s) VALUES ('%s', %s)", names, edit.key(), values);
+      case UPDATE ->
+          Text.format("UPDATE item SET %s = %s WHERE id = '%s'", names, values, edit.key());
+      case DELETE -> Text.format("DELETE FROM item WHERE id = '%s'", edit.key());
     };
   }
 }

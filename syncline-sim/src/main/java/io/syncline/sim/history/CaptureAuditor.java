@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import io.syncline.sim.history.StatementGenerator.GeneratedStatement;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.RowId;
@@ -59,8 +60,9 @@ final class CaptureAuditor {
         && insertCount != effect.changeCount()
         && effect.changeCount() > 0) {
       throw new PropertyViolationException(
-          "wrong insert count: %s inserted %d rows, but captured %s"
-              .formatted(statement.sql(), effect.changeCount(), edits));
+          Text.format(
+              "wrong insert count: %s inserted %d rows, but captured %s",
+              statement.sql(), effect.changeCount(), edits));
     }
   }
 
@@ -89,7 +91,7 @@ final class CaptureAuditor {
                   || edit.values().entrySet().stream().anyMatch(row.entrySet()::contains));
       if (isNoOp || writesUnchangedValue) {
         throw new PropertyViolationException(
-            "captured a write that changed nothing: %s on %s by %s".formatted(edit, row, sql));
+            Text.format("captured a write that changed nothing: %s on %s by %s", edit, row, sql));
       }
       applyEdit(edit, rows);
     }

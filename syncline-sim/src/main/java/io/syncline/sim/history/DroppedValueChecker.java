@@ -3,6 +3,7 @@ package io.syncline.sim.history;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
@@ -61,8 +62,9 @@ final class DroppedValueChecker {
     }
     if (!expectedWrites.isEmpty() && !listDroppedWrites(replica).containsAll(expectedWrites)) {
       throw new PropertyViolationException(
-          "dropped values are not listed: %s, expected %s"
-              .formatted(listDroppedWrites(replica), expectedWrites));
+          Text.format(
+              "dropped values are not listed: %s, expected %s",
+              listDroppedWrites(replica), expectedWrites));
     }
     return expectedWrites.size();
   }

@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
@@ -196,14 +197,16 @@ final class HistoryRunner {
 
   private ModeledSite addSite(ReplicaDriver driver, RandomSource random) {
     String pragmas =
-        "PRAGMA foreign_keys = %b; PRAGMA recursive_triggers = %b"
-            .formatted(random.nextBoolean(70), random.nextBoolean(25));
+        Text.format(
+            "PRAGMA foreign_keys = %b; PRAGMA recursive_triggers = %b",
+            random.nextBoolean(70), random.nextBoolean(25));
     ModeledSite site = new ModeledSite(driver, pragmas, schema, log);
     sites.add(site);
     traceAction(
         site,
-        "join with siteId=%d, skewMillis=%d; %s"
-            .formatted(site.getReplica().getSiteId(), site.getClock().getErrorMillis(), pragmas));
+        Text.format(
+            "join with siteId=%d, skewMillis=%d; %s",
+            site.getReplica().getSiteId(), site.getClock().getErrorMillis(), pragmas));
     return site;
   }
 
@@ -230,7 +233,8 @@ final class HistoryRunner {
   private void stepClock(ModeledSite site, RandomSource random) {
     long stepMillis = hasFastClock(site) ? -CLOCK_ERROR_MILLIS : CLOCK_ERROR_MILLIS;
     boolean isObserved = random.nextBoolean(50);
-    traceAction(site, "step the clock by %d ms, isObserved=%b".formatted(stepMillis, isObserved));
+    traceAction(
+        site, Text.format("step the clock by %d ms, isObserved=%b", stepMillis, isObserved));
     Outbox outbox = site.getReplica().getOutbox();
     if (isObserved) {
       outbox.recordClockSample();
@@ -275,6 +279,6 @@ final class HistoryRunner {
 
   private void traceAction(ModeledSite site, String action) {
     log.addTraceLine(
-        "%d ms, replica%d: %s".formatted(elapsedMillis.get(), sites.indexOf(site), action));
+        Text.format("%d ms, replica%d: %s", elapsedMillis.get(), sites.indexOf(site), action));
   }
 }

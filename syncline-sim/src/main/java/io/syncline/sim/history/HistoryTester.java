@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -30,8 +31,9 @@ final class HistoryTester {
     public String toString() {
       StringWriter stackTrace = new StringWriter();
       error.printStackTrace(new PrintWriter(stackTrace));
-      return "history failed: seed=%d%n%s%n%s"
-          .formatted(seed, trace, error instanceof PropertyViolationException ? error : stackTrace);
+      return Text.format(
+          "history failed: seed=%d%n%s%n%s",
+          seed, trace, error instanceof PropertyViolationException ? error : stackTrace);
     }
   }
 

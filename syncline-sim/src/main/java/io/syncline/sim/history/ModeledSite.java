@@ -3,6 +3,7 @@ package io.syncline.sim.history;
 import static java.util.stream.Collectors.toSet;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.history.UnsealedEdits.SeenClocks;
@@ -136,8 +137,9 @@ final class ModeledSite implements AutoCloseable {
     version = getReplica().getSchema().getVersion();
     if (version != expectedVersion) {
       throw new PropertyViolationException(
-          "migration stopped at version=%d, expected %d: %s"
-              .formatted(version, expectedVersion, getReplica().getSchema().getMigrationFailure()));
+          Text.format(
+              "migration stopped at version=%d, expected %d: %s",
+              version, expectedVersion, getReplica().getSchema().getMigrationFailure()));
     }
   }
 
@@ -182,8 +184,9 @@ final class ModeledSite implements AutoCloseable {
     long heldEditCount = getReplica().getStatus().quarantinedEditCount();
     if (heldEditCount != received.countHeldEdits(version)) {
       throw new PropertyViolationException(
-          "wrong held edit count: %d, expected %d"
-              .formatted(heldEditCount, received.countHeldEdits(version)));
+          Text.format(
+              "wrong held edit count: %d, expected %d",
+              heldEditCount, received.countHeldEdits(version)));
     }
     log.addCount(Counter.COMPARISONS, 1);
     log.addCountIf(Counter.COMPARISONS_WITH_HELD_EDITS, heldEditCount > 0);

@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import io.syncline.sim.history.TableGenerator.DeclaredColumn;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -162,13 +163,13 @@ final class SchemaGenerator {
     String name = SqlText.quoteIdentifier(draft.allocateName("i"));
     dropStatements.put(table.id(), "DROP INDEX " + name);
     draft.addStatement(
-        "CREATE %sINDEX %s ON %s(%s)%s"
-            .formatted(
-                random.chooseOrOmit(60, "UNIQUE "),
-                name,
-                table.quoteName(),
-                random.chooseString(column, column, column + " COLLATE NOCASE", column + " > 1"),
-                random.chooseOrOmit(25, " WHERE " + column + " IS NOT 1")));
+        Text.format(
+            "CREATE %sINDEX %s ON %s(%s)%s",
+            random.chooseOrOmit(60, "UNIQUE "),
+            name,
+            table.quoteName(),
+            random.chooseString(column, column, column + " COLLATE NOCASE", column + " > 1"),
+            random.chooseOrOmit(25, " WHERE " + column + " IS NOT 1")));
   }
 
   private TableDefinition alterTable(TableDefinition table, String action, TableDefinition result) {

@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
@@ -15,7 +16,7 @@ record SealedBatch(Batch batch, List<Edit> edits) {
     long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
     if (editCount != edits.size()) {
       throw new PropertyViolationException(
-          "wrong sealed edit count: %d, expected %s".formatted(editCount, edits));
+          Text.format("wrong sealed edit count: %d, expected %s", editCount, edits));
     }
     List<SealedBatch> sealedBatches = new ArrayList<>();
     int start = 0;
@@ -41,8 +42,8 @@ record SealedBatch(Batch batch, List<Edit> edits) {
 
   @Override
   public String toString() {
-    return "batch(siteId=%d, sequence=%d)"
-        .formatted(batch.header().siteId(), batch.header().sequence());
+    return Text.format(
+        "batch(siteId=%d, sequence=%d)", batch.header().siteId(), batch.header().sequence());
   }
 
   /**
@@ -60,8 +61,9 @@ record SealedBatch(Batch batch, List<Edit> edits) {
     }
     if (batch.header().requiredVersion() > neededVersion) {
       throw new PropertyViolationException(
-          "the required version is too high: %d, but version %d fits %s"
-              .formatted(batch.header().requiredVersion(), neededVersion, edits));
+          Text.format(
+              "the required version is too high: %d, but version %d fits %s",
+              batch.header().requiredVersion(), neededVersion, edits));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import io.syncline.sim.model.SqlValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,17 +56,17 @@ final class StatementGenerator {
 
   /** Inserts enough rows to fill several blocks of row clocks. Triggers would make it quadratic. */
   private String generateBulkInsert() {
-    return ("INSERT OR REPLACE INTO %s(%s) WITH series(value) AS"
-            + " (SELECT %d UNION ALL SELECT value + %d FROM series LIMIT %d) SELECT %s FROM series")
-        .formatted(
-            table.quoteName(),
-            SqlText.formatNames(table.keyColumns()),
-            random.nextInt(-20, 100),
-            random.nextInt(1, 3),
-            random.nextInt(40, 120),
-            SqlText.formatList(
-                table.keyColumns(),
-                column -> column.type() == ColumnType.BLOB ? "CAST(value AS BLOB)" : "value"));
+    return Text.format(
+        "INSERT OR REPLACE INTO %s(%s) WITH series(value) AS"
+            + " (SELECT %d UNION ALL SELECT value + %d FROM series LIMIT %d) SELECT %s FROM series",
+        table.quoteName(),
+        SqlText.formatNames(table.keyColumns()),
+        random.nextInt(-20, 100),
+        random.nextInt(1, 3),
+        random.nextInt(40, 120),
+        SqlText.formatList(
+            table.keyColumns(),
+            column -> column.type() == ColumnType.BLOB ? "CAST(value AS BLOB)" : "value"));
   }
 
   private String generateUpsert() {
@@ -74,8 +75,9 @@ final class StatementGenerator {
       return insert + " ON CONFLICT DO NOTHING";
     }
     String column = random.chooseElement(table.valueColumns()).quoteName();
-    return "%s ON CONFLICT(%s) DO UPDATE SET %s = excluded.%s"
-        .formatted(insert, SqlText.formatNames(table.keyColumns()), column, column);
+    return Text.format(
+        "%s ON CONFLICT(%s) DO UPDATE SET %s = excluded.%s",
+        insert, SqlText.formatNames(table.keyColumns()), column, column);
   }
 
   private List<ColumnDefinition> chooseInsertColumns() {
@@ -91,12 +93,9 @@ final class StatementGenerator {
         IntStream.range(0, random.nextInt(1, 3))
             .mapToObj(index -> "(" + SqlText.formatList(columns, this::generateLiteral) + ")")
             .toList();
-    return "INSERT%s INTO %s(%s) VALUES %s"
-        .formatted(
-            conflictClause,
-            table.quoteName(),
-            SqlText.formatNames(columns),
-            String.join(", ", rows));
+    return Text.format(
+        "INSERT%s INTO %s(%s) VALUES %s",
+        conflictClause, table.quoteName(), SqlText.formatNames(columns), String.join(", ", rows));
   }
 
   private String generateDelete() {
@@ -130,8 +129,9 @@ final class StatementGenerator {
   }
 
   private String formatUpdate(String assignments) {
-    return "UPDATE%s %s SET %s%s"
-        .formatted(chooseConflictClause(), table.quoteName(), assignments, generateWhereClause());
+    return Text.format(
+        "UPDATE%s %s SET %s%s",
+        chooseConflictClause(), table.quoteName(), assignments, generateWhereClause());
   }
 
   /** Assigns a literal, or occasionally a column, which may be {@code column} itself. */
@@ -148,15 +148,15 @@ final class StatementGenerator {
     String key = SqlText.formatNames(table.keyColumns());
     return random.chooseOrOmit(
         85,
-        " WHERE (%s) IN (SELECT %s FROM %s ORDER BY %s%s LIMIT %s OFFSET %s)"
-            .formatted(
-                key,
-                key,
-                table.quoteName(),
-                key,
-                random.chooseOrOmit(30, " DESC"),
-                random.chooseElement(List.of(1, 1, 1, 1, 1, 2, 40)),
-                random.nextBoolean(4) ? 50 : random.chooseElement(List.of(0, 0, 1))));
+        Text.format(
+            " WHERE (%s) IN (SELECT %s FROM %s ORDER BY %s%s LIMIT %s OFFSET %s)",
+            key,
+            key,
+            table.quoteName(),
+            key,
+            random.chooseOrOmit(30, " DESC"),
+            random.chooseElement(List.of(1, 1, 1, 1, 1, 2, 40)),
+            random.nextBoolean(4) ? 50 : random.chooseElement(List.of(0, 0, 1))));
   }
 
   private String chooseConflictClause() {

@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
@@ -45,8 +46,9 @@ record TableContents(Map<RowId, Map<Integer, SqlValue>> rows) {
     for (RowId rowId : rowIds) {
       if (!Objects.equals(rows.get(rowId), expected.rows.get(rowId))) {
         throw new PropertyViolationException(
-            "%s: %s is %s, expected %s"
-                .formatted(description, rowId, rows.get(rowId), expected.rows.get(rowId)));
+            Text.format(
+                "%s: %s is %s, expected %s",
+                description, rowId, rows.get(rowId), expected.rows.get(rowId)));
       }
     }
   }

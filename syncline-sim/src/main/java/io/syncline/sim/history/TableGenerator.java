@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import io.syncline.sim.history.TableDefinition.Rowid;
 import io.syncline.sim.model.KeyCollation;
 import io.syncline.sim.model.SqlValue;
@@ -79,8 +80,9 @@ final class TableGenerator {
     if (rowid == Rowid.ABSENT) {
       options.add(" WITHOUT ROWID");
     }
-    return "CREATE TABLE %s(%s)%s"
-        .formatted(table.quoteName(), String.join(", ", clauses), String.join(",", options));
+    return Text.format(
+        "CREATE TABLE %s(%s)%s",
+        table.quoteName(), String.join(", ", clauses), String.join(",", options));
   }
 
   private void addRowidKey() {
@@ -142,7 +144,7 @@ final class TableGenerator {
     }
     if (valueColumns.size() >= 2 && random.nextBoolean(10)) {
       constraintClauses.add(
-          "UNIQUE(%s, %s)".formatted(referenceValueColumn(0), referenceValueColumn(1)));
+          Text.format("UNIQUE(%s, %s)", referenceValueColumn(0), referenceValueColumn(1)));
     }
     if (random.nextBoolean(15)) {
       // Two valid edits to different columns can violate this constraint once they are merged.
@@ -151,15 +153,16 @@ final class TableGenerator {
               ? referenceValueColumn(valueColumns.size() - 1)
               : keyColumns.get(0).quoteName();
       constraintClauses.add(
-          "CHECK(%s IS NOT 2 OR %s IS NOT NULL)".formatted(referenceValueColumn(0), otherColumn));
+          Text.format(
+              "CHECK(%s IS NOT 2 OR %s IS NOT NULL)", referenceValueColumn(0), otherColumn));
     }
     if (random.nextBoolean(15)) {
       columnClauses.add(
-          "%s INT AS (%s > 1) %s"
-              .formatted(
-                  SqlText.quoteIdentifier(draft.allocateName("g")),
-                  referenceValueColumn(0),
-                  random.chooseString("VIRTUAL", "STORED")));
+          Text.format(
+              "%s INT AS (%s > 1) %s",
+              SqlText.quoteIdentifier(draft.allocateName("g")),
+              referenceValueColumn(0),
+              random.chooseString("VIRTUAL", "STORED")));
     }
   }
 
@@ -180,12 +183,12 @@ final class TableGenerator {
     draft.markReferenced(parent.get().id());
     valueColumns.add(column);
     columnClauses.add(
-        "%s REFERENCES %s ON DELETE %s ON UPDATE %s"
-            .formatted(
-                formatNameAndType(column, isStrict),
-                parent.get().quoteName(),
-                chooseForeignKeyAction(),
-                chooseForeignKeyAction()));
+        Text.format(
+            "%s REFERENCES %s ON DELETE %s ON UPDATE %s",
+            formatNameAndType(column, isStrict),
+            parent.get().quoteName(),
+            chooseForeignKeyAction(),
+            chooseForeignKeyAction()));
   }
 
   private String chooseForeignKeyAction() {

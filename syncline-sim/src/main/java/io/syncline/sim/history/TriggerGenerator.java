@@ -2,6 +2,7 @@ package io.syncline.sim.history;
 
 import static java.util.stream.Collectors.joining;
 
+import io.syncline.core.Text;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,8 +45,9 @@ final class TriggerGenerator {
             .collect(joining(" AND "));
     String assignment = generateAssignment(columns.get(random.nextInt(1, columns.size() - 1)));
     return Optional.of(
-        "AFTER %s ON %s BEGIN UPDATE %s SET %s WHERE %s; END"
-            .formatted(event, table.quoteName(), table.quoteName(), assignment, keyCondition));
+        Text.format(
+            "AFTER %s ON %s BEGIN UPDATE %s SET %s WHERE %s; END",
+            event, table.quoteName(), table.quoteName(), assignment, keyCondition));
   }
 
   private Optional<String> generateWriteToOtherTable(TableDefinition table) {
@@ -54,46 +56,46 @@ final class TriggerGenerator {
             draft.getTables().stream().filter(other -> other.id() < table.id()).toList())
         .map(
             target ->
-                "%s %s ON %s BEGIN %s; END"
-                    .formatted(
-                        random.chooseString("AFTER", "AFTER", "BEFORE"),
-                        random.chooseString("INSERT", "UPDATE", "DELETE"),
-                        table.quoteName(),
-                        generateWrite(target)));
+                Text.format(
+                    "%s %s ON %s BEGIN %s; END",
+                    random.chooseString("AFTER", "AFTER", "BEFORE"),
+                    random.chooseString("INSERT", "UPDATE", "DELETE"),
+                    table.quoteName(),
+                    generateWrite(target)));
   }
 
   private String generateWrite(TableDefinition target) {
     draft.markReferenced(target.id());
     List<ColumnDefinition> keyColumns = target.keyColumns();
     if (random.nextBoolean(25)) {
-      return "DELETE FROM %s WHERE %s"
-          .formatted(target.quoteName(), generateAssignment(keyColumns.get(0)));
+      return Text.format(
+          "DELETE FROM %s WHERE %s", target.quoteName(), generateAssignment(keyColumns.get(0)));
     }
     if (!target.valueColumns().isEmpty() && random.nextBoolean(50)) {
       String assignment = generateAssignment(random.chooseElement(target.valueColumns()));
-      return "UPDATE %s SET %s".formatted(target.quoteName(), assignment);
+      return Text.format("UPDATE %s SET %s", target.quoteName(), assignment);
     }
     String keyValues =
         target.assignsKeys() ? "NULL" : SqlText.formatList(keyColumns, this::generateLiteral);
-    return "INSERT OR %s INTO %s(%s) VALUES (%s)"
-        .formatted(
-            random.chooseString("IGNORE", "REPLACE"),
-            target.quoteName(),
-            SqlText.formatNames(keyColumns),
-            keyValues);
+    return Text.format(
+        "INSERT OR %s INTO %s(%s) VALUES (%s)",
+        random.chooseString("IGNORE", "REPLACE"),
+        target.quoteName(),
+        SqlText.formatNames(keyColumns),
+        keyValues);
   }
 
   /** An AFTER trigger that raises IGNORE or FAIL leaves the row stored and skips later triggers. */
   private Optional<String> generateRaise(TableDefinition table) {
     ColumnDefinition column = random.chooseElement(table.getColumns());
     return Optional.of(
-        "%s %s ON %s WHEN NEW.%s BEGIN SELECT RAISE(%s); END"
-            .formatted(
-                random.chooseString("BEFORE", "AFTER"),
-                random.chooseString("INSERT", "UPDATE"),
-                table.quoteName(),
-                generateAssignment(column),
-                random.chooseString("IGNORE", "FAIL, 'rejected'", "ABORT, 'rejected'")));
+        Text.format(
+            "%s %s ON %s WHEN NEW.%s BEGIN SELECT RAISE(%s); END",
+            random.chooseString("BEFORE", "AFTER"),
+            random.chooseString("INSERT", "UPDATE"),
+            table.quoteName(),
+            generateAssignment(column),
+            random.chooseString("IGNORE", "FAIL, 'rejected'", "ABORT, 'rejected'")));
   }
 
   /** Returns {@code column = literal}, which is valid as an assignment and as a condition. */

@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.sim.model.Edit;
@@ -76,7 +77,8 @@ final class UnsealedEdits {
     NavigableMap<Long, Edit> edits = readReconciledOutbox(replica);
     if (!edits.keySet().equals(editsBySequence.keySet())) {
       throw new PropertyViolationException(
-          "the outbox changed after the audit: %s, expected %s".formatted(edits, editsBySequence));
+          Text.format(
+              "the outbox changed after the audit: %s, expected %s", edits, editsBySequence));
     }
     long previousClock = 0;
     for (Map.Entry<Long, Edit> entry : edits.entrySet()) {
@@ -103,7 +105,7 @@ final class UnsealedEdits {
     Edit original = audited.edit();
     if (!original.equals(new Edit(edit.kind(), edit.rowId(), original.time(), edit.values()))) {
       throw new PropertyViolationException(
-          "an edit changed after the audit: %s, expected %s".formatted(edit, original));
+          Text.format("an edit changed after the audit: %s, expected %s", edit, original));
     }
     SeenClocks seen = audited.seenClocks();
     long wallClock = Timestamp.toClock(audited.wallMillis());
@@ -112,8 +114,9 @@ final class UnsealedEdits {
     long maximumClock = Math.max(Math.max(previousClock, seen.receivedClock()) + 1, wallClock);
     if (edit.time().clock() < minimumClock || edit.time().clock() > maximumClock) {
       throw new PropertyViolationException(
-          "timestamp out of bounds: %s, minimumClock=%d, maximumClock=%d"
-              .formatted(edit, minimumClock, maximumClock));
+          Text.format(
+              "timestamp out of bounds: %s, minimumClock=%d, maximumClock=%d",
+              edit, minimumClock, maximumClock));
     }
   }
 

@@ -2,6 +2,7 @@ package io.syncline.sim.history;
 
 import static java.util.stream.Collectors.toCollection;
 
+import io.syncline.core.Text;
 import io.syncline.sim.model.SqlValue;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violation;
@@ -77,11 +78,11 @@ final class ViolationChecker {
   }
 
   private static String formatInsert(TableDefinition table, Map<Integer, SqlValue> row) {
-    return "INSERT OR IGNORE INTO %s(%s) VALUES (%s)"
-        .formatted(
-            table.quoteName(),
-            SqlText.formatNames(table.getColumns()),
-            SqlText.formatList(table.getColumns(), column -> String.valueOf(row.get(column.id()))));
+    return Text.format(
+        "INSERT OR IGNORE INTO %s(%s) VALUES (%s)",
+        table.quoteName(),
+        SqlText.formatNames(table.getColumns()),
+        SqlText.formatList(table.getColumns(), column -> String.valueOf(row.get(column.id()))));
   }
 
   private static void checkTableNames(
@@ -93,8 +94,9 @@ final class ViolationChecker {
             .collect(toCollection(TreeSet::new));
     if (!names.equals(expectedNames)) {
       throw new PropertyViolationException(
-          "the violations differ from SQLite's: %s, expected the tables %s for isForeignKey=%b"
-              .formatted(violations, expectedNames, isForeignKey));
+          Text.format(
+              "the violations differ from SQLite's: %s, expected the tables %s for isForeignKey=%b",
+              violations, expectedNames, isForeignKey));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation;
 
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.check.HistoryRecorder;
 import io.syncline.sim.simulation.fault.FaultInjector;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
@@ -58,7 +59,7 @@ final class Drain {
     recorder
         .getHistory()
         .failures()
-        .add("not drained after %d passes: %s".formatted(MAX_PASS_COUNT, obstacle));
+        .add(Text.format("not drained after %d passes: %s", MAX_PASS_COUNT, obstacle));
   }
 
   /** Revoked devices sync too, as a last attempt to get in. */
@@ -89,9 +90,9 @@ final class Drain {
       if (stats != null
           && (!stats.isReady() || stats.unappliedByteCount() > 0 || stats.problem() != null)) {
         return Optional.of(
-            "%s has unavailableReason=%s, unappliedByteCount=%d, problem=%s"
-                .formatted(
-                    site, stats.unavailableReason(), stats.unappliedByteCount(), stats.problem()));
+            Text.format(
+                "%s has unavailableReason=%s, unappliedByteCount=%d, problem=%s",
+                site, stats.unavailableReason(), stats.unappliedByteCount(), stats.problem()));
       }
       ReplicaStatus status = site.getReplica().getStatus();
       if (status.pendingEditCount() > 0

@@ -8,6 +8,7 @@ import io.syncline.sync.files.DurableFiles;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -105,11 +106,11 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
     PrintWriter output = spec.commandLine().getOut();
     if (printsTrace) {
       result.traceLines().forEach(output::println);
-      output.printf("seed=%d traceHash=%016x%n", result.seed(), result.traceHash());
+      output.printf(Locale.ROOT, "seed=%d traceHash=%016x%n", result.seed(), result.traceHash());
     }
     result
         .violations()
-        .forEach(violation -> output.printf("seed=%d %s%n", result.seed(), violation));
+        .forEach(violation -> output.printf(Locale.ROOT, "seed=%d %s%n", result.seed(), violation));
     result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
     if (result.violations().stream()
         .map(Violation::promiseName)
@@ -119,15 +120,24 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
     failedSeedCount += result.violations().isEmpty() ? 0 : 1;
     if (++finishedSeedCount % SEEDS_PER_PROGRESS_LINE == 0) {
       output.printf(
-          "%d of %d seeds finished, %d failed%n", finishedSeedCount, seedCount, failedSeedCount);
+          Locale.ROOT,
+          "%d of %d seeds finished, %d failed%n",
+          finishedSeedCount,
+          seedCount,
+          failedSeedCount);
     }
     output.flush();
   }
 
   private synchronized int printTotals() {
     PrintWriter output = spec.commandLine().getOut();
-    totals.forEach((name, count) -> output.printf("%12d %s%n", count, name));
-    output.printf("%d seeds from %d: %d failed%n", finishedSeedCount, firstSeed, failedSeedCount);
+    totals.forEach((name, count) -> output.printf(Locale.ROOT, "%12d %s%n", count, name));
+    output.printf(
+        Locale.ROOT,
+        "%d seeds from %d: %d failed%n",
+        finishedSeedCount,
+        firstSeed,
+        failedSeedCount);
     output.flush();
     return failedSeedCount == 0 ? 0 : 1;
   }

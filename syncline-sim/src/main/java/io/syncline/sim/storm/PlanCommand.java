@@ -2,6 +2,7 @@ package io.syncline.sim.storm;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.Profile;
@@ -115,8 +116,9 @@ final class PlanCommand implements Callable<Integer> {
         || machineCount > laptopCount
         || !(scale > 0)) {
       throw new SynclineException(
-          "a storm needs two more laptops than depots, 1 to laptopCount machines and a positive scale; got depotCount=%d, laptopCount=%d, machineCount=%d, scale=%s"
-              .formatted(depotAddresses.size(), laptopCount, machineCount, scale));
+          Text.format(
+              "a storm needs two more laptops than depots, 1 to laptopCount machines and a positive scale; got depotCount=%d, laptopCount=%d, machineCount=%d, scale=%s",
+              depotAddresses.size(), laptopCount, machineCount, scale));
     }
     if (Files.exists(bundleDirectory)) {
       throw new SynclineException(bundleDirectory + " exists; name a new directory for the bundle");

@@ -2,6 +2,7 @@ package io.syncline.sim.storm;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.SiteFiles;
 import io.syncline.sim.bench.workload.BaseDatabase;
@@ -82,8 +83,9 @@ final class SiteBuilder implements AutoCloseable {
       replica.getSchema().applyPendingMigrations();
       if (replica.getSchema().getVersion() != version) {
         throw new SynclineException(
-            "%s did not reach version=%d: %s"
-                .formatted(file, version, replica.getSchema().getMigrationFailure()));
+            Text.format(
+                "%s did not reach version=%d: %s",
+                file, version, replica.getSchema().getMigrationFailure()));
       }
     }
     SiteFiles.forceFile(file);

@@ -1,7 +1,7 @@
 package io.syncline.sim.storm;
 
+import io.syncline.core.Text;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -104,6 +104,6 @@ record SvgChart(String title, String xLabel, List<Series> seriesList) {
 
   @SuppressWarnings("AnnotateFormatMethod")
   private static String formatWithoutLocale(String pattern, Object... arguments) {
-    return String.format(Locale.ROOT, pattern, arguments);
+    return Text.format(pattern, arguments);
   }
 }

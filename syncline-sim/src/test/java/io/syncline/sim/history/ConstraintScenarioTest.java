@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,11 +70,12 @@ class ConstraintScenarioTest extends ScenarioTestBase {
   @ValueSource(strings = {"CASCADE", "SET NULL"})
   void deliversLargeParentAndChildTablesAndListsOrphan(String deleteAction) {
     startFleet(
-        """
+        Text.format(
+            """
         CREATE TABLE item(id INTEGER PRIMARY KEY, ticket_id INTEGER REFERENCES ticket ON DELETE %s);
         CREATE TABLE ticket(id INTEGER PRIMARY KEY, status TEXT);
-        """
-            .formatted(deleteAction));
+        """,
+            deleteAction));
     executeSql(first, "PRAGMA foreign_keys = ON");
     executeSql(third, "PRAGMA foreign_keys = ON");
     executeSql(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,11 +23,12 @@ class RowIdentityScenarioTest extends ScenarioTestBase {
   })
   void replicatesKeyChangeAsDeleteAndWholeRow(String keyType, String options, String keyName) {
     startFleet(
-        """
+        Text.format(
+            """
         CREATE TABLE device(serial %s PRIMARY KEY NOT NULL, kind TEXT, room TEXT) %s;
         INSERT INTO device VALUES (1, 'boiler', 'cellar');
-        """
-            .formatted(keyType, options));
+        """,
+            keyType, options));
     executeSql(first, "UPDATE device SET " + keyName + " = 2");
     syncSites(first, second);
     assertThat(queryRows(second, "SELECT * FROM device")).containsExactly("2, 'boiler', 'cellar'");
@@ -144,11 +146,12 @@ class RowIdentityScenarioTest extends ScenarioTestBase {
       })
   void replicatesRowsThatReplaceRemoves(String recursiveTriggers, String constraint, String edit) {
     startFleet(
-        """
+        Text.format(
+            """
         CREATE TABLE gauge(code TEXT PRIMARY KEY NOT NULL, barcode TEXT %s, remark TEXT);
         INSERT INTO gauge VALUES ('g1', 'a', 'first'), ('g2', 'b', 'second');
-        """
-            .formatted(constraint));
+        """,
+            constraint));
     executeSql(first, "PRAGMA recursive_triggers = " + recursiveTriggers);
 
     executeSql(first, "INSERT OR REPLACE INTO gauge(code, barcode) VALUES ('g1', 'a')");

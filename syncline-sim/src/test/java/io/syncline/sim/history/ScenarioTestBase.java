@@ -2,6 +2,7 @@ package io.syncline.sim.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Migration;
@@ -151,8 +152,9 @@ abstract class ScenarioTestBase {
 
   /** Returns a WITH clause for the table {@code series(value)} from 1 to {@code rowCount}. */
   static String formatSeries(int rowCount) {
-    return "WITH series(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM series LIMIT %d) "
-        .formatted(rowCount);
+    return Text.format(
+        "WITH series(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM series LIMIT %d) ",
+        rowCount);
   }
 
   private ReplicaDriver joinSite(Path snapshotFile) {

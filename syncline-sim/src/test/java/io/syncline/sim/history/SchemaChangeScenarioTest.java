@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -131,8 +132,9 @@ class SchemaChangeScenarioTest extends ScenarioTestBase {
       String oldName = index == 0 ? "status" : "status" + (index - 1);
       applyMigration(
           first,
-          "ALTER TABLE ticket RENAME %s TO status%d; ALTER TABLE ticket ADD %s TEXT DEFAULT 'new'"
-              .formatted(oldName, index, oldName));
+          Text.format(
+              "ALTER TABLE ticket RENAME %s TO status%d; ALTER TABLE ticket ADD %s TEXT DEFAULT 'new'",
+              oldName, index, oldName));
     }
     executeSql(first, "UPDATE ticket SET status8 = 'early' WHERE code = 't2'");
 

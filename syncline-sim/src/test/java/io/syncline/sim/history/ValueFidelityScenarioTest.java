@@ -2,6 +2,7 @@ package io.syncline.sim.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -46,7 +47,7 @@ class ValueFidelityScenarioTest extends ScenarioTestBase {
         .forEach(
             id ->
                 executeSql(
-                    first, "INSERT INTO cell VALUES (%d, %s)".formatted(id, LITERALS.get(id))));
+                    first, Text.format("INSERT INTO cell VALUES (%d, %s)", id, LITERALS.get(id))));
     assertConvergedRows("SELECT content FROM cell", LITERALS.toArray(String[]::new));
 
     for (int id = 0; id < LITERALS.size(); id++) {

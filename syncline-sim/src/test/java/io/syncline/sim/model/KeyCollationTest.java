@@ -2,6 +2,7 @@ package io.syncline.sim.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -27,7 +28,7 @@ class KeyCollationTest {
     int pairCount = 0;
     try (Connection connection = DriverManager.getConnection("jdbc:sqlite::memory:");
         Statement statement = connection.createStatement();
-        ResultSet pairs = statement.executeQuery(VALUE_PAIRS.formatted(collation))) {
+        ResultSet pairs = statement.executeQuery(Text.format(VALUE_PAIRS, collation))) {
       for (; pairs.next(); pairCount++) {
         SqlValue left = SqlValue.readColumn(pairs, 1);
         SqlValue right = SqlValue.readColumn(pairs, 2);

@@ -2,6 +2,7 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
@@ -28,12 +29,12 @@ class CatchUpChoiceTest extends SimulatedFleetTestBase {
   @CsvSource({"12500000, true", "20000, false"})
   void choosesBySpeedOfLink(long bytesPerSecond, boolean isSnapshotExpected) {
     SimulatedSite headquarters = fleet.createHeadquarters(JOB_SCHEMA);
-    commitSql(headquarters, INSERT_JOBS.formatted("base", 500));
+    commitSql(headquarters, Text.format(INSERT_JOBS, "base", 500));
     headquarters.getReplica().getDatabase().checkpointWal();
     SimulatedSite device = addDevice("device");
     syncDevice(device);
     commitSql(device, "INSERT INTO job VALUES ('own', 'unsent')");
-    commitSql(headquarters, INSERT_JOBS.formatted("backlog", 40));
+    commitSql(headquarters, Text.format(INSERT_JOBS, "backlog", 40));
     fleet.getScheduler().runFor(5_000);
     fleet.getNetwork().limitBandwidth(device.getName(), bytesPerSecond);
 

@@ -8,6 +8,7 @@ import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.NetworkSettings;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,7 +59,10 @@ class InterruptedPullTest extends SimulatedFleetTestBase {
     syncDevice(laptop);
 
     System.out.printf(
-        "interrupted pull: %d bytes, uninterrupted: %d%n", receivedByteCount, transferByteCount);
+        Locale.ROOT,
+        "interrupted pull: %d bytes, uninterrupted: %d%n",
+        receivedByteCount,
+        transferByteCount);
     assertThat(receivedByteCount).isLessThan(transferByteCount * 5 / 4);
     assertThat(queryStrings(laptop, "SELECT count(*) || '/' || sum(level = -1) FROM sample"))
         .containsExactly(ROW_COUNT + "/2");

@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -128,8 +129,13 @@ class LargeMergeTest {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
     }
     System.out.printf(
+        Locale.ROOT,
         "%s: %d commits, the slowest in %d ms; %d WAL bytes; milliseconds by visible rows: %s%n",
-        table, jobCount, TimeUnit.NANOSECONDS.toMillis(maxCommitNanos), maxWalBytes, millisByCount);
+        table,
+        jobCount,
+        TimeUnit.NANOSECONDS.toMillis(maxCommitNanos),
+        maxWalBytes,
+        millisByCount);
     return millisByCount.keySet();
   }
 

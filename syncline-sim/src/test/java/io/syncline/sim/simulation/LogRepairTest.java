@@ -3,6 +3,7 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.device.SyncResult;
@@ -105,7 +106,7 @@ class LogRepairTest extends SimulatedFleetTestBase {
 
   private void pushThreeBatches() {
     for (int index = 0; index < 3; index++) {
-      commitSql(writer, "INSERT INTO job VALUES ('j%d', 'new')".formatted(index));
+      commitSql(writer, Text.format("INSERT INTO job VALUES ('j%d', 'new')", index));
       syncDevice(writer, headquarters);
     }
     fleet.getScheduler().runFor(2_000);

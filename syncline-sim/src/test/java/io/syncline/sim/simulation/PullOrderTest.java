@@ -2,6 +2,7 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.sync.protocol.SyncSettings;
@@ -94,8 +95,9 @@ class PullOrderTest extends SimulatedFleetTestBase {
     commitSql(
         depot,
         ScenarioSize.defineSeries(rowCount)
-            + "INSERT INTO job SELECT '%d-' || (value * value * 7919), '%s' FROM series"
-                .formatted(depot.getHost().getEpochMillis(), state));
+            + Text.format(
+                "INSERT INTO job SELECT '%d-' || (value * value * 7919), '%s' FROM series",
+                depot.getHost().getEpochMillis(), state));
   }
 
   /** Returns the row counts after each transaction of the laptop that changed them. */

@@ -3,11 +3,13 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -29,7 +31,7 @@ class SlowReaderTest extends SimulatedFleetTestBase {
     commitSql(
         author,
         ScenarioSize.defineSeries(ROW_COUNT)
-            + "INSERT INTO scan SELECT value, randomblob(%d) FROM series".formatted(BODY_BYTES));
+            + Text.format("INSERT INTO scan SELECT value, randomblob(%d) FROM series", BODY_BYTES));
     syncDevice(author);
     readers.forEach(
         reader ->
@@ -41,7 +43,7 @@ class SlowReaderTest extends SimulatedFleetTestBase {
       readers.get(2).getHost().resume();
       fleet.getScheduler().runFor(500);
       readers.get(2).getHost().pause();
-      commitSql(author, "UPDATE scan SET image = randomblob(%d)".formatted(BODY_BYTES));
+      commitSql(author, Text.format("UPDATE scan SET image = randomblob(%d)", BODY_BYTES));
       syncDevice(author);
       fleet.getScheduler().runFor(2_000);
       maxWalBytes = Math.max(maxWalBytes, measureWalBytes(depot));
@@ -52,7 +54,7 @@ class SlowReaderTest extends SimulatedFleetTestBase {
       }
     }
 
-    System.out.printf("slow readers: at most %d WAL bytes%n", maxWalBytes);
+    System.out.printf(Locale.ROOT, "slow readers: at most %d WAL bytes%n", maxWalBytes);
     assertThat(maxWalBytes).isLessThan(MAX_WAL_BYTES);
     assertThat(queryStrings(depot, "SELECT hex(image) FROM scan WHERE id = 1"))
         .isEqualTo(queryStrings(author, "SELECT hex(image) FROM scan WHERE id = 1"));

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteSource;
 import java.io.EOFException;
 import java.io.IOException;
@@ -92,8 +93,9 @@ public final class BodySpool implements AutoCloseable {
 
   private SynclineException createError(IOException cause) {
     return new SynclineException(
-        "cannot buffer a batch in directory=%s: %s; free disk space and sync again"
-            .formatted(directory, cause.getMessage()),
+        Text.format(
+            "cannot buffer a batch in directory=%s: %s; free disk space and sync again",
+            directory, cause.getMessage()),
         cause);
   }
 

@@ -1,6 +1,7 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
@@ -69,8 +70,9 @@ final class BodyStore {
         PART_BYTES);
     if (result.hasRemaining()) {
       throw new SynclineException(
-          "%s: batch bodyId=%d was removed while it was read; retry"
-              .formatted(database.getFile(), bodyId));
+          Text.format(
+              "%s: batch bodyId=%d was removed while it was read; retry",
+              database.getFile(), bodyId));
     }
     return result.array();
   }

@@ -3,6 +3,7 @@ package io.syncline.storage.capture;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.core.sql.SqlText.quoteString;
 
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 
@@ -55,8 +56,9 @@ final class AssignedKeys {
 
   /** Returns the key that the row of a BEFORE INSERT trigger will get. */
   String getFinalKey() {
-    return "CASE WHEN %s THEN (SELECT last_key FROM %s) ELSE NEW.%s END"
-        .formatted(getAssignmentTest(), stateTable, keyName);
+    return Text.format(
+        "CASE WHEN %s THEN (SELECT last_key FROM %s) ELSE NEW.%s END",
+        getAssignmentTest(), stateTable, keyName);
   }
 
   /**
@@ -66,31 +68,32 @@ final class AssignedKeys {
    */
   List<String> createHelperObjects(int siteId) {
     return List.of(
-        "CREATE TABLE %s(id INTEGER PRIMARY KEY, last_key, next_key, change_count)"
-            .formatted(stateTable),
-        "INSERT INTO %s VALUES(1, 0, 0, 0)".formatted(stateTable),
+        Text.format(
+            "CREATE TABLE %s(id INTEGER PRIMARY KEY, last_key, next_key, change_count)",
+            stateTable),
+        Text.format("INSERT INTO %s VALUES(1, 0, 0, 0)", stateTable),
         // A DELETE does not pass the application's conflict clause on, so OR IGNORE stays in force.
-        "CREATE TRIGGER %s AFTER DELETE ON %s BEGIN %s; END"
-            .formatted(
-                table.getObjectName("key_advance"),
-                stateTable,
-                String.join("; ", createAdvanceStatements(siteId))));
+        Text.format(
+            "CREATE TRIGGER %s AFTER DELETE ON %s BEGIN %s; END",
+            table.getObjectName("key_advance"),
+            stateTable,
+            String.join("; ", createAdvanceStatements(siteId))));
   }
 
   /** Returns the BEFORE INSERT triggers in firing order. */
   List<String> createTriggers(int siteId) {
     // No marker is needed directly after this connection's previous key, which a clone never is.
     String continueRun =
-        """
+        Text.format(
+            """
         UPDATE %s SET last_key = last_key + 1 WHERE id = 1 AND last_key = last_insert_rowid()
-        AND (last_key & %d) - %d BETWEEN 0 AND %d AND last_key = %s AND last_key >= %s"""
-            .formatted(
-                stateTable,
-                SITE_AND_FRACTION_MASK,
-                (long) siteId << FRACTION_BITS,
-                FRACTION_MASK - 1,
-                getMaxKey(),
-                getStoredCounter());
+        AND (last_key & %d) - %d BETWEEN 0 AND %d AND last_key = %s AND last_key >= %s""",
+            stateTable,
+            SITE_AND_FRACTION_MASK,
+            (long) siteId << FRACTION_BITS,
+            FRACTION_MASK - 1,
+            getMaxKey(),
+            getStoredCounter());
     return List.of(
         table.createTrigger(
             "key_assign",
@@ -98,16 +101,17 @@ final class AssignedKeys {
             getAssignmentTest(),
             List.of(
                 continueRun,
-                "INSERT INTO %s(id) SELECT %d WHERE changes() = 0"
-                    .formatted(stateTable, MARKER_ROWID),
-                "DELETE FROM %s WHERE id = %d".formatted(stateTable, MARKER_ROWID))),
+                Text.format(
+                    "INSERT INTO %s(id) SELECT %d WHERE changes() = 0", stateTable, MARKER_ROWID),
+                Text.format("DELETE FROM %s WHERE id = %d", stateTable, MARKER_ROWID))),
         table.createTrigger(
             "key_track",
             "BEFORE INSERT",
-            "NEW.%s >= %d".formatted(keyName, MIN_SECOND << SECOND_SHIFT),
+            Text.format("NEW.%s >= %d", keyName, MIN_SECOND << SECOND_SHIFT),
             List.of(
-                "UPDATE %1$s SET last_key = NEW.%2$s WHERE id = 1 AND last_key < NEW.%2$s"
-                    .formatted(stateTable, keyName))));
+                Text.format(
+                    "UPDATE %1$s SET last_key = NEW.%2$s WHERE id = 1 AND last_key < NEW.%2$s",
+                    stateTable, keyName))));
   }
 
   /**
@@ -121,13 +125,15 @@ final class AssignedKeys {
     database.runInTransaction(
         () -> {
           database.execute(
-              "UPDATE %s SET last_key = CASE WHEN next_key < ? THEN next_key | ? ELSE 0 END"
-                  .formatted(stateTable),
+              Text.format(
+                  "UPDATE %s SET last_key = CASE WHEN next_key < ? THEN next_key | ? ELSE 0 END",
+                  stateTable),
               MIN_EXHAUSTING_KEY,
               FRACTION_MASK);
           database.execute(
-              "UPDATE sqlite_sequence SET seq = (SELECT last_key FROM %s) WHERE name = ?"
-                  .formatted(stateTable),
+              Text.format(
+                  "UPDATE sqlite_sequence SET seq = (SELECT last_key FROM %s) WHERE name = ?",
+                  stateTable),
               table.table().getName());
         });
   }
@@ -136,50 +142,58 @@ final class AssignedKeys {
     long siteBase = (long) siteId << FRACTION_BITS;
     String setNextKey = "UPDATE " + stateTable + " SET next_key = %s WHERE id = 1";
     String clockPosition =
-        "min(max(CAST((julianday() - %s) * %d AS INTEGER), %d), %d)"
-            .formatted(
-                EPOCH_JULIAN_DAY,
-                86_400L << FRACTION_BITS,
-                MIN_SECOND << FRACTION_BITS,
-                MAX_SECOND << FRACTION_BITS);
+        Text.format(
+            "min(max(CAST((julianday() - %s) * %d AS INTEGER), %d), %d)",
+            EPOCH_JULIAN_DAY,
+            86_400L << FRACTION_BITS,
+            MIN_SECOND << FRACTION_BITS,
+            MAX_SECOND << FRACTION_BITS);
     String usedPosition =
-        "(next_key >> %d << %d) + min(max((next_key & %d) - %d, -1), %d)"
-            .formatted(
-                SECOND_SHIFT, FRACTION_BITS, SITE_AND_FRACTION_MASK, siteBase, FRACTION_MASK);
+        Text.format(
+            "(next_key >> %d << %d) + min(max((next_key & %d) - %d, -1), %d)",
+            SECOND_SHIFT, FRACTION_BITS, SITE_AND_FRACTION_MASK, siteBase, FRACTION_MASK);
     return List.of(
-        setNextKey.formatted("max(last_key, %s, %s)".formatted(getMaxKey(), getStoredCounter())),
-        setNextKey.formatted(
-            "max(%s, %s) + 2 + (random() & %d)"
-                .formatted(clockPosition, usedPosition, RANDOM_STEP_MASK)),
+        Text.format(
+            setNextKey, Text.format("max(last_key, %s, %s)", getMaxKey(), getStoredCounter())),
+        Text.format(
+            setNextKey,
+            Text.format(
+                "max(%s, %s) + 2 + (random() & %d)",
+                clockPosition, usedPosition, RANDOM_STEP_MASK)),
         raiseError("no 63-bit key is left; give the key, or delete the rows near 2^63 and sync")
-            + " FROM %s WHERE next_key > %d".formatted(stateTable, MAX_POSITION),
-        setNextKey.formatted(
-            "(next_key >> %d << %d) + %d + (next_key & %d), change_count = total_changes()"
-                .formatted(FRACTION_BITS, SECOND_SHIFT, siteBase, FRACTION_MASK)),
-        "INSERT OR IGNORE INTO %s(%s) VALUES((SELECT next_key - 1 FROM %s))"
-            .formatted(table.getQuotedName(), keyName, stateTable),
+            + Text.format(" FROM %s WHERE next_key > %d", stateTable, MAX_POSITION),
+        Text.format(
+            setNextKey,
+            Text.format(
+                "(next_key >> %d << %d) + %d + (next_key & %d), change_count = total_changes()",
+                FRACTION_BITS, SECOND_SHIFT, siteBase, FRACTION_MASK)),
+        Text.format(
+            "INSERT OR IGNORE INTO %s(%s) VALUES((SELECT next_key - 1 FROM %s))",
+            table.getQuotedName(), keyName, stateTable),
         raiseError("turn PRAGMA ignore_check_constraints off") + " WHERE changes() > 0",
         // The two changes are the preceding UPDATE and that of key_track. Any other was made by an
         // application's trigger that took the marker for a row.
-        ("UPDATE %s SET last_key = next_key"
-                + " WHERE id = 1 AND last_key = next_key - 1 AND change_count + 2 = total_changes()")
-            .formatted(stateTable),
+        Text.format(
+            "UPDATE %s SET last_key = next_key"
+                + " WHERE id = 1 AND last_key = next_key - 1 AND change_count + 2 = total_changes()",
+            stateTable),
         raiseError("a BEFORE INSERT trigger needs the condition WHEN " + IS_NOT_MARKER)
             + " WHERE changes() = 0");
   }
 
   private String getMaxKey() {
-    return "coalesce((SELECT max(%s) FROM %s), 0)".formatted(keyName, table.getQuotedName());
+    return Text.format("coalesce((SELECT max(%s) FROM %s), 0)", keyName, table.getQuotedName());
   }
 
   private String getStoredCounter() {
-    return "coalesce((SELECT seq FROM sqlite_sequence WHERE name = %s), 0)"
-        .formatted(quoteString(table.table().getName()));
+    return Text.format(
+        "coalesce((SELECT seq FROM sqlite_sequence WHERE name = %s), 0)",
+        quoteString(table.table().getName()));
   }
 
   private String raiseError(String reason) {
-    return "SELECT RAISE(ABORT, %s)"
-        .formatted(
-            quoteString("cannot assign a key in " + table.table().getName() + ": " + reason));
+    return Text.format(
+        "SELECT RAISE(ABORT, %s)",
+        quoteString("cannot assign a key in " + table.table().getName() + ": " + reason));
   }
 }

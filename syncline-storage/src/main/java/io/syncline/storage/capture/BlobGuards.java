@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
@@ -49,7 +50,8 @@ final class BlobGuards {
   }
 
   private static String createIndex(Table table, String tableName) {
-    return "CREATE INDEX %s ON %s(0 + 0) WHERE 0"
-        .formatted(getIndexName(table), SqlText.quoteIdentifier(tableName));
+    return Text.format(
+        "CREATE INDEX %s ON %s(0 + 0) WHERE 0",
+        getIndexName(table), SqlText.quoteIdentifier(tableName));
   }
 }

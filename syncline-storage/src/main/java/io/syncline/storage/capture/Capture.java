@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
@@ -99,7 +100,8 @@ public final class Capture {
     if (!sql.contains(AssignedKeys.IS_NOT_MARKER)
         || !SqlStatement.parse(sql).containsSequence("AUTOINCREMENT")) {
       throw new IllegalStateException(
-          "table %s lacks AUTOINCREMENT or %s".formatted(table.getQuotedName(), KEY_MARKER_CHECK));
+          Text.format(
+              "table %s lacks AUTOINCREMENT or %s", table.getQuotedName(), KEY_MARKER_CHECK));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.storage.capture;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.ColumnDefinition;
@@ -53,8 +54,9 @@ record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKin
         .orElseThrow(
             () ->
                 new SynclineException(
-                    "%s %s was dropped or renamed outside a migration; run `syncline status` for the remedy"
-                        .formatted(type, name)));
+                    Text.format(
+                        "%s %s was dropped or renamed outside a migration; run `syncline status` for the remedy",
+                        type, name)));
   }
 
   /** Returns a query for a row's cells, with one parameter per key column. */
@@ -62,8 +64,9 @@ record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKin
     String tableName = quoteIdentifier(table.getName());
     List<String> cells = new ArrayList<>(qualifyColumns(tableName, table.getCellColumns()));
     cells.add("1"); // A table can consist of its key alone.
-    return "SELECT %s FROM %s WHERE %s"
-        .formatted(String.join(",", cells), tableName, matchKey(table, tableName, column -> "?"));
+    return Text.format(
+        "SELECT %s FROM %s WHERE %s",
+        String.join(",", cells), tableName, matchKey(table, tableName, column -> "?"));
   }
 
   static String qualifyColumn(String qualifier, Column column) {
@@ -93,11 +96,11 @@ record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKin
         table.getKeyColumns().stream()
             .map(
                 column ->
-                    "%s = %s COLLATE %s"
-                        .formatted(
-                            qualifyColumn(alias, column),
-                            value.apply(column),
-                            column.keyCollation().name()))
+                    Text.format(
+                        "%s = %s COLLATE %s",
+                        qualifyColumn(alias, column),
+                        value.apply(column),
+                        column.keyCollation().name()))
             .toList());
   }
 
@@ -146,13 +149,13 @@ record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKin
    * @param condition the WHEN expression, or an empty string
    */
   String createTrigger(String purpose, String event, String condition, List<String> body) {
-    return "CREATE TRIGGER %s %s ON %s%s BEGIN %s; END"
-        .formatted(
-            getObjectName(purpose),
-            event,
-            getQuotedName(),
-            condition.isEmpty() ? "" : " WHEN " + condition,
-            String.join("; ", body));
+    return Text.format(
+        "CREATE TRIGGER %s %s ON %s%s BEGIN %s; END",
+        getObjectName(purpose),
+        event,
+        getQuotedName(),
+        condition.isEmpty() ? "" : " WHEN " + condition,
+        String.join("; ", body));
   }
 
   String getObjectName(String purpose) {

@@ -3,6 +3,7 @@ package io.syncline.storage.capture;
 import static io.syncline.core.clock.ClockHistory.MATCH_TOLERANCE_MILLIS;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockEvent.Kind;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Stores what a site has observed about its wall clock, for {@link ClockHistory}. */
 final class ClockEvidence {
   private static final String SELECT_TIMES_SQL =
-      "SELECT sequence, %s FROM %s WHERE sequence > ? AND %s ORDER BY sequence"
-          .formatted(OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL);
+      Text.format(
+          "SELECT sequence, %s FROM %s WHERE sequence > ? AND %s ORDER BY sequence",
+          OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL);
 
   private final Database database;
   private final Clock clock;
@@ -134,8 +136,9 @@ final class ClockEvidence {
 
   long getLastEditMillis() {
     return database.queryLong(
-        "SELECT %s FROM %s WHERE %s ORDER BY sequence DESC LIMIT 1"
-            .formatted(OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL));
+        Text.format(
+            "SELECT %s FROM %s WHERE %s ORDER BY sequence DESC LIMIT 1",
+            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL));
   }
 
   /** Samples again under the write lock, so that every edit precedes the sample. */

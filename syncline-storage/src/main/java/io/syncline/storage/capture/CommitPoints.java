@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,10 @@ final class CommitPoints {
       SELECT %1$s, max(clock, %2$s), %3$s FROM _syncline_commit_point
       WHERE sequence <= %1$s ORDER BY sequence DESC LIMIT 1
       ON CONFLICT DO UPDATE SET clock = excluded.clock, schema_version = excluded.schema_version""";
-  static final String RECORD_SQL = COPY_SQL.formatted(OutboxSql.LAST_SEQUENCE, 0, "schema_version");
-  private static final String RECORD_CLOCK_SQL = COPY_SQL.formatted("?1", "?2", "schema_version");
+  static final String RECORD_SQL =
+      Text.format(COPY_SQL, OutboxSql.LAST_SEQUENCE, 0, "schema_version");
+  private static final String RECORD_CLOCK_SQL =
+      Text.format(COPY_SQL, "?1", "?2", "schema_version");
 
   /**
    * One commit point.
@@ -85,7 +88,7 @@ final class CommitPoints {
   }
 
   void recordSchemaVersion(int schemaVersion) {
-    database.execute(COPY_SQL.formatted(OutboxSql.LAST_SEQUENCE, 0, "?"), schemaVersion);
+    database.execute(Text.format(COPY_SQL, OutboxSql.LAST_SEQUENCE, 0, "?"), schemaVersion);
   }
 
   /** Replaces the points up to {@code sequence} by one that is at least at {@code clock}. */

@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
@@ -13,8 +14,9 @@ final class EditCountCheckpoint {
   private static final long MAX_UNCOUNTED_RECORD_COUNT = 50_000;
 
   private static final String SELECT_UNCOUNTED_SQL =
-      "SELECT %s - max(%s, %s)"
-          .formatted(OutboxSql.LAST_SEQUENCE, OutboxSql.FIRST_SEQUENCE, OutboxSql.COUNTED_SEQUENCE);
+      Text.format(
+          "SELECT %s - max(%s, %s)",
+          OutboxSql.LAST_SEQUENCE, OutboxSql.FIRST_SEQUENCE, OutboxSql.COUNTED_SEQUENCE);
 
   private final Database database;
 

@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.Text;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockHistory;
 import io.syncline.storage.sqlite.Database;
@@ -12,8 +13,9 @@ import java.util.List;
 /** The wall times of a prefix of the outbox, run-length encoded, so that each is read only once. */
 final class EditTimes {
   private static final String SELECT_SQL =
-      "SELECT sequence, v0 FROM %s WHERE sequence > ? AND %s ORDER BY sequence"
-          .formatted(OutboxSql.TABLE, RecordKind.IS_START_SQL);
+      Text.format(
+          "SELECT sequence, v0 FROM %s WHERE sequence > ? AND %s ORDER BY sequence",
+          OutboxSql.TABLE, RecordKind.IS_START_SQL);
 
   /** Consecutive start records with one wall time. */
   private static final class Run {

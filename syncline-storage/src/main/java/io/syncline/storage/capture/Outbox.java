@@ -1,6 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.row.RowState;
@@ -44,11 +45,12 @@ public final class Outbox {
   public static void createTables(Database database) {
     // No constraint: under OR IGNORE, a violated one would discard the record silently.
     database.executeScript(
-        """
+        Text.format(
+            """
         CREATE TABLE %s(sequence INTEGER PRIMARY KEY, operation, %s);
         CREATE TABLE _syncline_outbox_state(reconciled_sequence INTEGER NOT NULL);
-        INSERT INTO _syncline_outbox_state VALUES(0)"""
-            .formatted(OutboxSql.TABLE, OutboxSql.listSlots(RecordKind.SLOT_COUNT)));
+        INSERT INTO _syncline_outbox_state VALUES(0)""",
+            OutboxSql.TABLE, OutboxSql.listSlots(RecordKind.SLOT_COUNT)));
     CommitPoints.createTable(database);
     ClockEvidence.createTables(database);
     RestampLog.createTable(database);
@@ -267,8 +269,9 @@ public final class Outbox {
   /** Returns the sequence that precedes the first record. */
   private long getRemovedSequence() {
     return database.queryLong(
-        "SELECT coalesce((SELECT sequence - 1 FROM %s WHERE operation <> 0 LIMIT 1), %s)"
-            .formatted(OutboxSql.TABLE, OutboxSql.LAST_SEQUENCE));
+        Text.format(
+            "SELECT coalesce((SELECT sequence - 1 FROM %s WHERE operation <> 0 LIMIT 1), %s)",
+            OutboxSql.TABLE, OutboxSql.LAST_SEQUENCE));
   }
 
   private void markReconciled() {

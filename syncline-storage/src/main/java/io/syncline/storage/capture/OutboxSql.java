@@ -3,6 +3,7 @@ package io.syncline.storage.capture;
 import static io.syncline.storage.capture.RecordKind.KIND_SQL;
 import static io.syncline.storage.capture.RecordKind.SLOT_COUNT;
 
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,26 +37,27 @@ final class OutboxSql {
 
   /** An update that ends directly after its start changed no column, and is not an edit. */
   private static String createCountQuery(String initialCount, String afterSequence) {
-    return """
+    return Text.format(
+        """
         SELECT %6$s + count(*) FROM %1$s AS record
         WHERE sequence > %7$s AND %2$s >= %3$d AND (%2$s <> %4$d OR (
           SELECT %2$s FROM %1$s WHERE sequence < record.sequence AND operation <> 0
-          ORDER BY sequence DESC LIMIT 1) <> %5$d)"""
-        .formatted(
-            TABLE,
-            KIND_SQL,
-            RecordKind.INSERT_END.code,
-            RecordKind.UPDATE_END.code,
-            RecordKind.UPDATE_START.code,
-            initialCount,
-            afterSequence);
+          ORDER BY sequence DESC LIMIT 1) <> %5$d)""",
+        TABLE,
+        KIND_SQL,
+        RecordKind.INSERT_END.code,
+        RecordKind.UPDATE_END.code,
+        RecordKind.UPDATE_START.code,
+        initialCount,
+        afterSequence);
   }
 
   private static String selectCheckpointValue(String name) {
-    return """
+    return Text.format(
+        """
         coalesce((SELECT value FROM _syncline_meta WHERE name = '%s' AND %s =
-          (SELECT value FROM _syncline_meta WHERE name = 'outbox_first_sequence')), 0)"""
-        .formatted(name, FIRST_SEQUENCE);
+          (SELECT value FROM _syncline_meta WHERE name = 'outbox_first_sequence')), 0)""",
+        name, FIRST_SEQUENCE);
   }
 
   /** Returns the names of the first {@code count} value columns, which have no affinity. */
@@ -84,11 +86,11 @@ final class OutboxSql {
   static String createInsert(String operation, List<String> slots, String clauses) {
     String separator = slots.isEmpty() ? "" : ",";
     String row = operation + separator + String.join(",", slots);
-    return "INSERT INTO %s(operation%s%s) %s"
-        .formatted(
-            TABLE,
-            separator,
-            listSlots(slots.size()),
-            clauses.isEmpty() ? "VALUES(" + row + ")" : "SELECT " + row + " " + clauses);
+    return Text.format(
+        "INSERT INTO %s(operation%s%s) %s",
+        TABLE,
+        separator,
+        listSlots(slots.size()),
+        clauses.isEmpty() ? "VALUES(" + row + ")" : "SELECT " + row + " " + clauses);
   }
 }

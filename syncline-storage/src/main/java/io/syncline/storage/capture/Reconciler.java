@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
@@ -80,8 +81,9 @@ final class Reconciler {
   private byte[] readKindDigits(long sequence) {
     return database
         .queryFirst(
-            "SELECT group_concat(%s, '') FROM %s WHERE sequence BETWEEN ? AND ?"
-                .formatted(RecordKind.KIND_SQL, OutboxSql.TABLE),
+            Text.format(
+                "SELECT group_concat(%s, '') FROM %s WHERE sequence BETWEEN ? AND ?",
+                RecordKind.KIND_SQL, OutboxSql.TABLE),
             row -> row.getBytes(0),
             sequence + 1,
             sequence + SCAN_ROW_COUNT)

@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
@@ -12,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class RecordCursor implements AutoCloseable {
   private static final int SCANNED_SLOT_COUNT = 2;
   private static final String SCAN_SQL =
-      "SELECT %s, operation FROM %s WHERE sequence > ? AND sequence <= ? ORDER BY sequence"
-          .formatted(OutboxSql.listSlots(SCANNED_SLOT_COUNT), OutboxSql.TABLE);
+      Text.format(
+          "SELECT %s, operation FROM %s WHERE sequence > ? AND sequence <= ? ORDER BY sequence",
+          OutboxSql.listSlots(SCANNED_SLOT_COUNT), OutboxSql.TABLE);
   private static final String WIDE_ROW_SQL =
-      "SELECT %s FROM %s WHERE sequence = ?"
-          .formatted(OutboxSql.listSlots(RecordKind.SLOT_COUNT), OutboxSql.TABLE);
+      Text.format(
+          "SELECT %s FROM %s WHERE sequence = ?",
+          OutboxSql.listSlots(RecordKind.SLOT_COUNT), OutboxSql.TABLE);
 
   private final Statement scan;
   private final Statement wideRow;

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.storage.capture.CapturedTable.joinTerms;
 import static io.syncline.storage.capture.CapturedTable.qualifyColumn;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.sql.ColumnDefinition;
@@ -18,22 +19,23 @@ import java.util.stream.Stream;
 final class RowTriggers {
   /** Whether the running update's cells exceed the limit. Only a large cell consults it. */
   static final String CREATE_UPDATE_SIZE_VIEW =
-      """
+      Text.format(
+          """
       CREATE VIEW %1$soversized AS SELECT sum(length(CAST(v0 AS BLOB))) > %6$d FROM %2$s
       WHERE %3$s = %4$d AND sequence > (
-        SELECT sequence FROM %2$s WHERE %5$s ORDER BY sequence DESC LIMIT 1)"""
-          .formatted(
-              Capture.NAME_PREFIX,
-              OutboxSql.TABLE,
-              RecordKind.KIND_SQL,
-              RecordKind.CELL.code,
-              RecordKind.IS_START_SQL,
-              Capture.MAX_EDIT_BYTES);
+        SELECT sequence FROM %2$s WHERE %5$s ORDER BY sequence DESC LIMIT 1)""",
+          Capture.NAME_PREFIX,
+          OutboxSql.TABLE,
+          RecordKind.KIND_SQL,
+          RecordKind.CELL.code,
+          RecordKind.IS_START_SQL,
+          Capture.MAX_EDIT_BYTES);
 
   private static final int MAX_UNCHECKED_CELL_BYTES = 512;
   private static final String RAISE_TOO_LARGE =
-      "SELECT RAISE(ABORT,'an edit is limited to %d MiB') WHERE "
-          .formatted(Capture.MAX_EDIT_BYTES >> 20);
+      Text.format(
+          "SELECT RAISE(ABORT,'an edit is limited to %d MiB') WHERE ",
+          Capture.MAX_EDIT_BYTES >> 20);
 
   private final CapturedTable table;
   private final List<Column> keyColumns;
@@ -60,7 +62,7 @@ final class RowTriggers {
                     table.createTrigger(
                         "rowid_change",
                         "BEFORE UPDATE OF " + listNames(table.streamRowidNames()),
-                        "NEW.%1$s <> OLD.%1$s".formatted(rowid),
+                        Text.format("NEW.%1$s <> OLD.%1$s", rowid),
                         appendRowidConflict(rowid, "1"))));
     List<String> keyChange = new ArrayList<>(appendStart(RecordKind.DELETE_START, "OLD", ""));
     keyChange.addAll(appendInsertStart(table.getKeyValues("NEW"), "1"));
@@ -124,8 +126,9 @@ final class RowTriggers {
     for (Column column : keyColumns) {
       if (canStoreIntegralReal(column)) {
         body.add(
-            "SELECT RAISE(ABORT,'a key cannot be the real -2^63') WHERE %1$s=%2$d AND typeof(%1$s)='real'"
-                .formatted(qualifyColumn("NEW", column), Long.MIN_VALUE));
+            Text.format(
+                "SELECT RAISE(ABORT,'a key cannot be the real -2^63') WHERE %1$s=%2$d AND typeof(%1$s)='real'",
+                qualifyColumn("NEW", column), Long.MIN_VALUE));
       }
     }
     List<String> sizes = new ArrayList<>();
@@ -137,8 +140,9 @@ final class RowTriggers {
         createAppends(
             RecordKind.INSERT_START, concatenateLists(List.of("julianday()"), keyValues), ""));
     String priorRow =
-        "FROM %s AS t WHERE %s AND %s"
-            .formatted(table.getQuotedName(), canKeyExist, table.matchKey("t", "NEW"));
+        Text.format(
+            "FROM %s AS t WHERE %s AND %s",
+            table.getQuotedName(), canKeyExist, table.matchKey("t", "NEW"));
     body.addAll(createAppends(RecordKind.PRIOR_ROW, table.getCellValues("t"), priorRow));
     return body;
   }
@@ -155,8 +159,9 @@ final class RowTriggers {
     return appendStart(
         RecordKind.DELETE_START,
         "t",
-        "FROM %1$s AS t WHERE %2$s AND t.%3$s = NEW.%3$s"
-            .formatted(table.getQuotedName(), condition, rowid));
+        Text.format(
+            "FROM %1$s AS t WHERE %2$s AND t.%3$s = NEW.%3$s",
+            table.getQuotedName(), condition, rowid));
   }
 
   /** One trigger per column keeps the cost of an update independent of the table's width. */
@@ -174,14 +179,15 @@ final class RowTriggers {
     }
     if (column.affinity() == Affinity.BLOB) {
       condition += " OR " + createRealZeroTest(newValue);
-      values.add("CASE WHEN %1$s=0 AND %2$s=0 THEN %2$s END".formatted(newValue, oldValue));
+      values.add(Text.format("CASE WHEN %1$s=0 AND %2$s=0 THEN %2$s END", newValue, oldValue));
     }
     List<String> body = new ArrayList<>(List.of(OutboxSql.createInsert(operation, values, "")));
     // A scalar subquery, because IN would create a temporary table for each large cell.
     body.add(
         RAISE_TOO_LARGE
-            + "%1$s>'' AND length(CAST(%1$s AS BLOB))>%2$d AND (SELECT * FROM %3$soversized)"
-                .formatted(newValue, MAX_UNCHECKED_CELL_BYTES, Capture.NAME_PREFIX));
+            + Text.format(
+                "%1$s>'' AND length(CAST(%1$s AS BLOB))>%2$d AND (SELECT * FROM %3$soversized)",
+                newValue, MAX_UNCHECKED_CELL_BYTES, Capture.NAME_PREFIX));
     return table.createTrigger(
         "cell_" + column.id(),
         "BEFORE UPDATE OF " + quoteIdentifier(column.name()),
@@ -200,7 +206,7 @@ final class RowTriggers {
   }
 
   private static String createRealZeroTest(String value) {
-    return "%1$s=0 AND typeof(%1$s)='real'".formatted(value);
+    return Text.format("%1$s=0 AND typeof(%1$s)='real'", value);
   }
 
   /** Plain IS NOT misses changes that a collation ignores, and 1 against 1.0. */
@@ -209,14 +215,16 @@ final class RowTriggers {
         column.affinity() == Affinity.TEXT
             || column.affinity() == Affinity.REAL
             || (table.rowidKind() == RowidKind.KEY && keyColumns.contains(column));
-    return ("%1$s IS NOT %2$s COLLATE BINARY"
-            + (hasOneNumericType ? "" : " OR typeof(%1$s)<>typeof(%2$s)"))
-        .formatted(qualifyColumn("NEW", column), qualifyColumn("OLD", column));
+    return Text.format(
+        "%1$s IS NOT %2$s COLLATE BINARY"
+            + (hasOneNumericType ? "" : " OR typeof(%1$s)<>typeof(%2$s)"),
+        qualifyColumn("NEW", column),
+        qualifyColumn("OLD", column));
   }
 
   /** Only text and blobs sort after ''. The test avoids converting numbers to text. */
   private static String createSizeExpression(String value) {
-    return "iif(%1$s>'',length(CAST(%1$s AS BLOB)),0)".formatted(value);
+    return Text.format("iif(%1$s>'',length(CAST(%1$s AS BLOB)),0)", value);
   }
 
   private String getKeyUpdateEvent() {

@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 
 /** The {@code syncline_*} views, which give any SQLite client the sync state. Times are UTC. */
@@ -11,7 +12,8 @@ public final class StateViews {
 
   public static void createViews(Database database) {
     database.executeScript(
-        """
+        Text.format(
+            """
         CREATE VIEW syncline_status AS SELECT
           (SELECT value FROM _syncline_meta WHERE name = 'site_id') AS site_id,
           %1$s AS schema_version,
@@ -43,7 +45,7 @@ public final class StateViews {
 
         CREATE VIEW syncline_restamping AS SELECT
           datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
-        FROM _syncline_restamping"""
-            .formatted(VERSION_SQL, OutboxSql.COUNT_EDITS));
+        FROM _syncline_restamping""",
+            VERSION_SQL, OutboxSql.COUNT_EDITS));
   }
 }

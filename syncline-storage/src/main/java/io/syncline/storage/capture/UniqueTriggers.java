@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Column;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
@@ -45,29 +46,32 @@ final class UniqueTriggers {
   List<String> createHelperObjects() {
     List<String> statements = new ArrayList<>();
     statements.add(
-        "CREATE TABLE %s(id INTEGER PRIMARY KEY ON CONFLICT IGNORE, %s UNIQUE ON CONFLICT %s)"
-            .formatted(probeTable, probeColumn, index.constraint().conflictAction()));
-    statements.add("INSERT INTO %s VALUES(1, 1)".formatted(probeTable));
+        Text.format(
+            "CREATE TABLE %s(id INTEGER PRIMARY KEY ON CONFLICT IGNORE, %s UNIQUE ON CONFLICT %s)",
+            probeTable, probeColumn, index.constraint().conflictAction()));
+    statements.add(Text.format("INSERT INTO %s VALUES(1, 1)", probeTable));
     if (needsCandidateTable()) {
       statements.add(
-          "CREATE TABLE %s(%s)".formatted(candidateTable, listInputs(this::declareColumn)));
+          Text.format("CREATE TABLE %s(%s)", candidateTable, listInputs(this::declareColumn)));
     }
     return statements;
   }
 
   List<String> createTriggers() {
-    String isDuplicate = "EXISTS(%s)".formatted(selectRows("NOT " + table.matchKey("t", "NEW")));
+    String isDuplicate = Text.format("EXISTS(%s)", selectRows("NOT " + table.matchKey("t", "NEW")));
     // If the key exists, the insert can still become an upsert's update, which has its own check.
     // The probe's id column then tests for REPLACE without raising an error.
     String canBeUpsert =
         isKeyReplacedByDefault()
             ? "0"
-            : "EXISTS(SELECT 1 FROM %s AS t WHERE %s)"
-                .formatted(table.getQuotedName(), table.matchKey("t", "NEW"));
+            : Text.format(
+                "EXISTS(SELECT 1 FROM %s AS t WHERE %s)",
+                table.getQuotedName(), table.matchKey("t", "NEW"));
     // A row that keeps its value stays editable even if a merge has duplicated that value.
     String isNewDuplicate =
-        "NOT EXISTS(%s) AND EXISTS(%s)"
-            .formatted(selectRows(table.matchKey("t", "OLD")), selectRows("1"));
+        Text.format(
+            "NOT EXISTS(%s) AND EXISTS(%s)",
+            selectRows(table.matchKey("t", "OLD")), selectRows("1"));
     Stream<String> updatedNames = inputColumns.stream().map(ColumnDefinition::name);
     if (table.rowidKind() == RowidKind.KEY) {
       updatedNames = Stream.concat(updatedNames, table.streamRowidNames());
@@ -87,30 +91,32 @@ final class UniqueTriggers {
       String suffix, String event, String isDuplicate, String canBeUpsert) {
     // A plain index is tested once in WHEN. The candidate table must be filled in the body first.
     String guard = needsCandidateTable() ? isDuplicate : "1";
-    String isRefusable = "%s AND NOT %s".formatted(guard, canBeUpsert);
+    String isRefusable = Text.format("%s AND NOT %s", guard, canBeUpsert);
     List<String> body = new ArrayList<>();
     if (needsCandidateTable()) {
       body.add("DELETE FROM " + candidateTable);
       body.add(
-          "INSERT INTO %s VALUES(%s)"
-              .formatted(
-                  candidateTable, listInputs(column -> "NEW." + quoteIdentifier(column.name()))));
+          Text.format(
+              "INSERT INTO %s VALUES(%s)",
+              candidateTable, listInputs(column -> "NEW." + quoteIdentifier(column.name()))));
     }
     body.add(
-        "INSERT INTO %1$s SELECT iif(%2$s, 1, NULL), 1 WHERE %3$s"
-            .formatted(probeTable, canBeUpsert, guard));
+        Text.format(
+            "INSERT INTO %1$s SELECT iif(%2$s, 1, NULL), 1 WHERE %3$s",
+            probeTable, canBeUpsert, guard));
     body.add("SELECT RAISE(IGNORE) WHERE changes() = 0 AND " + isRefusable);
     // The replacement took a new id, which the next probe of the id column must conflict with.
     // Selecting the row by id saves a temporary table for each execution.
     body.add(
-        "UPDATE %1$s SET id = 1 WHERE changes() = 1 AND id = (SELECT max(id) FROM %1$s)"
-            .formatted(probeTable));
+        Text.format(
+            "UPDATE %1$s SET id = 1 WHERE changes() = 1 AND id = (SELECT max(id) FROM %1$s)",
+            probeTable));
     body.add(
-        "DELETE FROM %s WHERE changes() = 1 AND (%s) IN (%s)"
-            .formatted(
-                table.getQuotedName(),
-                String.join(",", getCollatedKey(table.getQuotedName())),
-                selectRows("NOT " + table.matchKey("t", "NEW"))));
+        Text.format(
+            "DELETE FROM %s WHERE changes() = 1 AND (%s) IN (%s)",
+            table.getQuotedName(),
+            String.join(",", getCollatedKey(table.getQuotedName())),
+            selectRows("NOT " + table.matchKey("t", "NEW"))));
     List<String> conditions = new ArrayList<>(List.of(AssignedKeys.IS_NOT_MARKER));
     if (!needsCandidateTable()) {
       conditions.add(isDuplicate);
@@ -120,13 +126,13 @@ final class UniqueTriggers {
 
   /** Returns a query for the keys of the rows {@code t} that have the new row's unique value. */
   private String selectRows(String condition) {
-    return "SELECT %s FROM %s%s AS t WHERE %s AND %s"
-        .formatted(
-            String.join(",", table.getKeyValues("t")),
-            needsCandidateTable() ? candidateTable + " AS candidate CROSS JOIN " : "",
-            table.getQuotedName(),
-            index.matchRows("t", needsCandidateTable() ? "candidate" : "NEW"),
-            condition);
+    return Text.format(
+        "SELECT %s FROM %s%s AS t WHERE %s AND %s",
+        String.join(",", table.getKeyValues("t")),
+        needsCandidateTable() ? candidateTable + " AS candidate CROSS JOIN " : "",
+        table.getQuotedName(),
+        index.matchRows("t", needsCandidateTable() ? "candidate" : "NEW"),
+        condition);
   }
 
   private List<String> getCollatedKey(String qualifier) {

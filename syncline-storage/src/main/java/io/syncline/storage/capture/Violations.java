@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Collation;
@@ -66,8 +67,8 @@ public final class Violations {
     }
     columns.addAll(query.values);
     return database.queryList(
-        "SELECT %s %s ORDER BY %s LIMIT ?"
-            .formatted(String.join(",", columns), query.clauses, order),
+        Text.format(
+            "SELECT %s %s ORDER BY %s LIMIT ?", String.join(",", columns), query.clauses, order),
         row ->
             new Violation(
                 query.kind,
@@ -111,15 +112,15 @@ public final class Violations {
       conditions.add(terms.get(position) + " = clash.term" + position);
     }
     String clauses =
-        """
+        Text.format(
+            """
         FROM (SELECT %1$s FROM %2$s AS member WHERE %3$s GROUP BY %4$s HAVING count(*) > 1) AS clash
-        CROSS JOIN %2$s AS t WHERE %5$s"""
-            .formatted(
-                String.join(",", aliasedTerms),
-                index.table().getQuotedName(),
-                index.getPredicate("member"),
-                String.join(",", groupTerms),
-                String.join(" AND ", conditions));
+        CROSS JOIN %2$s AS t WHERE %5$s""",
+            String.join(",", aliasedTerms),
+            index.table().getQuotedName(),
+            index.getPredicate("member"),
+            String.join(",", groupTerms),
+            String.join(" AND ", conditions));
     return new Query(Kind.UNIQUE, index.table(), index.getDescription(), terms, clauses);
   }
 
@@ -146,21 +147,23 @@ public final class Violations {
       conditions.add(value + " IS NOT NULL");
       // The unary plus makes the parent's affinity apply, as it does in SQLite's own check.
       matches.add(
-          "parent.%s = +%s COLLATE %s"
-              .formatted(quoteIdentifier(column.parentName), value, findParentCollation(column)));
+          Text.format(
+              "parent.%s = +%s COLLATE %s",
+              quoteIdentifier(column.parentName), value, findParentCollation(column)));
     }
     if (catalog.findLiveTable(parentTable).isPresent()) {
       conditions.add(
-          "NOT EXISTS(SELECT 1 FROM %s AS parent WHERE %s)"
-              .formatted(quoteIdentifier(parentTable), String.join(" AND ", matches)));
+          Text.format(
+              "NOT EXISTS(SELECT 1 FROM %s AS parent WHERE %s)",
+              quoteIdentifier(parentTable), String.join(" AND ", matches)));
     }
     String description =
-        "(%s) REFERENCES %s"
-            .formatted(
-                String.join(", ", columns.stream().map(ForeignKeyColumn::name).toList()),
-                parentTable);
+        Text.format(
+            "(%s) REFERENCES %s",
+            String.join(", ", columns.stream().map(ForeignKeyColumn::name).toList()), parentTable);
     String clauses =
-        "FROM %s AS t WHERE %s".formatted(table.getQuotedName(), String.join(" AND ", conditions));
+        Text.format(
+            "FROM %s AS t WHERE %s", table.getQuotedName(), String.join(" AND ", conditions));
     return new Query(Kind.FOREIGN_KEY, table, description, values, clauses);
   }
 
@@ -182,8 +185,9 @@ public final class Violations {
             .map(name -> "t." + quoteIdentifier(name))
             .toList();
     String clauses =
-        "FROM %s AS t WHERE NOT (%s)"
-            .formatted(table.getQuotedName(), table.qualifyExpression(check.operand(), "t"));
+        Text.format(
+            "FROM %s AS t WHERE NOT (%s)",
+            table.getQuotedName(), table.qualifyExpression(check.operand(), "t"));
     return new Query(Kind.CHECK, table, expression, values, clauses);
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.storage.inspect;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.ValueCodec;
@@ -107,8 +108,9 @@ public record Digest(
     long low = 0;
     try (Statement rows =
         database.prepare(
-            "SELECT %s FROM %s AS t"
-                .formatted(String.join(", ", names), SqlText.quoteIdentifier(table.getName())))) {
+            Text.format(
+                "SELECT %s FROM %s AS t",
+                String.join(", ", names), SqlText.quoteIdentifier(table.getName())))) {
       for (; rows.step(); rowCount++) {
         writer.clear();
         for (int index = 0; index < names.size(); index++) {

@@ -1,6 +1,7 @@
 package io.syncline.storage.log;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 
 /** A record of the log is damaged or missing. {@link StreamLog#isolateDamage} starts the repair. */
 public final class CorruptRangeException extends SynclineException {
@@ -11,9 +12,10 @@ public final class CorruptRangeException extends SynclineException {
 
   CorruptRangeException(long streamId, long offset) {
     super(
-        ("log.db has a corrupt or missing record at stream=%s, offset=%d; sync fetches it again"
-                + " from a peer; check the disk")
-            .formatted(StreamIds.formatStreamId(streamId), offset));
+        Text.format(
+            "log.db has a corrupt or missing record at stream=%s, offset=%d; sync fetches it again"
+                + " from a peer; check the disk",
+            StreamIds.formatStreamId(streamId), offset));
     this.streamId = streamId;
     this.offset = offset;
   }

@@ -1,6 +1,7 @@
 package io.syncline.storage.log;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 
 /** Creates the tables of {@code log.db} and checks their format version. */
@@ -44,8 +45,9 @@ final class LogSchema {
           () -> database.executeScript(TABLES + "PRAGMA user_version = " + FORMAT_VERSION));
     } else if (formatVersion != FORMAT_VERSION) {
       throw new SynclineException(
-          "%s has formatVersion=%d, and this release reads %d; upgrade Syncline"
-              .formatted(database.getFile(), formatVersion, FORMAT_VERSION));
+          Text.format(
+              "%s has formatVersion=%d, and this release reads %d; upgrade Syncline",
+              database.getFile(), formatVersion, FORMAT_VERSION));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.syncline.storage.log;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 
 /** A range does not continue the stream that the log has. The log is unchanged. */
 public final class RangeConflictException extends SynclineException {
@@ -10,8 +11,9 @@ public final class RangeConflictException extends SynclineException {
 
   private RangeConflictException(Range range, boolean isFork, String cause) {
     super(
-        "cannot append stream=%s, startOffset=%d: %s"
-            .formatted(StreamIds.formatStreamId(range.streamId()), range.startOffset(), cause));
+        Text.format(
+            "cannot append stream=%s, startOffset=%d: %s",
+            StreamIds.formatStreamId(range.streamId()), range.startOffset(), cause));
     this.isFork = isFork;
   }
 

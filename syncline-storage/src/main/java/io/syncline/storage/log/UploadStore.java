@@ -2,6 +2,7 @@ package io.syncline.storage.log;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.sqlite.Database;
@@ -109,6 +110,6 @@ public final class UploadStore {
 
   private static SynclineException createMissingError(Hash batchHash) {
     return new SynclineException(
-        "another connection has ended the upload of batch %s; push again".formatted(batchHash));
+        Text.format("another connection has ended the upload of batch %s; push again", batchHash));
   }
 }

@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.concurrent.locks.LockSupport;
@@ -130,7 +131,7 @@ public final class Checkpointer implements AutoCloseable {
   private void checkpointExclusively(String mode, int timeoutMillis) {
     database.executeScript("PRAGMA busy_timeout = " + timeoutMillis);
     try {
-      runCheckpoint(() -> database.executeScript("PRAGMA wal_checkpoint(%s)".formatted(mode)));
+      runCheckpoint(() -> database.executeScript(Text.format("PRAGMA wal_checkpoint(%s)", mode)));
     } finally {
       database.executeScript("PRAGMA busy_timeout = " + Database.BUSY_TIMEOUT_MILLIS);
     }

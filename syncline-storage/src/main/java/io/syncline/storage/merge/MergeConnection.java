@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
@@ -25,8 +26,9 @@ final class MergeConnection implements AutoCloseable {
     triggerFilter = new TriggerFilter(database);
     triggerFilter.refreshSchema();
     database.executeScript(
-        "PRAGMA ignore_check_constraints = ON; PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -%d; PRAGMA mmap_size = %d"
-            .formatted(CACHE_KIBIBYTES, MMAP_BYTES));
+        Text.format(
+            "PRAGMA ignore_check_constraints = ON; PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -%d; PRAGMA mmap_size = %d",
+            CACHE_KIBIBYTES, MMAP_BYTES));
     database.executeScript("PRAGMA journal_size_limit = -1"); // See Checkpointer.trimWal.
     UnsealedRows.createTemporaryTable(database);
     this.checkpointer = checkpointer;

@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
@@ -160,8 +161,9 @@ final class MergeTransaction {
         && header.schemaHash()
             != schemaHashes.computeIfAbsent(header.schemaVersion(), stores.schema::getSchemaHash)) {
       throw new ApplyException(
-          "siteId=%d has another definition of schemaVersion=%d"
-              .formatted(header.siteId(), header.schemaVersion()));
+          Text.format(
+              "siteId=%d has another definition of schemaVersion=%d",
+              header.siteId(), header.schemaVersion()));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
@@ -49,7 +50,8 @@ final class ReplicaRebuilder {
       }
     }
     throw new SynclineException(
-        "local writes did not pause in %d attempts; sync again".formatted(MAX_SEAL_ATTEMPT_COUNT));
+        Text.format(
+            "local writes did not pause in %d attempts; sync again", MAX_SEAL_ATTEMPT_COUNT));
   }
 
   /** Returns false, changing nothing, if an application has written since the seal. */
@@ -86,8 +88,9 @@ final class ReplicaRebuilder {
     }
     if (snapshotSchema.getVersion() != version) {
       throw new SynclineException(
-          "the snapshot has schemaVersion=%d and this site %d; sync again"
-              .formatted(snapshotSchema.getVersion(), version));
+          Text.format(
+              "the snapshot has schemaVersion=%d and this site %d; sync again",
+              snapshotSchema.getVersion(), version));
     }
     new SnapshotMerger(stores).checkSchemaHash(snapshotSchema);
   }
@@ -115,9 +118,10 @@ final class ReplicaRebuilder {
   private void checkApplied(ChainHead head) {
     if (!stores.applied.isChainApplied(stores.siteId, head)) {
       throw new SynclineException(
-          ("the snapshot lacks this site's batch %s, of which the site has no copy; sync with another"
-                  + " depot, or give the batch up with 'syncline skip'")
-              .formatted(head.hash()));
+          Text.format(
+              "the snapshot lacks this site's batch %s, of which the site has no copy; sync with another"
+                  + " depot, or give the batch up with 'syncline skip'",
+              head.hash()));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.row.Cell;
@@ -56,8 +57,9 @@ final class SnapshotMerger {
     int version = snapshotSchema.getVersion();
     if (version > catalog.getVersion()) {
       throw new SynclineException(
-          "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; unpin the site or fix its failed migration"
-              .formatted(version, catalog.getVersion()));
+          Text.format(
+              "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; unpin the site or fix its failed migration",
+              version, catalog.getVersion()));
     }
     checkSchemaHash(snapshotSchema);
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
@@ -89,8 +91,9 @@ final class SnapshotMerger {
     if (version > 0
         && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {
       throw new SynclineException(
-          "the snapshot has another definition of schemaVersion=%d; it belongs to another fleet"
-              .formatted(version));
+          Text.format(
+              "the snapshot has another definition of schemaVersion=%d; it belongs to another fleet",
+              version));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
@@ -62,7 +63,7 @@ record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows
     Column column = table.findColumn(cell.columnId());
     if (column == null) {
       throw new MalformedDataException(
-          "columnId=%d is unknown in table %s".formatted(cell.columnId(), table.getName()));
+          Text.format("columnId=%d is unknown in table %s", cell.columnId(), table.getName()));
     }
     return column.isDropped();
   }

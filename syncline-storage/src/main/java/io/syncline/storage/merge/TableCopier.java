@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
@@ -42,19 +43,21 @@ final class TableCopier implements AutoCloseable {
     // Deleting reads every page, and each read searches the WAL, so it precedes the writes.
     for (Table table : tables) {
       database.executeScript(
-          """
+          Text.format(
+              """
           DELETE FROM main.%1$s; DELETE FROM main._syncline_shadowed WHERE table_id = %2$d;
-          DELETE FROM main._syncline_clock WHERE table_id = %2$d"""
-              .formatted(quoteName(table), table.getId()));
+          DELETE FROM main._syncline_clock WHERE table_id = %2$d""",
+              quoteName(table), table.getId()));
     }
     // Unlike the default conflict clause, OR FAIL needs no statement journal.
     for (Table table : tables) {
       database.executeScript(
-          """
+          Text.format(
+              """
           INSERT OR FAIL INTO main.%1$s SELECT %3$s FROM snapshot.%1$s;
           INSERT OR FAIL INTO main._syncline_clock
-          SELECT * FROM snapshot._syncline_clock WHERE table_id = %2$d"""
-              .formatted(quoteName(table), table.getId(), listWritableColumns(table)));
+          SELECT * FROM snapshot._syncline_clock WHERE table_id = %2$d""",
+              quoteName(table), table.getId(), listWritableColumns(table)));
     }
   }
 

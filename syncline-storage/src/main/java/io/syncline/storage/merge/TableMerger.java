@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -172,9 +173,10 @@ final class TableMerger implements AutoCloseable {
   private void checkWritten(boolean isWritten, RowKey key) {
     if (!isWritten) {
       throw new ApplyException(
-          ("cannot write key=%s of table %s: a local_* trigger or unique index rejected the write,"
-                  + " or the row was removed while capture was disabled; remove the cause and retry the quarantine")
-              .formatted(key, table.getName()));
+          Text.format(
+              "cannot write key=%s of table %s: a local_* trigger or unique index rejected the write,"
+                  + " or the row was removed while capture was disabled; remove the cause and retry the quarantine",
+              key, table.getName()));
     }
   }
 

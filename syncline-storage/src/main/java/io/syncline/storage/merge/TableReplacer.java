@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -36,16 +37,19 @@ final class TableReplacer {
         table.getKeyColumns().stream()
             .map(
                 column ->
-                    "own.%1$s = other.%1$s COLLATE %2$s"
-                        .formatted(quoteName(column), column.keyCollation()))
+                    Text.format(
+                        "own.%1$s = other.%1$s COLLATE %2$s",
+                        quoteName(column), column.keyCollation()))
             .collect(Collectors.joining(" AND "));
     changeRows(
-        "DELETE FROM main.%1$s AS own WHERE NOT EXISTS (SELECT 1 FROM snapshot.%1$s AS other WHERE %2$s AND %3$s)"
-            .formatted(name, isSameKey, formatEquality()),
+        Text.format(
+            "DELETE FROM main.%1$s AS own WHERE NOT EXISTS (SELECT 1 FROM snapshot.%1$s AS other WHERE %2$s AND %3$s)",
+            name, isSameKey, formatEquality()),
         result);
     changeRows(
-        "INSERT INTO main.%1$s(%2$s) SELECT %2$s FROM snapshot.%1$s AS other WHERE NOT EXISTS (SELECT 1 FROM main.%1$s AS own WHERE %3$s)"
-            .formatted(name, joinNames(columns), isSameKey),
+        Text.format(
+            "INSERT INTO main.%1$s(%2$s) SELECT %2$s FROM snapshot.%1$s AS other WHERE NOT EXISTS (SELECT 1 FROM main.%1$s AS own WHERE %3$s)",
+            name, joinNames(columns), isSameKey),
         result);
   }
 
@@ -57,10 +61,11 @@ final class TableReplacer {
     return columns.stream()
         .map(
             column ->
-                """
+                Text.format(
+                    """
                 WHEN own.%1$s IS NOT other.%1$s COLLATE BINARY OR typeof(own.%1$s) != typeof(other.%1$s)
-                  OR (typeof(own.%1$s) = 'real' AND own.%1$s = 0) THEN 0"""
-                    .formatted(quoteName(column)))
+                  OR (typeof(own.%1$s) = 'real' AND own.%1$s = 0) THEN 0""",
+                    quoteName(column)))
         .collect(Collectors.joining(" ", "CASE ", " ELSE 1 END"));
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.Text;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
@@ -88,8 +89,9 @@ final class TriggerFilter {
     try {
       loadStubSchema();
       database.executeScript(
-          "DELETE FROM sqlite_schema WHERE (type = 'trigger' AND %s) OR (type = 'index' AND name GLOB '_syncline_blob_guard_*')"
-              .formatted(IS_REPLICATED));
+          Text.format(
+              "DELETE FROM sqlite_schema WHERE (type = 'trigger' AND %s) OR (type = 'index' AND name GLOB '_syncline_blob_guard_*')",
+              IS_REPLICATED));
       removeAutoincrement();
     } finally {
       database.executeScript("PRAGMA writable_schema = RESET");

@@ -1,5 +1,6 @@
 package io.syncline.storage.row;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -155,11 +156,11 @@ public final class TableRows implements AutoCloseable {
     List<Column> columns =
         Stream.concat(keyOnlyColumns.stream(), table.getCellColumns().stream()).toList();
     String parameters = "(" + joinColumns(columns, column -> "?", ", ") + ")";
-    return "INTO %s(%s) VALUES %s"
-        .formatted(
-            tableName,
-            joinColumns(columns, TableRows::quoteName, ", "),
-            String.join(", ", Collections.nCopies(rowCount, parameters)));
+    return Text.format(
+        "INTO %s(%s) VALUES %s",
+        tableName,
+        joinColumns(columns, TableRows::quoteName, ", "),
+        String.join(", ", Collections.nCopies(rowCount, parameters)));
   }
 
   /** Returns the index of the next parameter. */

@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.sql.ColumnDefinition;
@@ -49,14 +50,15 @@ final class AddedColumnRules {
     boolean isNull = literal.isEmpty() || literal.get(0).matches("NULL");
     if (literal.size() > 1 || (!isNull && !isPortableLiteral(literal.get(0)))) {
       findings.addObstacle(
-          "the default of the added column %s is not a literal of its type, so older rows would"
-                  .formatted(column.name())
+          Text.format(
+                  "the default of the added column %s is not a literal of its type, so older rows would",
+                  column.name())
               + " fail or differ between sites",
           "use a decimal number for a numeric column and a quoted string for a text column");
     } else if (isNull && column.isNotNull()) {
       findings.addObstacle(
           "NOT NULL without a default fails on a site whose table has rows",
-          "give %s a literal DEFAULT, or remove NOT NULL".formatted(column.name()));
+          Text.format("give %s a literal DEFAULT, or remove NOT NULL", column.name()));
     } else if (!isNull && definition.hasConstraint(Constraint.Kind.FOREIGN_KEY)) {
       findings.addObstacle(
           "REFERENCES with a default makes every older row depend on one parent row",
@@ -64,7 +66,7 @@ final class AddedColumnRules {
     } else if (hasCheckOnOtherColumns()) {
       findings.addObstacle(
           "a CHECK that reads other columns holds or fails depending on a site's rows",
-          "check only %s, or validate in a BEFORE trigger".formatted(column.name()));
+          Text.format("check only %s, or validate in a BEFORE trigger", column.name()));
     } else {
       return evaluateDefault(tableName);
     }
@@ -119,31 +121,33 @@ final class AddedColumnRules {
   /** Adds the column to a one-row table and compares that row with a newly inserted one. */
   private Value evaluateDefault(String tableName) {
     String script =
-        """
+        Text.format(
+            """
         CREATE TABLE %1$s(_syncline_id INTEGER PRIMARY KEY) %2$s;
         INSERT INTO %1$s DEFAULT VALUES;
         ALTER TABLE %1$s ADD COLUMN %3$s;
         INSERT INTO %1$s DEFAULT VALUES;
-        """
-            .formatted(
-                quoteIdentifier(tableName),
-                column.isStrict() ? "STRICT" : "",
-                SqlText.getSource(table.sql(), definition.tokens()));
+        """,
+            quoteIdentifier(tableName),
+            column.isStrict() ? "STRICT" : "",
+            SqlText.getSource(table.sql(), definition.tokens()));
     try (Database probe = Database.createInMemory()) {
       probe.executeScript(script);
       List<Value> values =
           probe.queryList("SELECT * FROM " + quoteIdentifier(tableName), row -> row.getValue(1));
       if (!values.get(0).equals(values.get(1))) {
         findings.addObstacle(
-            "older rows would show the default %s and new rows %s"
-                .formatted(values.get(0), values.get(1)),
+            Text.format(
+                "older rows would show the default %s and new rows %s",
+                values.get(0), values.get(1)),
             "write the default as a literal of the column's type");
       }
       return values.get(1);
     } catch (StorageException e) {
       findings.addObstacle(
-          "adding %s fails on a site whose table has rows: %s"
-              .formatted(column.name(), Findings.describeError(e)),
+          Text.format(
+              "adding %s fails on a site whose table has rows: %s",
+              column.name(), Findings.describeError(e)),
           "use a literal default that satisfies the column's type and CHECK");
       return Value.NULL;
     }

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
@@ -61,8 +62,9 @@ public final class Adoption {
       Path sourceFile, Path targetFile, int baselineVersion, Clock clock) {
     if (baselineVersion < 1 || baselineVersion > MAX_BASELINE_VERSION) {
       throw new SynclineException(
-          "baselineVersion=%d must be between 1 and %d"
-              .formatted(baselineVersion, MAX_BASELINE_VERSION));
+          Text.format(
+              "baselineVersion=%d must be between 1 and %d",
+              baselineVersion, MAX_BASELINE_VERSION));
     }
     if (Files.exists(targetFile)) {
       throw new SynclineException(targetFile + " already exists; adopt into a new directory");
@@ -86,7 +88,7 @@ public final class Adoption {
     } catch (StorageException e) {
       source.close();
       throw new SynclineException(
-          "cannot read %s as a SQLite database: %s".formatted(file, e.getCause()), e);
+          Text.format("cannot read %s as a SQLite database: %s", file, e.getCause()), e);
     }
   }
 
@@ -188,11 +190,12 @@ public final class Adoption {
       if (column.isKey() && !column.isNotNull() && !table.hasRowidAlias()) {
         long rowCount =
             source.queryLong(
-                "SELECT count(*) FROM %s WHERE %s IS NULL"
-                    .formatted(quoteIdentifier(table.name()), quoteIdentifier(column.name())));
+                Text.format(
+                    "SELECT count(*) FROM %s WHERE %s IS NULL",
+                    quoteIdentifier(table.name()), quoteIdentifier(column.name())));
         if (rowCount > 0) {
           findings.addObstacle(
-              "%d rows have NULL in the key column %s".formatted(rowCount, column.name()),
+              Text.format("%d rows have NULL in the key column %s", rowCount, column.name()),
               "give these rows a key, or delete them");
         }
       }

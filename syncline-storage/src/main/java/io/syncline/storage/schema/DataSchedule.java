@@ -1,5 +1,6 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -75,8 +76,8 @@ final class DataSchedule {
     }
     if (!statements.isEmpty()) {
       findings.addChange(
-          "run %d data statement(s) at headquarters, replicated as edits"
-              .formatted(statements.size()));
+          Text.format(
+              "run %d data statement(s) at headquarters, replicated as edits", statements.size()));
       findings.addNote(
           "Data statements see only the rows that headquarters has now, and their edits win over"
               + " earlier edits to the same columns that are still offline.");
@@ -90,8 +91,9 @@ final class DataSchedule {
       Column column = table.findColumn(reference.columnId());
       if (column == null ? table.isDropped() : column.isDropped()) {
         findings.addObstacle(
-            "the statement uses %s, which this migration drops; offline edits to it would not"
-                    .formatted(reference.name())
+            Text.format(
+                    "the statement uses %s, which this migration drops; offline edits to it would not",
+                    reference.name())
                 + " reach the copy",
             "use ALTER TABLE ... RENAME, or drop it in a later migration, once `fleet` shows that"
                 + " every site has synced on this version");

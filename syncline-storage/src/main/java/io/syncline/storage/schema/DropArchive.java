@@ -1,6 +1,7 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -61,7 +62,7 @@ final class DropArchive {
     // The hash keeps a restored headquarters from replacing the archive of the published attempt.
     Path file =
         createDirectory()
-            .resolve("V%d-%.8s.db".formatted(migration.getVersion(), migration.getHash()));
+            .resolve(Text.format("V%d-%.8s.db", migration.getVersion(), migration.getHash()));
     try (Database archive = Database.createWithRollbackJournal(file)) {
       archive.runInTransaction(() -> drops.forEach(drop -> drop.copyRows(database, archive)));
     }
@@ -74,7 +75,7 @@ final class DropArchive {
       return Files.createDirectories(directory);
     } catch (IOException e) {
       throw new SynclineException(
-          "cannot create the archive directory %s: %s".formatted(directory, e), e);
+          Text.format("cannot create the archive directory %s: %s", directory, e), e);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -44,17 +45,19 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
     String tableName = quoteIdentifier(table.getName());
     if (isWholeTable) {
       long rowCount = database.queryLong("SELECT count(*) FROM " + tableName);
-      return List.of("%,d rows of table %s".formatted(rowCount, table.getName()));
+      return List.of(Text.format("%,d rows of table %s", rowCount, table.getName()));
     }
     List<String> lines = new ArrayList<>();
     for (Column column : columns) {
       database.forEachRow(
-          "SELECT count(%1$s), sum(octet_length(%1$s)) FROM %2$s"
-              .formatted(quoteIdentifier(column.name()), tableName),
+          Text.format(
+              "SELECT count(%1$s), sum(octet_length(%1$s)) FROM %2$s",
+              quoteIdentifier(column.name()), tableName),
           row ->
               lines.add(
-                  "%,d values (%,d bytes) of column %s.%s"
-                      .formatted(row.getLong(0), row.getLong(1), table.getName(), column.name())));
+                  Text.format(
+                      "%,d values (%,d bytes) of column %s.%s",
+                      row.getLong(0), row.getLong(1), table.getName(), column.name())));
     }
     return lines;
   }
@@ -69,12 +72,12 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
     String tableName = quoteIdentifier(table.getName());
     String columnList = names.stream().collect(Collectors.joining(", "));
     archive.executeScript(
-        "DROP TABLE IF EXISTS %1$s; CREATE TABLE %1$s(%2$s)".formatted(tableName, columnList));
+        Text.format("DROP TABLE IF EXISTS %1$s; CREATE TABLE %1$s(%2$s)", tableName, columnList));
     String parameters = String.join(", ", Collections.nCopies(names.size(), "?"));
     try (Statement insert =
-        archive.prepare("INSERT INTO %s VALUES (%s)".formatted(tableName, parameters))) {
+        archive.prepare(Text.format("INSERT INTO %s VALUES (%s)", tableName, parameters))) {
       source.forEachRow(
-          "SELECT %s FROM %s".formatted(columnList, tableName),
+          Text.format("SELECT %s FROM %s", columnList, tableName),
           row -> {
             for (int index = 0; index < names.size(); index++) {
               insert.bindValue(index + 1, row.getValue(index));

@@ -1,6 +1,7 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -28,16 +29,17 @@ record MigrationFile(int version, String name, Path path) {
       paths.sorted().filter(MigrationFile::isSqlFile).forEach(path -> files.add(parseName(path)));
     } catch (IOException e) {
       throw new SynclineException(
-          "cannot list %s; pass the directory that holds the V<n>__name.sql files"
-              .formatted(directory),
+          Text.format(
+              "cannot list %s; pass the directory that holds the V<n>__name.sql files", directory),
           e);
     }
     files.sort(Comparator.comparingInt(MigrationFile::version));
     for (int index = 1; index < files.size(); index++) {
       if (files.get(index - 1).version() == files.get(index).version()) {
         throw new SynclineException(
-            "%s and %s have the same version; renumber the unpublished one"
-                .formatted(files.get(index - 1).path(), files.get(index).path()));
+            Text.format(
+                "%s and %s have the same version; renumber the unpublished one",
+                files.get(index - 1).path(), files.get(index).path()));
       }
     }
     return files;
@@ -48,8 +50,9 @@ record MigrationFile(int version, String name, Path path) {
     try {
       if (Files.size(path) > MAX_FILE_BYTES) {
         throw new SynclineException(
-            "%s is larger than %d bytes; load bulk data with `syncline sql`"
-                .formatted(path, MAX_FILE_BYTES));
+            Text.format(
+                "%s is larger than %d bytes; load bulk data with `syncline sql`",
+                path, MAX_FILE_BYTES));
       }
       byte[] bytes = Files.readAllBytes(path);
       boolean hasUtf16Mark = bytes.length > 0 && (bytes[0] & 0xFE) == 0xFE;
@@ -59,7 +62,7 @@ record MigrationFile(int version, String name, Path path) {
     } catch (CharacterCodingException e) {
       throw new SynclineException(path + " is not valid UTF-8; save it as UTF-8", e);
     } catch (IOException e) {
-      throw new SynclineException("cannot read %s: %s".formatted(path, e), e);
+      throw new SynclineException(Text.format("cannot read %s: %s", path, e), e);
     }
   }
 
@@ -72,8 +75,9 @@ record MigrationFile(int version, String name, Path path) {
     Matcher matcher = FILE_NAME.matcher(path.getFileName().toString());
     if (!matcher.matches()) {
       throw new SynclineException(
-          "%s is not named V<n>__name.sql (a whole number from 1, then two underscores);"
-                  .formatted(path)
+          Text.format(
+                  "%s is not named V<n>__name.sql (a whole number from 1, then two underscores);",
+                  path)
               + " rename it or move it out of the directory");
     }
     return new MigrationFile(Integer.parseInt(matcher.group(1)), matcher.group(2), path);

@@ -1,6 +1,7 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
@@ -53,7 +54,7 @@ public final class MigrationPlanner implements AutoCloseable {
    * @throws SchemaRefusedException with the obstacles up to the first statement that cannot run
    */
   public MigrationPlan planMigration(String name, String sql) {
-    String subject = "migration V%d__%s".formatted(catalog.getVersion() + 1, name);
+    String subject = Text.format("migration V%d__%s", catalog.getVersion() + 1, name);
     MigrationScript script;
     try {
       script = new MigrationScript(sql);
@@ -104,8 +105,9 @@ public final class MigrationPlanner implements AutoCloseable {
     if (byteCount > Migration.MAX_ENCODED_BYTES) {
       findings.setLocation("schema");
       findings.addObstacle(
-          "the DDL and the catalog take %d bytes, and the limit is %d"
-              .formatted(byteCount, Migration.MAX_ENCODED_BYTES),
+          Text.format(
+              "the DDL and the catalog take %d bytes, and the limit is %d",
+              byteCount, Migration.MAX_ENCODED_BYTES),
           "split the DDL into several migrations");
     }
   }

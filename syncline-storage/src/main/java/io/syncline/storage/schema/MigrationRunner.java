@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
@@ -140,8 +141,9 @@ final class MigrationRunner {
         throw e;
       }
       throw new SynclineException(
-          "the data statement at line %d fails on this site's rows: %s"
-              .formatted(statement.line(), Findings.describeError(e)),
+          Text.format(
+              "the data statement at line %d fails on this site's rows: %s",
+              statement.line(), Findings.describeError(e)),
           e);
     }
   }

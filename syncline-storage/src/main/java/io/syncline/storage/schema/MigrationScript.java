@@ -1,5 +1,6 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlStatement;
@@ -63,12 +64,14 @@ final class MigrationScript {
         isInTransaction = kind == StatementKind.BEGIN;
       } else if (isIgnored(statement)) {
         findings.addNote(
-            "Line %d does not change the schema or the data, and is not run."
-                .formatted(statement.getLine()));
+            Text.format(
+                "Line %d does not change the schema or the data, and is not run.",
+                statement.getLine()));
       } else {
         findings.addObstacle(
-            "the statement that starts with %s cannot be part of a migration"
-                .formatted(statement.getTokens().get(0).text()),
+            Text.format(
+                "the statement that starts with %s cannot be part of a migration",
+                statement.getTokens().get(0).text()),
             "use CREATE, ALTER TABLE, DROP, INSERT, UPDATE or DELETE, each ended by a semicolon");
       }
     }

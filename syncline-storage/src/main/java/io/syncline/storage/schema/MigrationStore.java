@@ -1,6 +1,7 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
@@ -60,15 +61,17 @@ final class MigrationStore {
     }
     if (version > getLatestVersion() + 1) {
       throw new SynclineException(
-          "cannot add migration %s at latestVersion=%d; fetch the versions between first"
-              .formatted(migration, getLatestVersion()));
+          Text.format(
+              "cannot add migration %s at latestVersion=%d; fetch the versions between first",
+              migration, getLatestVersion()));
     }
     if (knownHash.isPresent()
         || version < 1
         || !migration.getHeader().previousHash().equals(findHash(version - 1).orElse(Hash.ZERO))) {
       throw new SynclineException(
-          "migration %s does not continue this site's schema history; plan it again from the"
-                  .formatted(migration)
+          Text.format(
+                  "migration %s does not continue this site's schema history; plan it again from the",
+                  migration)
               + " published versions");
     }
     database.execute(

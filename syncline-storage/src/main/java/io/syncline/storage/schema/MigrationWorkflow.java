@@ -1,6 +1,7 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
@@ -105,7 +106,9 @@ public final class MigrationWorkflow {
       MigrationPlanner planner, MigrationFile file, int expectedVersion) {
     if (file.version() != expectedVersion) {
       throw refuseFile(
-          file, "version %d is missing".formatted(expectedVersion), "add it, or renumber the file");
+          file,
+          Text.format("version %d is missing", expectedVersion),
+          "add it, or renumber the file");
     }
     String sql = file.readSql();
     MigrationPlan plan = planner.planMigration(file.name(), sql);
@@ -152,16 +155,16 @@ public final class MigrationWorkflow {
     int version = migration.getVersion();
     if (schema.getPin().orElse(version) < version) {
       throw new SynclineException(
-          "cannot publish %s while headquarters is pinned; run `syncline unpin`"
-              .formatted(migration));
+          Text.format(
+              "cannot publish %s while headquarters is pinned; run `syncline unpin`", migration));
     }
     if (schema.getVersion() != version - 1) {
       throw new SynclineException(
-          "cannot publish %s while headquarters is at version %d: %s"
-              .formatted(
-                  migration,
-                  schema.getVersion(),
-                  schema.getMigrationFailure().orElse("plan the migrations again")));
+          Text.format(
+              "cannot publish %s while headquarters is at version %d: %s",
+              migration,
+              schema.getVersion(),
+              schema.getMigrationFailure().orElse("plan the migrations again")));
     }
     if (!schema.findDrift().isEmpty()) {
       throw new SchemaRefusedException("publishing " + migration, schema.findDrift());

@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
@@ -130,8 +131,9 @@ final class PendingMigrations {
             ? Findings.describeError(storageError)
             : error.getMessage();
     String failure =
-        "migration %s failed on this site: %s. Correct or drop the object that causes this; the"
-                .formatted(migration, cause)
+        Text.format(
+                "migration %s failed on this site: %s. Correct or drop the object that causes this; the",
+                migration, cause)
             + " next sync tries again";
     if (!readFailure().equals(Optional.of(failure))) {
       database.execute("UPDATE _syncline_schema_state SET migration_failure = ?", failure);

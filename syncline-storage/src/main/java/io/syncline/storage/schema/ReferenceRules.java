@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
@@ -155,16 +156,18 @@ final class ReferenceRules {
         obstacles.add(
             new Obstacle(
                 "table " + name,
-                "a foreign key references %s, which is not a replicated table"
-                    .formatted(foreignKey.parentName()),
+                Text.format(
+                    "a foreign key references %s, which is not a replicated table",
+                    foreignKey.parentName()),
                 "create or keep that table, or drop the referencing column first"));
       } else if (!foreignKey.referencesKey(
           TableInfo.readTable(database, foreignKey.parentName()))) {
         obstacles.add(
             new Obstacle(
                 "table " + name,
-                "a foreign key does not reference the primary key of %s, and a UNIQUE column can"
-                        .formatted(foreignKey.parentName())
+                Text.format(
+                        "a foreign key does not reference the primary key of %s, and a UNIQUE column can",
+                        foreignKey.parentName())
                     + " hold duplicates after a merge",
                 "reference the primary key"));
       }

@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
@@ -125,8 +126,9 @@ public final class ReplicaSchema {
         () -> {
           if (version < getVersion()) {
             throw new SynclineException(
-                "cannot pin to version %d: the site is at version %d and migrations are not"
-                        .formatted(version, getVersion())
+                Text.format(
+                        "cannot pin to version %d: the site is at version %d and migrations are not",
+                        version, getVersion())
                     + " reversible; pin to that version or a later one");
           }
           database.execute("UPDATE _syncline_schema_state SET pin = ?", version);

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -67,8 +68,9 @@ final class RowRecovery {
         referenceRows) {
       if (referenceTable != null && referenceTable.isDropped()) {
         return List.of(
-            "table %s is dropped by a later migration; its rows were not compared"
-                .formatted(table.getName()));
+            Text.format(
+                "table %s is dropped by a later migration; its rows were not compared",
+                table.getName()));
       }
       forEachKey(database, table, this::recoverRow);
       if (referenceTable != null) {
@@ -85,7 +87,7 @@ final class RowRecovery {
       unsealedRows.keySet().forEach(this::recoverRowIfAbsentFromBoth);
     }
     List<String> lines = new ArrayList<>();
-    lines.add("recorded %,d missed edits to %s".formatted(editCount, table.getName()));
+    lines.add(Text.format("recorded %,d missed edits to %s", editCount, table.getName()));
     supersededRows.describeRows().ifPresent(lines::add);
     return lines;
   }
@@ -107,7 +109,8 @@ final class RowRecovery {
     List<String> names =
         table.getKeyColumns().stream().map(column -> quoteIdentifier(column.name())).toList();
     source.forEachRow(
-        "SELECT %s FROM %s".formatted(String.join(", ", names), quoteIdentifier(table.getName())),
+        Text.format(
+            "SELECT %s FROM %s", String.join(", ", names), quoteIdentifier(table.getName())),
         row ->
             consumer.accept(
                 RowKey.of(
@@ -233,8 +236,9 @@ final class RowRecovery {
     Value value = cell.value();
     if (value == null) {
       throw new SynclineException(
-          "cannot restore %s.%s: the reference lacks a write that this site had; sync, then repair with a newer reference"
-              .formatted(table.getName(), column.name()));
+          Text.format(
+              "cannot restore %s.%s: the reference lacks a write that this site had; sync, then repair with a newer reference",
+              table.getName(), column.name()));
     }
     // The reference has no value for a row that it has deleted; the merge deletes it here too.
     return value.equals(Value.NULL) && column.isNotNull()

@@ -1,5 +1,6 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
@@ -162,8 +163,9 @@ final class SchemaDraft {
     findings.addChange("create unique " + index.getKey());
     uniqueIndexes.addIndex(index.name(), onConflict);
     findings.addNote(
-        "UNIQUE %s on %s is enforced by triggers. OR IGNORE and OR REPLACE work;"
-                .formatted(index.name(), table.name())
+        Text.format(
+                "UNIQUE %s on %s is enforced by triggers. OR IGNORE and OR REPLACE work;",
+                index.name(), table.name())
             + " ON CONFLICT(column) and foreign keys to it are errors. Existing and merged"
             + " duplicates stay, and `violations` lists them.");
   }
@@ -238,8 +240,9 @@ final class SchemaDraft {
         .ifPresent(column -> catalog.dropColumn(table, column));
     addDropNote(table.getName() + "." + name);
     findings.addNote(
-        "DROP COLUMN rewrites %s on every site, and local writes wait until it ends."
-            .formatted(table.getName()));
+        Text.format(
+            "DROP COLUMN rewrites %s on every site, and local writes wait until it ends.",
+            table.getName()));
   }
 
   private void addColumn(Table table, TableInfo info, ColumnInfo column) {
@@ -256,15 +259,17 @@ final class SchemaDraft {
   }
 
   private void recordRename(String type, String oldName, String newName) {
-    findings.addChange("rename %s %s to %s".formatted(type, oldName, newName));
+    findings.addChange(Text.format("rename %s %s to %s", type, oldName, newName));
     findings.addNote(
-        "SQL that names %s must change, or its site must stay pinned to version %d."
-            .formatted(oldName, catalog.getVersion() - 1));
+        Text.format(
+            "SQL that names %s must change, or its site must stay pinned to version %d.",
+            oldName, catalog.getVersion() - 1));
   }
 
   private void addDropNote(String name) {
     findings.addNote(
-        "Edits to %s that arrive after the drop are not applied; `quarantine` lists their values."
-            .formatted(name));
+        Text.format(
+            "Edits to %s that arrive after the drop are not applied; `quarantine` lists their values.",
+            name));
   }
 }

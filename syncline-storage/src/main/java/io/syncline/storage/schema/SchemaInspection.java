@@ -1,5 +1,6 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
@@ -152,7 +153,7 @@ final class SchemaInspection {
           new Obstacle(
               object.getKey(),
               "it was created outside a migration",
-              "drop it and create it as local_%s, or %s".formatted(object.name(), REPAIR_FIX)));
+              Text.format("drop it and create it as local_%s, or %s", object.name(), REPAIR_FIX)));
     }
   }
 }

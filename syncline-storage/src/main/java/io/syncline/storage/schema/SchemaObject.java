@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
@@ -106,6 +107,6 @@ record SchemaObject(String type, String name, String tableName, String sql) {
   }
 
   void drop(Database database) {
-    database.executeScript("DROP %s IF EXISTS main.%s".formatted(type, quoteIdentifier(name)));
+    database.executeScript(Text.format("DROP %s IF EXISTS main.%s", type, quoteIdentifier(name)));
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
@@ -72,8 +73,9 @@ public final class SchemaRepair {
                 List<String> gapTables = findTablesNeedingReference();
                 if (!gapTables.isEmpty() && !canRecoverRows) {
                   throw new SynclineException(
-                      "writes to %s may not have been captured; sync, then pass another site's data.db with --reference"
-                          .formatted(String.join(", ", gapTables)));
+                      Text.format(
+                          "writes to %s may not have been captured; sync, then pass another site's data.db with --reference",
+                          String.join(", ", gapTables)));
                 }
                 if (!schema.findDrift().isEmpty()) {
                   repairObjects(emptyCopy, gapTables, reference);
@@ -128,8 +130,9 @@ public final class SchemaRepair {
     for (Table table : renamedTables) {
       renameTable("_syncline_" + table.getId(), table.getName());
       report.add(
-          "renamed table %s back to %s"
-              .formatted(inspection.findPresentName(table.getName()), table.getName()));
+          Text.format(
+              "renamed table %s back to %s",
+              inspection.findPresentName(table.getName()), table.getName()));
     }
     tables.stream()
         .filter(table -> inspection.hasChangedCapture(table.getName()))
@@ -139,7 +142,7 @@ public final class SchemaRepair {
 
   private void removeUnexpectedObject(SchemaObject object) {
     object.drop(database);
-    report.add("dropped %s, which was: %s".formatted(object.getKey(), object.sql()));
+    report.add(Text.format("dropped %s, which was: %s", object.getKey(), object.sql()));
   }
 
   /**
@@ -193,6 +196,7 @@ public final class SchemaRepair {
 
   private void renameTable(String name, String newName) {
     database.executeScript(
-        "ALTER TABLE %s RENAME TO %s".formatted(quoteIdentifier(name), quoteIdentifier(newName)));
+        Text.format(
+            "ALTER TABLE %s RENAME TO %s", quoteIdentifier(name), quoteIdentifier(newName)));
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.PortabilityRules;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
@@ -34,18 +35,18 @@ final class StatementRules {
     String name = statement.getObjectName();
     if (statement.isOutsideMainDatabase()) {
       return refuseStatement(
-          "%s is not in the main database".formatted(name), "remove TEMP or the prefix");
+          Text.format("%s is not in the main database", name), "remove TEMP or the prefix");
     }
     for (String usedName :
         List.of(name, statement.getTableName(), statement.findNewTableName().orElse(name))) {
       if (SqlText.isReservedName(usedName)) {
         return refuseStatement(
-            "the name %s is reserved".formatted(usedName),
+            Text.format("the name %s is reserved", usedName),
             "use a name that does not start with _syncline_, syncline_ or sqlite_");
       }
       if (SqlText.isLocalName(usedName)) {
         return refuseStatement(
-            "%s belongs to one site and cannot be part of a migration".formatted(usedName),
+            Text.format("%s belongs to one site and cannot be part of a migration", usedName),
             "run the statement on each site that needs it, or remove the local_ prefix");
       }
     }
@@ -59,8 +60,9 @@ final class StatementRules {
     if (statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE) {
       return refuseStatement(
           "a virtual table cannot have the triggers that capture edits",
-          "name it local_%s and fill it with local_* triggers on a replicated table"
-              .formatted(statement.getObjectName()));
+          Text.format(
+              "name it local_%s and fill it with local_* triggers on a replicated table",
+              statement.getObjectName()));
     }
     if (statement.getKind() == StatementKind.CREATE_TABLE
         && statement.skipObjectName().isAt("AS")) {

@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
@@ -25,14 +26,15 @@ final class SupersededRows {
     String selectSql = "SELECT * FROM " + quoteIdentifier(table.getName());
     if (rowCount++ == 0) {
       database.executeScript(
-          "CREATE TABLE %s AS %s WHERE 0".formatted(quoteIdentifier(copyName), selectSql));
+          Text.format("CREATE TABLE %s AS %s WHERE 0", quoteIdentifier(copyName), selectSql));
     }
     String keyCondition =
         table.getKeyColumns().stream()
             .map(column -> quoteIdentifier(column.name()) + " = ? COLLATE " + column.keyCollation())
             .collect(Collectors.joining(" AND "));
     database.execute(
-        "INSERT INTO %s %s WHERE %s".formatted(quoteIdentifier(copyName), selectSql, keyCondition),
+        Text.format(
+            "INSERT INTO %s %s WHERE %s", quoteIdentifier(copyName), selectSql, keyCondition),
         key.getValues().toArray());
   }
 
@@ -40,7 +42,8 @@ final class SupersededRows {
     return rowCount == 0
         ? Optional.empty()
         : Optional.of(
-            "%,d rows of %s have later writes from other sites, which win; %s keeps this site's values"
-                .formatted(rowCount, table.getName(), copyName));
+            Text.format(
+                "%,d rows of %s have later writes from other sites, which win; %s keeps this site's values",
+                rowCount, table.getName(), copyName));
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -51,8 +52,8 @@ final class TableRestoration {
       String name = expected.columns().get(index).name();
       renameColumn("_syncline_" + index, name);
       report.add(
-          "renamed column %s.%s back to %s"
-              .formatted(table.getName(), present.get(index).name(), name));
+          Text.format(
+              "renamed column %s.%s back to %s", table.getName(), present.get(index).name(), name));
     }
   }
 
@@ -67,8 +68,9 @@ final class TableRestoration {
     String copyName = SchemaObject.findUnusedName(database, "local_recovered_" + table.getName());
     // The legacy rename leaves other tables' foreign keys pointing at the original name.
     database.executeScript(
-        "PRAGMA legacy_alter_table = ON; ALTER TABLE %s RENAME TO %s; PRAGMA legacy_alter_table = OFF"
-            .formatted(quoteIdentifier(table.getName()), quoteIdentifier(copyName)));
+        Text.format(
+            "PRAGMA legacy_alter_table = ON; ALTER TABLE %s RENAME TO %s; PRAGMA legacy_alter_table = OFF",
+            quoteIdentifier(table.getName()), quoteIdentifier(copyName)));
     database.executeScript(definition.sql());
     List<Column> lostColumns = findLostColumns(present);
     copyRows(copyName, lostColumns);
@@ -92,8 +94,9 @@ final class TableRestoration {
             .toList();
     if (table.getKeyColumns().stream().anyMatch(lostColumns::contains)) {
       throw new SynclineException(
-          "cannot repair table %s: a key column is missing; give it its published name again"
-              .formatted(table.getName()));
+          Text.format(
+              "cannot repair table %s: a key column is missing; give it its published name again",
+              table.getName()));
     }
     return lostColumns;
   }
@@ -111,19 +114,20 @@ final class TableRestoration {
     }
     try {
       database.executeScript(
-          "INSERT OR ABORT INTO %s(%s) SELECT %s FROM %s"
-              .formatted(
-                  quoteIdentifier(table.getName()),
-                  String.join(", ", names),
-                  String.join(", ", sources),
-                  quoteIdentifier(copyName)));
+          Text.format(
+              "INSERT OR ABORT INTO %s(%s) SELECT %s FROM %s",
+              quoteIdentifier(table.getName()),
+              String.join(", ", names),
+              String.join(", ", sources),
+              quoteIdentifier(copyName)));
     } catch (StorageException e) {
       if (!e.isStatementError()) {
         throw e;
       }
       throw new SynclineException(
-          "cannot repair table %s: its rows do not fit the published definition (%s); correct them and repair again"
-              .formatted(table.getName(), Findings.describeError(e)),
+          Text.format(
+              "cannot repair table %s: its rows do not fit the published definition (%s); correct them and repair again",
+              table.getName(), Findings.describeError(e)),
           e);
     }
   }
@@ -139,8 +143,8 @@ final class TableRestoration {
 
   private void renameColumn(String name, String newName) {
     database.executeScript(
-        "ALTER TABLE %s RENAME %s TO %s"
-            .formatted(
-                quoteIdentifier(table.getName()), quoteIdentifier(name), quoteIdentifier(newName)));
+        Text.format(
+            "ALTER TABLE %s RENAME %s TO %s",
+            quoteIdentifier(table.getName()), quoteIdentifier(name), quoteIdentifier(newName)));
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.ExpressionRules;
 import io.syncline.core.sql.Constraint;
@@ -45,7 +46,8 @@ final class TableRules {
   void checkNewTable() {
     if (table.key().isEmpty()) {
       findings.addObstacle(
-          "table %s has no primary key, so sites cannot identify its rows".formatted(table.name()),
+          Text.format(
+              "table %s has no primary key, so sites cannot identify its rows", table.name()),
           "declare a PRIMARY KEY, or name the table local_" + table.name());
     } else if (table.key().stream().map(IndexColumn::name).distinct().count()
         < table.key().size()) {
@@ -58,8 +60,9 @@ final class TableRules {
   void checkColumn(ColumnInfo column, boolean hasOlderRows) {
     if (table.columns().size() > MAX_COLUMN_COUNT) {
       findings.addObstacle(
-          "table %s has %d columns, and the limit is %d"
-              .formatted(table.name(), table.columns().size(), MAX_COLUMN_COUNT),
+          Text.format(
+              "table %s has %d columns, and the limit is %d",
+              table.name(), table.columns().size(), MAX_COLUMN_COUNT),
           "split it into tables that share the key");
     }
     checkColumnName(column);
@@ -74,7 +77,7 @@ final class TableRules {
     if (column.name().isEmpty()
         || (ROWID_NAMES.contains(SqlText.foldCase(column.name())) && !isRowidAlias)) {
       findings.addObstacle(
-          "the column name '%s' is reserved".formatted(column.name()), "rename the column");
+          Text.format("the column name '%s' is reserved", column.name()), "rename the column");
     }
   }
 
@@ -107,7 +110,7 @@ final class TableRules {
         .ifPresent(
             error ->
                 findings.addObstacle(
-                    "the default of %s fails: %s".formatted(column.name(), error),
+                    Text.format("the default of %s fails: %s", column.name(), error),
                     "use SQLite's built-in functions, which every client has"));
   }
 
@@ -120,13 +123,14 @@ final class TableRules {
             .operand();
     ReferenceRules.findCompileError(
             database,
-            "INSERT INTO %s DEFAULT VALUES".formatted(SqlText.quoteIdentifier(table.name())))
+            Text.format("INSERT INTO %s DEFAULT VALUES", SqlText.quoteIdentifier(table.name())))
         .ifPresent(error -> findings.addObstacle(error, "correct the expression"));
     checkExpression(expression, column.getAffinity() == Affinity.TEXT, hasOlderRows);
     if (column.isNotNull() && (hasOlderRows || expressionRules.countStoredInputs(expression) > 1)) {
       findings.addObstacle(
-          "NOT NULL on the generated column %s can fail on older or merged rows"
-              .formatted(column.name()),
+          Text.format(
+              "NOT NULL on the generated column %s can fail on older or merged rows",
+              column.name()),
           "remove NOT NULL");
     }
   }

@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.UniqueConstraint;
@@ -53,11 +54,11 @@ final class UniqueIndexes {
             .map(IndexColumn::name)
             .collect(Collectors.joining("_", "unique_" + tableName + "_", ""));
     String name = SchemaObject.findUnusedName(database, baseName);
-    return "CREATE UNIQUE INDEX %s ON %s(%s)"
-        .formatted(
-            quoteIdentifier(name),
-            quoteIdentifier(tableName),
-            columns.stream().map(UniqueIndexes::formatColumn).collect(Collectors.joining(", ")));
+    return Text.format(
+        "CREATE UNIQUE INDEX %s ON %s(%s)",
+        quoteIdentifier(name),
+        quoteIdentifier(tableName),
+        columns.stream().map(UniqueIndexes::formatColumn).collect(Collectors.joining(", ")));
   }
 
   /** Returns the ON CONFLICT action that {@code table} declares for UNIQUE on {@code columns}. */
@@ -100,10 +101,8 @@ final class UniqueIndexes {
   }
 
   private static String formatColumn(IndexColumn column) {
-    return "%s COLLATE %s%s"
-        .formatted(
-            quoteIdentifier(column.name()),
-            column.collation(),
-            column.isDescending() ? " DESC" : "");
+    return Text.format(
+        "%s COLLATE %s%s",
+        quoteIdentifier(column.name()), column.collation(), column.isDescending() ? " DESC" : "");
   }
 }

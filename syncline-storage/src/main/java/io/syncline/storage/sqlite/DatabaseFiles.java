@@ -1,6 +1,7 @@
 package io.syncline.storage.sqlite;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -55,7 +56,7 @@ public final class DatabaseFiles {
             return true;
           } catch (IOException e) {
             throw new SynclineException(
-                "cannot copy %s to %s: %s".formatted(source.getFile(), target, e), e);
+                Text.format("cannot copy %s to %s: %s", source.getFile(), target, e), e);
           }
         });
   }
@@ -104,7 +105,7 @@ public final class DatabaseFiles {
     try {
       Files.deleteIfExists(file);
     } catch (IOException e) {
-      throw new SynclineException("cannot delete %s: %s".formatted(file, e), e);
+      throw new SynclineException(Text.format("cannot delete %s: %s", file, e), e);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.syncline.storage.sqlite;
 
+import io.syncline.core.Text;
+
 /** Converts the result of {@code julianday()}, whose precision is about 40 microseconds. */
 public final class JulianDay {
   private static final double UNIX_EPOCH = 2440587.5;
@@ -17,7 +19,7 @@ public final class JulianDay {
 
   /** Returns an SQL expression for the conversion of {@code julianDay}, itself an expression. */
   public static String toEpochMillisSql(String julianDay) {
-    return "CAST(round((%s - %s) * %d) AS INTEGER)"
-        .formatted(julianDay, UNIX_EPOCH, (long) MILLIS_PER_DAY);
+    return Text.format(
+        "CAST(round((%s - %s) * %d) AS INTEGER)", julianDay, UNIX_EPOCH, (long) MILLIS_PER_DAY);
   }
 }

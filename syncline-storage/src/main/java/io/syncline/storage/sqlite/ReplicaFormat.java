@@ -1,6 +1,7 @@
 package io.syncline.storage.sqlite;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 
 /** The version of the {@code _syncline_*} objects in a replica or snapshot file. */
 public final class ReplicaFormat {
@@ -21,8 +22,9 @@ public final class ReplicaFormat {
     long version = new Metadata(database).getLong("format_version");
     if (version != VERSION) {
       throw new SynclineException(
-          "%s has formatVersion=%d, and this release reads %d; upgrade Syncline"
-              .formatted(database.getFile(), version, VERSION));
+          Text.format(
+              "%s has formatVersion=%d, and this release reads %d; upgrade Syncline",
+              database.getFile(), version, VERSION));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.syncline.storage.sqlite;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.sqlite.SQLiteErrorCode;
@@ -11,7 +12,7 @@ public final class StorageException extends SynclineException {
   private final int primaryCode;
 
   public StorageException(Path file, SQLException cause) {
-    super("%s: %s%s".formatted(file, cause.getMessage(), describeRemedy(cause)), cause);
+    super(Text.format("%s: %s%s", file, cause.getMessage(), describeRemedy(cause)), cause);
     primaryCode = cause.getErrorCode() & 0xFF;
   }
 

@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +25,7 @@ class AssignedKeysTest extends CapturedSiteTestBase {
     createSite(
         "CREATE TABLE invoice(id INTEGER PRIMARY KEY, cents INT NOT NULL CHECK (cents < 9))");
     for (String action : List.of("ABORT", "FAIL", "IGNORE", "REPLACE", "ROLLBACK")) {
-      site.execute("INSERT OR %s INTO invoice VALUES(NULL, 1), (NULL, 1)".formatted(action));
+      site.execute(Text.format("INSERT OR %s INTO invoice VALUES(NULL, 1), (NULL, 1)", action));
     }
     site.execute(
         """
@@ -50,7 +51,7 @@ class AssignedKeysTest extends CapturedSiteTestBase {
     createSite(INVOICE);
     long key = site.database.queryLong(INSERT + " RETURNING id");
     for (long otherKey : List.of(key + (1 << 13), key + (1L << 40) - (1 << 13))) {
-      site.execute("INSERT INTO invoice VALUES(%d, 2)".formatted(otherKey));
+      site.execute(Text.format("INSERT INTO invoice VALUES(%d, 2)", otherKey));
       assertThat(site.database.queryLong(INSERT + " RETURNING id")).isGreaterThan(otherKey);
     }
     assertAssignedKeysAreOwn(3);

@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,10 +49,11 @@ class CaptureTest extends CapturedSiteTestBase {
             "2.0",
             "CAST(x'61ff0062' AS TEXT)",
             "zeroblob(3)")) {
-      site.execute("INSERT INTO v VALUES(NULL, %1$s, %1$s, %1$s, %1$s)".formatted(value));
+      site.execute(Text.format("INSERT INTO v VALUES(NULL, %1$s, %1$s, %1$s, %1$s)", value));
       site.execute(
-          "UPDATE v SET x = %1$s, r = %1$s, n = %1$s, t = %1$s WHERE id = (SELECT min(id) FROM v)"
-              .formatted(value));
+          Text.format(
+              "UPDATE v SET x = %1$s, r = %1$s, n = %1$s, t = %1$s WHERE id = (SELECT min(id) FROM v)",
+              value));
       site.assertEditsReproduceTables();
     }
   }
@@ -110,7 +112,8 @@ class CaptureTest extends CapturedSiteTestBase {
 
   @Test
   void capturesTableOfThousandColumns() {
-    createSite("CREATE TABLE wide(id INTEGER PRIMARY KEY, %s)".formatted(listColumns("c%d", 999)));
+    createSite(
+        Text.format("CREATE TABLE wide(id INTEGER PRIMARY KEY, %s)", listColumns("c%d", 999)));
     site.execute("INSERT INTO wide(c1, c999) VALUES(1, 2); UPDATE wide SET c500 = 'x'");
     assertThat(site.describeEdits().get(1)).endsWith("] c500='x'");
     site.execute("UPDATE wide SET " + listColumns("c%1$d = %1$d", 999));
@@ -121,8 +124,8 @@ class CaptureTest extends CapturedSiteTestBase {
 
   @Test
   void capturesKeyWiderThanOneOutboxRow() {
-    createSite("CREATE TABLE k(%1$s, v, PRIMARY KEY(%1$s))".formatted(listColumns("c%d", 20)));
-    site.execute("INSERT INTO k VALUES(%s, 0)".formatted(listColumns("%d", 20)));
+    createSite(Text.format("CREATE TABLE k(%1$s, v, PRIMARY KEY(%1$s))", listColumns("c%d", 20)));
+    site.execute(Text.format("INSERT INTO k VALUES(%s, 0)", listColumns("%d", 20)));
     site.execute("UPDATE k SET v = 1; UPDATE k SET v = 1");
     assertThat(site.outbox.getEditCount()).isEqualTo(2);
     site.assertEditsReproduceTables();
@@ -192,8 +195,9 @@ class CaptureTest extends CapturedSiteTestBase {
     site.execute("INSERT INTO job VALUES('a', 's', 1), ('b', 's', 1), ('c', 's', 1)");
     for (String event : List.of("INSERT", "UPDATE", "DELETE")) {
       site.execute(
-          "CREATE TEMP TRIGGER skip_%1$s AFTER %1$s ON job BEGIN SELECT RAISE(IGNORE); END"
-              .formatted(event));
+          Text.format(
+              "CREATE TEMP TRIGGER skip_%1$s AFTER %1$s ON job BEGIN SELECT RAISE(IGNORE); END",
+              event));
     }
     site.execute(
         """
@@ -238,16 +242,16 @@ class CaptureTest extends CapturedSiteTestBase {
   @Test
   void refusesOversizedEdit() {
     createSite(JOB);
-    String half = "zeroblob(%d)".formatted(Capture.MAX_EDIT_BYTES / 2 + 1);
-    assertRefused("INSERT INTO job VALUES('j1', %1$s, %1$s)".formatted(half), "32 MiB");
+    String half = Text.format("zeroblob(%d)", Capture.MAX_EDIT_BYTES / 2 + 1);
+    assertRefused(Text.format("INSERT INTO job VALUES('j1', %1$s, %1$s)", half), "32 MiB");
     site.execute("INSERT INTO job(id) VALUES('j1')");
-    assertRefused("UPDATE job SET state = %1$s, n = %1$s".formatted(half), "32 MiB");
+    assertRefused(Text.format("UPDATE job SET state = %1$s, n = %1$s", half), "32 MiB");
     assertThat(site.outbox.getEditCount()).isOne();
   }
 
   private static String listColumns(String format, int count) {
     return IntStream.rangeClosed(1, count)
-        .mapToObj(format::formatted)
+        .mapToObj(index -> Text.format(format, index))
         .collect(Collectors.joining(","));
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.storage.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.Text;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.sqlite.SQLiteErrorCode;
@@ -94,8 +95,8 @@ class ConstraintsTest extends CapturedSiteTestBase {
     return site.createViolations().listViolations(100).stream()
         .map(
             found ->
-                "%s %s %s %s"
-                    .formatted(found.kind(), found.constraint(), found.key(), found.values()))
+                Text.format(
+                    "%s %s %s %s", found.kind(), found.constraint(), found.key(), found.values()))
         .toList();
   }
 }

@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -51,12 +52,13 @@ class PlainSqliteComparisonTest extends CapturedSiteTestBase {
     Random random = new Random(ddl.hashCode());
     for (String event : List.of("INSERT", "UPDATE", "DELETE")) {
       site.execute(
-          """
+          Text.format(
+              """
           CREATE TEMP TRIGGER skip_%1$s AFTER %1$s ON t BEGIN
             UPDATE t SET b = 'c' WHERE id = %2$s.id AND %2$s.a = 3;
             SELECT RAISE(IGNORE) WHERE %2$s.a = 1; SELECT RAISE(FAIL, 'x') WHERE %2$s.b = 'a';
-          END"""
-              .formatted(event, event.equals("DELETE") ? "OLD" : "NEW"));
+          END""",
+              event, event.equals("DELETE") ? "OLD" : "NEW"));
     }
     for (int index = 0; index < 1_500; index++) {
       runStatement(site.database, generateStatement(random));
@@ -84,7 +86,7 @@ class PlainSqliteComparisonTest extends CapturedSiteTestBase {
     String id = chooseElement(random, "1", "2", "3", "4", "5");
     String a = chooseElement(random, "1", "2", "3", "4", "NULL");
     String b = chooseElement(random, "'a'", "'A'", "'b'", "'c'", "NULL");
-    String insert = " INTO t(id, a, b) VALUES(%s, %s, %s)".formatted(id, a, b);
+    String insert = Text.format(" INTO t(id, a, b) VALUES(%s, %s, %s)", id, a, b);
     String update = "UPDATE " + action + " t SET %s WHERE id = " + id;
     return chooseElement(
         random,
@@ -92,9 +94,9 @@ class PlainSqliteComparisonTest extends CapturedSiteTestBase {
         "INSERT " + action + insert + ", (6, 3, 'b')",
         "INSERT" + insert + " ON CONFLICT(id) DO UPDATE SET a = excluded.a",
         "INSERT" + insert + " ON CONFLICT(id) DO NOTHING",
-        update.formatted("a = " + a),
-        update.formatted("a = " + a + ", b = " + b),
-        update.formatted("id = " + chooseElement(random, "1", "2", "6") + ", b = " + b),
+        Text.format(update, "a = " + a),
+        Text.format(update, "a = " + a + ", b = " + b),
+        Text.format(update, "id = " + chooseElement(random, "1", "2", "6") + ", b = " + b),
         "DELETE FROM t WHERE id IN (6, " + id + ")");
   }
 

@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -500,7 +501,7 @@ class RestampingTest {
   private void commitEdit() {
     clock.advanceTime(MINUTE);
     trueMillis.add(clock.getTrueMillis());
-    site.execute("INSERT INTO job VALUES('%d')".formatted(clock.getTrueMillis()));
+    site.execute(Text.format("INSERT INTO job VALUES('%d')", clock.getTrueMillis()));
   }
 
   /** Passes a clock check, seals, and returns the milliseconds of each edit's timestamp. */

@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowState;
 import io.syncline.storage.Replica;
@@ -33,14 +34,15 @@ class FoldPassTest {
         batches.add(
             fleet.commitBatch(
                 author,
-                """
+                Text.format(
+                    """
                 WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 400)
                 INSERT INTO job SELECT i * 4 + %1$d, 'new', i FROM n;
                 INSERT INTO part SELECT id, note FROM job WHERE id %% 4 = %1$d %% 4;
                 UPDATE job SET state = 'state %1$d' WHERE id %% 7 = 0;
                 DELETE FROM part WHERE id %% 5 = 0;
-                INSERT INTO tag VALUES (%1$d)"""
-                    .formatted(index)));
+                INSERT INTO tag VALUES (%1$d)""",
+                    index)));
       }
     }
   }

@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowState;
 import io.syncline.storage.Replica;
@@ -34,12 +35,13 @@ class SmallBatchRowsTest {
         smallBatches.add(
             fleet.commitBatch(
                 authors.get(index % 2),
-                """
+                Text.format(
+                    """
                 INSERT INTO job VALUES (100 - %1$d, 'new', zeroblob(500));
                 INSERT INTO tag VALUES ('tag %1$d');
                 UPDATE job SET state = 'state %1$d';
-                DELETE FROM tag WHERE name = 'tag ' || (%1$d - 4)"""
-                    .formatted(index)));
+                DELETE FROM tag WHERE name = 'tag ' || (%1$d - 4)""",
+                    index)));
       }
       largeBatch = fleet.commitBatch(authors.get(0), "UPDATE job SET note = zeroblob(5000)");
     }

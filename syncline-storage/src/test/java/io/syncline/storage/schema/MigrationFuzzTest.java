@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.SchemaRefusedException;
@@ -17,6 +18,7 @@ import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,10 +44,10 @@ class MigrationFuzzTest {
       } catch (SchemaRefusedException refusal) {
         assertThat(refusal.getObstacles()).as("seed=%d", seed).isNotEmpty();
       } catch (RuntimeException | AssertionError e) {
-        throw new AssertionError("seed=%d: %s".formatted(seed, sql), e);
+        throw new AssertionError(Text.format("seed=%d: %s", seed, sql), e);
       }
     }
-    System.out.printf("seedCount=%d, acceptedCount=%d%n", SEED_COUNT, acceptedCount);
+    System.out.printf(Locale.ROOT, "seedCount=%d, acceptedCount=%d%n", SEED_COUNT, acceptedCount);
     assertThat(acceptedCount).isGreaterThan(SEED_COUNT / 100);
   }
 

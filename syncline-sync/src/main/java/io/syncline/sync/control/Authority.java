@@ -3,6 +3,7 @@ package io.syncline.sync.control;
 import com.google.protobuf.ByteString;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
@@ -147,8 +148,9 @@ public final class Authority {
       }
       if (!findActiveSites(request.name(), view).isEmpty()) {
         throw new SynclineException(
-            "a site named '%s' is already enrolled; choose another name, or revoke it first"
-                .formatted(request.name()));
+            Text.format(
+                "a site named '%s' is already enrolled; choose another name, or revoke it first",
+                request.name()));
       }
     }
   }

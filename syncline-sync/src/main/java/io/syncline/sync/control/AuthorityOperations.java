@@ -1,6 +1,7 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.runtime.Address;
@@ -133,15 +134,17 @@ public final class AuthorityOperations {
     }
     if (version > entry.getSchemaVersion()) {
       throw new SynclineException(
-          "cannot publish %s at schema version %d; publish version %d first"
-              .formatted(migration, entry.getSchemaVersion(), entry.getSchemaVersion() + 1));
+          Text.format(
+              "cannot publish %s at schema version %d; publish version %d first",
+              migration, entry.getSchemaVersion(), entry.getSchemaVersion() + 1));
     }
     Migration published = store.listMigrations(version - 1).get(0);
     if (!published.getHash().equals(migration.getHash())) {
       throw new SynclineException(
-          ("cannot publish %s: an earlier attempt or another copy of headquarters has published"
-                  + " version %d as %s. Run migrate again to plan on top of it")
-              .formatted(migration, version, published));
+          Text.format(
+              "cannot publish %s: an earlier attempt or another copy of headquarters has published"
+                  + " version %d as %s. Run migrate again to plan on top of it",
+              migration, version, published));
     }
     return false;
   }

@@ -2,6 +2,7 @@ package io.syncline.sync.control;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.ControlProto.RecordState;
@@ -217,8 +218,9 @@ public final class ControlStore implements AutoCloseable {
     Signer authority = identityFile.authority();
     if (authority == null) {
       throw new SynclineException(
-          "%s is %s and has no authority key; run this command on the directory of headquarters"
-              .formatted(getDirectory(), getIdentity()));
+          Text.format(
+              "%s is %s and has no authority key; run this command on the directory of headquarters",
+              getDirectory(), getIdentity()));
     }
     return authority;
   }

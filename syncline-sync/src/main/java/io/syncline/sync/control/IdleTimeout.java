@@ -1,5 +1,6 @@
 package io.syncline.sync.control;
 
+import io.syncline.core.Text;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.TransportException;
@@ -40,8 +41,8 @@ final class IdleTimeout {
       channel.closeWithFailure(
           new TransportException(
               Reason.UNREACHABLE,
-              "%s sent nothing for %d ms"
-                  .formatted(channel.getRemoteAddress(), getTimeoutMillis())));
+              Text.format(
+                  "%s sent nothing for %d ms", channel.getRemoteAddress(), getTimeoutMillis())));
     }
   }
 

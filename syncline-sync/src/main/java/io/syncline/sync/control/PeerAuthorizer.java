@@ -1,5 +1,6 @@
 package io.syncline.sync.control;
 
+import io.syncline.core.Text;
 import io.syncline.sync.control.ControlProto.Summary;
 import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.runtime.TransportException;
@@ -57,14 +58,16 @@ final class PeerAuthorizer {
     Optional<SiteCertificate> known =
         store.callWithTable(table -> table.findCertificate(peer.siteId()));
     if (known.isPresent() && !known.get().verifyingKey().equals(certificate.verifyingKey())) {
-      return "%s has the site id of %s; enrol it again and join with the new credentials"
-          .formatted(peer, known.get().identity());
+      return Text.format(
+          "%s has the site id of %s; enrol it again and join with the new credentials",
+          peer, known.get().identity());
     }
     long expiryMillis =
         Math.max(certificate.expiryMillis(), known.orElse(certificate).expiryMillis());
     if (expiryMillis < Math.min(nowMillis, view.getPosition().authorityMillis())) {
-      return "the certificate of %s expired at %s and headquarters has not renewed it; enrol it again"
-          .formatted(peer, Instant.ofEpochMilli(expiryMillis));
+      return Text.format(
+          "the certificate of %s expired at %s and headquarters has not renewed it; enrol it again",
+          peer, Instant.ofEpochMilli(expiryMillis));
     }
     return null;
   }

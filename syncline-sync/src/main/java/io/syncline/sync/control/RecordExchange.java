@@ -2,6 +2,7 @@ package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.control.ControlProto.BucketDigests;
@@ -279,15 +280,16 @@ final class RecordExchange {
   private void checkPhase(Phase expectedPhase) {
     if (phase != expectedPhase) {
       throw new MalformedDataException(
-          "received a control frame for phase %s in phase %s".formatted(expectedPhase, phase));
+          Text.format("received a control frame for phase %s in phase %s", expectedPhase, phase));
     }
   }
 
   private static void checkProtocolVersion(int peerVersion) {
     if (peerVersion != PROTOCOL_VERSION) {
       throw new SynclineException(
-          "the sites speak control protocol versions %d and %d; upgrade the older Syncline"
-              .formatted(PROTOCOL_VERSION, peerVersion));
+          Text.format(
+              "the sites speak control protocol versions %d and %d; upgrade the older Syncline",
+              PROTOCOL_VERSION, peerVersion));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.sync.control;
 
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.ControlProto.RecordBody;
 import io.syncline.sync.security.SiteCertificate;
@@ -75,15 +76,16 @@ final class RecordTable {
     }
     List<ControlRecord> records =
         queryRecords(
-            """
+            Text.format(
+                """
             sequence IN (
               SELECT sequence FROM records INDEXED BY records_by_subject
                 WHERE kind IN ('DEPOT_CERTIFICATE', 'REVOCATION', 'ADDRESS', 'SKIP')
               UNION ALL SELECT sequence FROM records
                 WHERE kind = 'DEVICE_CERTIFICATE' AND subject = ?
               UNION ALL SELECT max(sequence) FROM records INDEXED BY records_by_subject WHERE %s)
-            AND +sequence > ?"""
-                .formatted(IN_CHAIN),
+            AND +sequence > ?""",
+                IN_CHAIN),
             view.getCredentials().getIdentity().siteId(),
             sequence);
     return new FleetView(view, records, position);

@@ -1,6 +1,7 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.control.ControlProto.ChainEntry;
@@ -26,11 +27,11 @@ final class RecordVerifier {
     if (key.isEmpty() || !record.isSignedBy(key.get())) {
       throw new TransportException(
           Reason.UNAUTHORIZED,
-          "refused control record %s of kind %s: it is not signed by %s"
-              .formatted(
-                  record.hash(),
-                  record.getKind(),
-                  isAddress ? "depot " + record.getSubject() : "this fleet's headquarters"));
+          Text.format(
+              "refused control record %s of kind %s: it is not signed by %s",
+              record.hash(),
+              record.getKind(),
+              isAddress ? "depot " + record.getSubject() : "this fleet's headquarters"));
     }
     if (isAddress) {
       checkAddress(record);
@@ -42,8 +43,9 @@ final class RecordVerifier {
     ChainEntry entry = record.body().getChainEntry();
     if (entry.getPosition() > view.getChainLength() + 1) {
       throw new MalformedDataException(
-          "received chain position=%d, expected position=%d"
-              .formatted(entry.getPosition(), view.getChainLength() + 1));
+          Text.format(
+              "received chain position=%d, expected position=%d",
+              entry.getPosition(), view.getChainLength() + 1));
     }
     if (entry.getPosition() <= view.getChainLength()
         || !Hash.fromBytes(entry.getPreviousHash().toByteArray()).equals(view.getChainHash())) {
@@ -53,18 +55,20 @@ final class RecordVerifier {
 
   static SynclineException createForkError(int position) {
     return new SynclineException(
-        ("the two sites hold different publications at or before chain position %d: a restored"
+        Text.format(
+            "the two sites hold different publications at or before chain position %d: a restored"
                 + " headquarters published without reaching any site that had the later ones."
-                + " Restore headquarters again and let it sync before publishing")
-            .formatted(position));
+                + " Restore headquarters again and let it sync before publishing",
+            position));
   }
 
   private static void checkAddress(ControlRecord record) {
     int byteCount = record.signed().getSerializedSize();
     if (byteCount > MAX_ADDRESS_RECORD_BYTES) {
       throw new MalformedDataException(
-          "an address record has %d bytes, above the limit of %d"
-              .formatted(byteCount, MAX_ADDRESS_RECORD_BYTES));
+          Text.format(
+              "an address record has %d bytes, above the limit of %d",
+              byteCount, MAX_ADDRESS_RECORD_BYTES));
     }
     Address.parse(record.body().getDepotAddress().getAddress());
   }

@@ -3,6 +3,7 @@ package io.syncline.sync.control;
 import com.google.protobuf.ByteString;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.control.ControlProto.GuardState;
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.security.Role;
@@ -189,25 +190,25 @@ final class RollbackGuard {
     List<Integer> missingIds =
         listEarlierSiteIds(state, view).stream().filter(id -> !answeringIds.contains(id)).toList();
     return new SynclineException(
-        ("cannot publish: this headquarters was restored or copied, or its machine has restarted, and"
+        Text.format(
+            "cannot publish: this headquarters was restored or copied, or its machine has restarted, and"
                 + " its depots cannot confirm that it has every publication. %s. If no site has a newer"
-                + " publication, run 'syncline migrate' with --assume-current")
-            .formatted(describeMissingSites(missingIds)));
+                + " publication, run 'syncline migrate' with --assume-current",
+            describeMissingSites(missingIds)));
   }
 
   private String describeMissingSites(List<Integer> siteIds) {
     if (siteIds.isEmpty()) {
       return "It knows no site from before; run 'syncline serve' and sync one with it";
     }
-    return "Run 'syncline serve' and sync these sites with it, or revoke those that are lost: %s (%d in all)"
-        .formatted(
-            siteIds.stream()
-                .limit(MAX_LISTED_NAME_COUNT)
-                .flatMap(
-                    siteId -> store.callWithTable(table -> table.findCertificate(siteId)).stream())
-                .map(certificate -> certificate.identity().name())
-                .collect(Collectors.joining(", ")),
-            siteIds.size());
+    return Text.format(
+        "Run 'syncline serve' and sync these sites with it, or revoke those that are lost: %s (%d in all)",
+        siteIds.stream()
+            .limit(MAX_LISTED_NAME_COUNT)
+            .flatMap(siteId -> store.callWithTable(table -> table.findCertificate(siteId)).stream())
+            .map(certificate -> certificate.identity().name())
+            .collect(Collectors.joining(", ")),
+        siteIds.size());
   }
 
   private static ByteString encodeHeadHash(FleetView view) {

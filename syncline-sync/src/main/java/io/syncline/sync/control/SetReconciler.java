@@ -1,6 +1,7 @@
 package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
+import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.control.ControlProto.BucketDigests;
 import io.syncline.sync.control.ControlProto.RecordIds;
@@ -27,8 +28,9 @@ final class SetReconciler {
   static RecordIds listDifferingIds(RecordTable table, BucketDigests peerDigests) {
     if (peerDigests.getDigestsCount() != BUCKET_COUNT) {
       throw new MalformedDataException(
-          "received %d bucket digests, expected %d"
-              .formatted(peerDigests.getDigestsCount(), BUCKET_COUNT));
+          Text.format(
+              "received %d bucket digests, expected %d",
+              peerDigests.getDigestsCount(), BUCKET_COUNT));
     }
     BucketDigests ownDigests = computeDigests(table);
     BitSet buckets = new BitSet();

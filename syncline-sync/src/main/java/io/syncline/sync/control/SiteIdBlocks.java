@@ -2,6 +2,7 @@ package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.BitSet;
@@ -47,8 +48,9 @@ final class SiteIdBlocks {
       int[] freeBlocks = IntStream.range(0, BLOCK_COUNT).filter(b -> !reserved.get(b)).toArray();
       if (freeBlocks.length == 0) {
         throw new SynclineException(
-            "cannot enrol %d more sites: all %d site ids of the fleet are reserved"
-                .formatted(remainingCount, SiteIdentity.MAX_SITE_ID));
+            Text.format(
+                "cannot enrol %d more sites: all %d site ids of the fleet are reserved",
+                remainingCount, SiteIdentity.MAX_SITE_ID));
       }
       int block = freeBlocks[random.nextInt(freeBlocks.length)];
       reserved.set(block);

@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
@@ -43,8 +44,9 @@ final class BatchChecker {
     BatchHeader header = batch.header();
     if (header.siteId() != authorId) {
       throw new MalformedDataException(
-          "siteId=%d pushed a batch of siteId=%d; a site writes only as itself"
-              .formatted(authorId, header.siteId()));
+          Text.format(
+              "siteId=%d pushed a batch of siteId=%d; a site writes only as itself",
+              authorId, header.siteId()));
     }
     checkTimestamps(header);
     ValidationResult validation =
@@ -69,8 +71,9 @@ final class BatchChecker {
     long leadMillis = header.getMaxEpochMillis() - clock.getEpochMillis();
     if (leadMillis > Clock.MAX_SKEW_MILLIS) {
       throw new ClockSkewException(
-          "batch sequence=%d is stamped %s ahead; it is deferred until that is at most 5 minutes"
-              .formatted(header.sequence(), ClockComparison.formatOffset(leadMillis)),
+          Text.format(
+              "batch sequence=%d is stamped %s ahead; it is deferred until that is at most 5 minutes",
+              header.sequence(), ClockComparison.formatOffset(leadMillis)),
           leadMillis,
           false);
     }
@@ -89,8 +92,9 @@ final class BatchChecker {
         || version > migrations.size()
         || schemaHashes.get(version - 1) != header.schemaHash()) {
       throw new MalformedDataException(
-          "batch sequence=%d has a schemaVersion=%d that headquarters has not published"
-              .formatted(header.sequence(), version));
+          Text.format(
+              "batch sequence=%d has a schemaVersion=%d that headquarters has not published",
+              header.sequence(), version));
     }
     return migrations.get(version - 1).getCatalog();
   }

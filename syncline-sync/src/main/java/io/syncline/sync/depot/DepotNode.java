@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
@@ -41,8 +42,9 @@ public final class DepotNode implements AutoCloseable {
     if (!site.getIdentity().role().isDepot()) {
       return CompletableFuture.failedFuture(
           new SynclineException(
-              "%s cannot serve; use 'syncline sync', or enroll a site with --role depot"
-                  .formatted(site.getIdentity())));
+              Text.format(
+                  "%s cannot serve; use 'syncline sync', or enroll a site with --role depot",
+                  site.getIdentity())));
     }
     return environment
         .getEventLoop()

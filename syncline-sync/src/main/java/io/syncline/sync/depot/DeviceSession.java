@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
@@ -207,7 +208,7 @@ final class DeviceSession implements Link.Listener {
     int depotId = StreamIds.getDepotId(message.getRange().getStreamId());
     if (services.getControl().getView().isDistrusted(depotId) && !link.getPeer().role().isDepot()) {
       throw new SynclineException(
-          "a device cannot relay ranges of the revoked depot siteId=%d".formatted(depotId));
+          Text.format("a device cannot relay ranges of the revoked depot siteId=%d", depotId));
     }
     link.processMessage(message, services.storeRange(message.getRange()), unused -> {});
   }

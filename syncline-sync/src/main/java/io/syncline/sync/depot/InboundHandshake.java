@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.ClockComparison;
 import io.syncline.sync.protocol.Handshakes;
@@ -69,7 +70,7 @@ final class InboundHandshake implements Link.Listener {
     if (hello.getMode() == Hello.Mode.UNRECOGNIZED
         || (isGossip(hello) && !link.getPeer().role().isDepot())) {
       throw new ProtocolException(
-          "%s may not connect in mode %d".formatted(link.getPeer(), hello.getModeValue()));
+          Text.format("%s may not connect in mode %d", link.getPeer(), hello.getModeValue()));
     }
     depot.updateState();
     if (!link.isOpen() || !checkClock(hello)) {
@@ -127,8 +128,9 @@ final class InboundHandshake implements Link.Listener {
         Refusal.newBuilder()
             .setReason(Refusal.Reason.CLOCK_SKEW)
             .setDescription(
-                "the Hello is dated %s the depot's clock"
-                    .formatted(ClockComparison.describeOffset(offsetMillis)))
+                Text.format(
+                    "the Hello is dated %s the depot's clock",
+                    ClockComparison.describeOffset(offsetMillis)))
             .setEpochMillis(nowMillis)
             .setIsClockVerified(depot.getClockMonitor().isVerified()));
     return false;
@@ -204,8 +206,9 @@ final class InboundHandshake implements Link.Listener {
             .setDescription(
                 reason != null
                     ? reason
-                    : "the depot already serves %d devices"
-                        .formatted(services.getSettings().maxDeviceCount()))
+                    : Text.format(
+                        "the depot already serves %d devices",
+                        services.getSettings().maxDeviceCount()))
             .setRetryMillis(
                 isTemporary
                     ? (int)

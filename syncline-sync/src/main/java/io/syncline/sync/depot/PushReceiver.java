@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
@@ -135,17 +136,15 @@ final class PushReceiver {
         || data.length > RangeCodec.MAX_ENTRIES_BYTES
         || fragment.getPosition() > MAX_BATCH_BYTES - data.length) {
       throw new ProtocolException(
-          "a fragment has 1 to %d bytes and a batch at most %d; got byteCount=%d at position=%d"
-              .formatted(
-                  RangeCodec.MAX_ENTRIES_BYTES,
-                  MAX_BATCH_BYTES,
-                  data.length,
-                  fragment.getPosition()));
+          Text.format(
+              "a fragment has 1 to %d bytes and a batch at most %d; got byteCount=%d at position=%d",
+              RangeCodec.MAX_ENTRIES_BYTES, MAX_BATCH_BYTES, data.length, fragment.getPosition()));
     }
     if (!streamLog.getUploads().addFragment(authorId, hash, fragment.getPosition(), data)) {
       throw new SynclineException(
-          "position=%d does not continue the upload of batch %s; push again"
-              .formatted(fragment.getPosition(), hash));
+          Text.format(
+              "position=%d does not continue the upload of batch %s; push again",
+              fragment.getPosition(), hash));
     }
     return hash;
   }

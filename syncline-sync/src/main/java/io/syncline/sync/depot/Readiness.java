@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.protocol.ClockComparison;
 import io.syncline.sync.protocol.NodeServices;
 import java.util.ArrayList;
@@ -53,8 +54,9 @@ final class Readiness {
   @Nullable String getUnavailableReason() {
     ClockMonitor.Disagreement majority = clockMonitor.getMajority();
     if (majority != null) {
-      return "the depot's clock is %s most other depots; correct it"
-          .formatted(ClockComparison.describeOffset(majority.offsetMillis()));
+      return Text.format(
+          "the depot's clock is %s most other depots; correct it",
+          ClockComparison.describeOffset(majority.offsetMillis()));
     }
     return isCatchingUp() ? "the depot is catching up with its peers" : null;
   }

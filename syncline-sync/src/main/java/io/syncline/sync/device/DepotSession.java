@@ -1,6 +1,7 @@
 package io.syncline.sync.device;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
@@ -173,7 +174,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     if (waitingTickCount
         > MAX_WAITING_TICK_COUNT + pushSender.getTotalByteCount() / MIN_CHECKED_BYTES_PER_TICK) {
       throw Link.createUnreachableError(
-          "no progress for %d heartbeats".formatted(waitingTickCount));
+          Text.format("no progress for %d heartbeats", waitingTickCount));
     }
     if (roundEnd.isDone()) {
       if (isPushing) {
@@ -260,8 +261,9 @@ final class DepotSession implements Link.Listener, PushSender.Target {
 
   private RuntimeException describeRejection(Rejection rejection) {
     String message =
-        "%s did not accept this site's edits, which stay saved: %s"
-            .formatted(link.getPeer().name(), PeerText.sanitizeText(rejection.getDescription()));
+        Text.format(
+            "%s did not accept this site's edits, which stay saved: %s",
+            link.getPeer().name(), PeerText.sanitizeText(rejection.getDescription()));
     return rejection.getLeadMillis() > 0
         ? new ClockSkewException(message, rejection.getLeadMillis(), false)
         : new SynclineException(message);
@@ -303,13 +305,13 @@ final class DepotSession implements Link.Listener, PushSender.Target {
       return;
     }
     pullProblem =
-        ("cannot pull: this site is behind the depot's retention and needs its snapshot, which has"
-                + " schema version %d, while this site stays at %d; %s")
-            .formatted(
-                snapshotVersion,
-                schemaVersion,
-                Objects.requireNonNullElse(
-                    services.getApplier().getProblem(), "raise or remove the pin"));
+        Text.format(
+            "cannot pull: this site is behind the depot's retention and needs its snapshot, which has"
+                + " schema version %d, while this site stays at %d; %s",
+            snapshotVersion,
+            schemaVersion,
+            Objects.requireNonNullElse(
+                services.getApplier().getProblem(), "raise or remove the pin"));
     finishPull();
   }
 

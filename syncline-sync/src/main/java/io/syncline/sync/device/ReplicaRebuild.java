@@ -1,6 +1,7 @@
 package io.syncline.sync.device;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
@@ -116,11 +117,11 @@ final class ReplicaRebuild {
     int version = replica.getSchema().getVersion();
     if (version < replica.getSchema().getLatestVersion()) {
       throw new SynclineException(
-          "snapshots have schemaVersion=%d, and this site stays at %d; %s"
-              .formatted(
-                  replica.getSchema().getLatestVersion(),
-                  version,
-                  replica.getSchema().getMigrationFailure().orElse("raise or remove the pin")));
+          Text.format(
+              "snapshots have schemaVersion=%d, and this site stays at %d; %s",
+              replica.getSchema().getLatestVersion(),
+              version,
+              replica.getSchema().getMigrationFailure().orElse("raise or remove the pin")));
     }
   }
 
@@ -133,8 +134,9 @@ final class ReplicaRebuild {
     Map<Long, Long> offsets = new TreeMap<>(replica.getAppliedVector());
     offsets.keySet().removeIf(streamId -> !view.isDistrusted(StreamIds.getDepotId(streamId)));
     String name =
-        "before-rebuild-%d-%08x.backup"
-            .formatted(view.countDistrustedDepots(), offsets.toString().hashCode());
+        Text.format(
+            "before-rebuild-%d-%08x.backup",
+            view.countDistrustedDepots(), offsets.toString().hashCode());
     Path file = services.getSite().getDirectory().resolve(name);
     boolean isNew = !Files.exists(file);
     if (isNew) {

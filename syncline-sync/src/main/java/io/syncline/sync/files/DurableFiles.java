@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -76,8 +77,9 @@ public final class DurableFiles {
       String start = new String(input.readNBytes(magic.length()), StandardCharsets.ISO_8859_1);
       if (!start.isEmpty() && !start.equals(magic)) {
         throw new SynclineException(
-            "%s exists and is not a %s file; choose another path or delete it"
-                .formatted(file, magic.strip()));
+            Text.format(
+                "%s exists and is not a %s file; choose another path or delete it",
+                file, magic.strip()));
       }
     } catch (IOException e) {
       throw FileFailures.describeFailure("read", file, e);

@@ -1,6 +1,7 @@
 package io.syncline.sync.files;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -19,8 +20,9 @@ public final class FileFailures {
   public static void checkFormatVersion(Path file, int version, int supportedVersion) {
     if (version != supportedVersion) {
       throw new SynclineException(
-          "%s has format version %d, and this release reads version %d; upgrade Syncline"
-              .formatted(file, version, supportedVersion));
+          Text.format(
+              "%s has format version %d, and this release reads version %d; upgrade Syncline",
+              file, version, supportedVersion));
     }
   }
 

@@ -2,6 +2,7 @@ package io.syncline.sync.join;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
@@ -129,8 +130,9 @@ public final class SiteJoiner {
   private static void checkPin(int pin, int snapshotVersion) {
     if (pin < snapshotVersion) {
       throw new SynclineException(
-          "cannot pin to version %1$d: the snapshot is at version %2$d and migrations are not reversible; pin to that version, or join with --snapshot and a file written at version %1$d or earlier"
-              .formatted(pin, snapshotVersion));
+          Text.format(
+              "cannot pin to version %1$d: the snapshot is at version %2$d and migrations are not reversible; pin to that version, or join with --snapshot and a file written at version %1$d or earlier",
+              pin, snapshotVersion));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.sync.join;
 
+import io.syncline.core.Text;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.protocol.ClockProbe;
@@ -109,7 +110,8 @@ public final class SnapshotFetcher {
             .collect(Collectors.joining("; "));
     return new TransportException(
         Reason.UNREACHABLE,
-        "no depot is reachable (%s); start one with 'syncline serve' and try again"
-            .formatted(failures.isEmpty() ? "the credentials name none" : details));
+        Text.format(
+            "no depot is reachable (%s); start one with 'syncline serve' and try again",
+            failures.isEmpty() ? "the credentials name none" : details));
   }
 }

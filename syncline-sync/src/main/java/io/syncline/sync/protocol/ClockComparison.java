@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import java.time.Duration;
 
 /**
@@ -20,7 +21,7 @@ public record ClockComparison(long sentMillis, long peerMillis, long receivedMil
   /** Refuses a peer's time whose differences could overflow. */
   public static long checkEpochMillis(long epochMillis) {
     if (epochMillis < -MAX_EPOCH_MILLIS || epochMillis > MAX_EPOCH_MILLIS) {
-      throw new ProtocolException("epochMillis=%d is not a time".formatted(epochMillis));
+      throw new ProtocolException(Text.format("epochMillis=%d is not a time", epochMillis));
     }
     return epochMillis;
   }
@@ -39,8 +40,8 @@ public record ClockComparison(long sentMillis, long peerMillis, long receivedMil
   public static String formatOffset(long offsetMillis) {
     Duration size = Duration.ofSeconds((Math.abs(offsetMillis) + 500) / 1000);
     String time =
-        "%d h %d min %d s"
-            .formatted(size.toHoursPart(), size.toMinutesPart(), size.toSecondsPart());
+        Text.format(
+            "%d h %d min %d s", size.toHoursPart(), size.toMinutesPart(), size.toSecondsPart());
     return size.toDays() > 0 ? size.toDays() + " d " + time : time;
   }
 

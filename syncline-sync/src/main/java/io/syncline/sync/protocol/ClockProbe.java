@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
@@ -61,8 +62,9 @@ public final class ClockProbe implements Link.Listener {
               - ClockComparison.checkEpochMillis(message.getRefusal().getEpochMillis());
       refusal =
           new ClockSkewException(
-              "refused for clock skew: this site's clock is %s the clock of %s, and the limit is 5 minutes; correct the clock that is wrong and try again"
-                  .formatted(ClockComparison.describeOffset(offsetMillis), link.getPeer().name()),
+              Text.format(
+                  "refused for clock skew: this site's clock is %s the clock of %s, and the limit is 5 minutes; correct the clock that is wrong and try again",
+                  ClockComparison.describeOffset(offsetMillis), link.getPeer().name()),
               offsetMillis,
               message.getRefusal().getIsClockVerified());
     }

@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import java.util.concurrent.TimeUnit;
 
 /** Measures how far the wall clock has moved against the monotonic one. Immutable. */
@@ -29,7 +30,7 @@ public final class ClockStepDetector {
   public void checkNoStep() {
     if (hasStepped()) {
       throw Link.createUnreachableError(
-          "this site's clock stepped by %d ms during the connection".formatted(getStepMillis()));
+          Text.format("this site's clock stepped by %d ms during the connection", getStepMillis()));
     }
   }
 

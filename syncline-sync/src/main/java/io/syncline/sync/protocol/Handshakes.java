@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Refusal;
@@ -15,8 +16,9 @@ public final class Handshakes {
   public static void checkProtocolVersion(Hello hello) {
     if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
       throw new ProtocolException(
-          "protocolVersion=%d is not supported (the depot speaks %d); upgrade the older Syncline"
-              .formatted(hello.getProtocolVersion(), PROTOCOL_VERSION));
+          Text.format(
+              "protocolVersion=%d is not supported (the depot speaks %d); upgrade the older Syncline",
+              hello.getProtocolVersion(), PROTOCOL_VERSION));
     }
   }
 

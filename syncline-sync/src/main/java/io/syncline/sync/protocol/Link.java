@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.runtime.Connection;
@@ -176,7 +177,7 @@ public final class Link implements ConnectionHandler {
     silentTickCount = isSilent ? silentTickCount + 1 : 0;
     if (silentTickCount >= maxSilentTickCount) {
       closeWithFailure(
-          createUnreachableError("no answer for %d heartbeats".formatted(silentTickCount)));
+          createUnreachableError(Text.format("no answer for %d heartbeats", silentTickCount)));
     } else if (!hasSentSinceTick && isWritable()) {
       send(Message.newBuilder().setHeartbeatMillis(clock.getEpochMillis()));
     }
@@ -190,7 +191,7 @@ public final class Link implements ConnectionHandler {
   public void checkHandshakeProgress() {
     if (idleTickCount > MAX_IDLE_HANDSHAKE_TICKS) {
       throw createUnreachableError(
-          "the handshake made no progress for %d heartbeats".formatted(idleTickCount));
+          Text.format("the handshake made no progress for %d heartbeats", idleTickCount));
     }
   }
 
@@ -346,7 +347,7 @@ public final class Link implements ConnectionHandler {
       return Message.parser().parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new ProtocolException(
-          "a frame of %d bytes is not a valid message".formatted(frame.length), e);
+          Text.format("a frame of %d bytes is not a valid message", frame.length), e);
     }
   }
 }

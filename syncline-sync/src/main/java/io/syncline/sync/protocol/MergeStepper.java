@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.BatchCursor;
@@ -137,11 +138,9 @@ final class MergeStepper implements AutoCloseable {
         }
       } catch (MalformedDataException e) {
         String problem =
-            "cannot read stream=%s before offset=%d: %s"
-                .formatted(
-                    StreamIds.formatStreamId(logged.streamId()),
-                    logged.endOffset(),
-                    e.getMessage());
+            Text.format(
+                "cannot read stream=%s before offset=%d: %s",
+                StreamIds.formatStreamId(logged.streamId()), logged.endOffset(), e.getMessage());
         blockedStreams.put(
             logged.streamId(), new UnreadableBatch(selection.getInterval(logged), problem));
         cursor.skipStream(logged.streamId());

@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.log.Range;
@@ -115,8 +116,8 @@ public final class NodeServices {
             .orElseThrow(
                 () ->
                     Link.createUnreachableError(
-                        "received a range of siteId=%d, which is not a known depot"
-                            .formatted(depotId)));
+                        Text.format(
+                            "received a range of siteId=%d, which is not a known depot", depotId)));
     return log.submitWrite(
             streamLog -> {
               Range range = RangeCodec.decodeRange(encoded, key);

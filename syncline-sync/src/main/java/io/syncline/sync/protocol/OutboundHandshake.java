@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.Text;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.Hello;
@@ -73,7 +74,7 @@ public final class OutboundHandshake implements Link.Listener {
   public void onOpen() {
     hasOpened = true;
     if (!link.getPeer().role().isDepot()) {
-      throw new ProtocolException("%s is not a depot".formatted(link.getPeer()));
+      throw new ProtocolException(Text.format("%s is not a depot", link.getPeer()));
     }
     link.suspendUntil(helloTemplate, this::sendHello);
   }
@@ -146,12 +147,12 @@ public final class OutboundHandshake implements Link.Listener {
       // The upper bound: restamped edits may lose a round trip, and never gain one.
       long offsetMillis = comparison.receivedMillis() - peerMillis;
       throw new ClockSkewException(
-          ("refused for clock skew: this site's clock is %s the clock of %s, and the limit is 5"
-                  + " minutes; correct %s and sync again; local edits are saved")
-              .formatted(
-                  ClockComparison.describeOffset(offsetMillis),
-                  link.getPeer().name(),
-                  isPeerVerified ? "this site's clock" : "the clock that is wrong"),
+          Text.format(
+              "refused for clock skew: this site's clock is %s the clock of %s, and the limit is 5"
+                  + " minutes; correct %s and sync again; local edits are saved",
+              ClockComparison.describeOffset(offsetMillis),
+              link.getPeer().name(),
+              isPeerVerified ? "this site's clock" : "the clock that is wrong"),
           offsetMillis,
           isPeerVerified);
     }

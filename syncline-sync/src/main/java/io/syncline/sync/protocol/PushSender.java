@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.Replica;
@@ -96,7 +97,7 @@ public final class PushSender {
     int batchCount = receipt.getBatchCount();
     if (push == null || batchCount < 0 || batchCount > push.headers().size()) {
       throw new ProtocolException(
-          "a receipt for batchCount=%d matches no push".formatted(batchCount));
+          Text.format("a receipt for batchCount=%d matches no push", batchCount));
     }
     unconfirmedByteCount -= push.byteCount();
     confirmedByteCount += push.byteCount();

@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.log.Entry;
@@ -78,7 +79,7 @@ public final class RangeCodec {
     int plainCount = encoded.getUncompressedByteCount();
     if (plainCount < 0 || Math.max(plainCount, encoded.getData().size()) > MAX_ENTRIES_BYTES) {
       throw new ProtocolException(
-          "a message's entries exceed the limit of %d bytes".formatted(MAX_ENTRIES_BYTES));
+          Text.format("a message's entries exceed the limit of %d bytes", MAX_ENTRIES_BYTES));
     }
     byte[] data = encoded.getData().toByteArray();
     List<Entry> entries =
@@ -115,8 +116,9 @@ public final class RangeCodec {
             encoded.getSignature());
     if (!hasValidSignature(range, depotKey)) {
       throw new ProtocolException(
-          "the range at stream=%s, startOffset=%d is not signed by its depot"
-              .formatted(StreamIds.formatStreamId(range.streamId()), range.startOffset()));
+          Text.format(
+              "the range at stream=%s, startOffset=%d is not signed by its depot",
+              StreamIds.formatStreamId(range.streamId()), range.startOffset()));
     }
     return range;
   }
@@ -140,7 +142,7 @@ public final class RangeCodec {
   public static Hash decodeHash(ByteString encoded) {
     if (encoded.size() != Hash.BYTE_COUNT) {
       throw new ProtocolException(
-          "a hash has %d bytes, expected %d".formatted(encoded.size(), Hash.BYTE_COUNT));
+          Text.format("a hash has %d bytes, expected %d", encoded.size(), Hash.BYTE_COUNT));
     }
     return Hash.fromBytes(encoded.toByteArray());
   }

@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.Text;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamLog;
@@ -66,8 +67,9 @@ public final class RangeSender {
   public void startNextPart(long editCount) {
     if (remainingEditCount >= 0 || editCount <= 0) {
       throw new ProtocolException(
-          "a request for a part of editCount=%d is not positive or precedes the end of the last part"
-              .formatted(editCount));
+          Text.format(
+              "a request for a part of editCount=%d is not positive or precedes the end of the last part",
+              editCount));
     }
     remainingEditCount = editCount;
     isFirstPart = false;

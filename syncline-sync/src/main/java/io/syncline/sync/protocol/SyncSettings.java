@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import java.time.Duration;
 
 /**
@@ -75,7 +76,7 @@ public record SyncSettings(
 
   private static void checkBounds(String name, long value, long min, long max) {
     if (value < min || value > max) {
-      throw new SynclineException("%s=%d is outside %d..%d".formatted(name, value, min, max));
+      throw new SynclineException(Text.format("%s=%d is outside %d..%d", name, value, min, max));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import com.google.protobuf.ByteString;
+import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
@@ -122,7 +123,7 @@ public final class VectorCodec {
 
   static long checkOffset(long offset) {
     if (offset < 0 || offset > MAX_OFFSET) {
-      throw new ProtocolException("offset=%d is outside 0..%d".formatted(offset, MAX_OFFSET));
+      throw new ProtocolException(Text.format("offset=%d is outside 0..%d", offset, MAX_OFFSET));
     }
     return offset;
   }

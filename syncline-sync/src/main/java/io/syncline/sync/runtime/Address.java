@@ -1,6 +1,7 @@
 package io.syncline.sync.runtime;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 
 /** An unresolved host and a TCP port. Port 0 asks a listener to choose one. */
 public record Address(String host, int port) {
@@ -46,7 +47,8 @@ public record Address(String host, int port) {
 
   private static SynclineException createSyntaxError(String text) {
     return new SynclineException(
-        "invalid address '%s'; expected HOST:PORT with a port of at most %d, such as depot1:7400"
-            .formatted(text, MAX_PORT));
+        Text.format(
+            "invalid address '%s'; expected HOST:PORT with a port of at most %d, such as depot1:7400",
+            text, MAX_PORT));
   }
 }

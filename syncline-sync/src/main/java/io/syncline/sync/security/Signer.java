@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.security.SecurityProto.StoredSigner;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
@@ -20,7 +21,7 @@ public final class Signer {
   private Signer(ByteString seed, VerifyingKey verifyingKey) {
     if (seed.size() != SEED_BYTES) {
       throw new SynclineException(
-          "a private key has %d bytes, expected %d".formatted(seed.size(), SEED_BYTES));
+          Text.format("a private key has %d bytes, expected %d", seed.size(), SEED_BYTES));
     }
     this.seed = seed.toByteArray();
     this.verifyingKey = verifyingKey;

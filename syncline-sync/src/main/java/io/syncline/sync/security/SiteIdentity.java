@@ -1,6 +1,7 @@
 package io.syncline.sync.security;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 
 /** A site's permanent id, name and role, as certified by the fleet's authority. */
 public record SiteIdentity(int siteId, String name, Role role) {
@@ -11,7 +12,7 @@ public record SiteIdentity(int siteId, String name, Role role) {
   public SiteIdentity {
     checkName(name);
     if (siteId < 1 || siteId > MAX_SITE_ID) {
-      throw new SynclineException("siteId=%d is outside 1..%d".formatted(siteId, MAX_SITE_ID));
+      throw new SynclineException(Text.format("siteId=%d is outside 1..%d", siteId, MAX_SITE_ID));
     }
   }
 
@@ -27,9 +28,10 @@ public record SiteIdentity(int siteId, String name, Role role) {
     }
     if (!isValid) {
       throw new SynclineException(
-          ("invalid site name '%s'; use 1 to %d letters, digits and the characters . _ - @,"
-                  + " starting with a letter or digit")
-              .formatted(name, MAX_NAME_LENGTH));
+          Text.format(
+              "invalid site name '%s'; use 1 to %d letters, digits and the characters . _ - @,"
+                  + " starting with a letter or digit",
+              name, MAX_NAME_LENGTH));
     }
   }
 

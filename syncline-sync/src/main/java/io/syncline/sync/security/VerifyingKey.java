@@ -2,6 +2,7 @@ package io.syncline.sync.security;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** An Ed25519 public key. */
@@ -11,7 +12,7 @@ public record VerifyingKey(ByteString encoded) {
   public VerifyingKey {
     if (encoded.size() != KEY_BYTES) {
       throw new SynclineException(
-          "a public key has %d bytes, expected %d".formatted(encoded.size(), KEY_BYTES));
+          Text.format("a public key has %d bytes, expected %d", encoded.size(), KEY_BYTES));
     }
   }
 

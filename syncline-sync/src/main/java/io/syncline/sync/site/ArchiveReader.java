@@ -3,6 +3,7 @@ package io.syncline.sync.site;
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStream;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
@@ -49,8 +50,8 @@ final class ArchiveReader {
       }
     } catch (EOFException | ZstdIOException | UTFDataFormatException e) {
       throw new SynclineException(
-          "%s is truncated or corrupt; copy it again or use another %s"
-              .formatted(file, kind.getLabel()),
+          Text.format(
+              "%s is truncated or corrupt; copy it again or use another %s", file, kind.getLabel()),
           e);
     } catch (IOException e) {
       throw FileFailures.describeFailure("extract", file, e);

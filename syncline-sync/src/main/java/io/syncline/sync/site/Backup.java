@@ -2,6 +2,7 @@ package io.syncline.sync.site;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -126,8 +127,9 @@ public final class Backup {
         CredentialsFile.read(staged.getIdentityFile()).credentials().certificate();
     if (!current.verifyingKey().equals(restored.verifyingKey())) {
       throw new SynclineException(
-          "%s is a backup of another site (%s) than %s; restore it into a new directory"
-              .formatted(file, restored.identity(), layout.directory()));
+          Text.format(
+              "%s is a backup of another site (%s) than %s; restore it into a new directory",
+              file, restored.identity(), layout.directory()));
     }
   }
 

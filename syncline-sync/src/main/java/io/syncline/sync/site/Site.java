@@ -2,6 +2,7 @@ package io.syncline.sync.site;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
@@ -117,8 +118,9 @@ public final class Site implements AutoCloseable {
     if (replica.getSiteId() != getIdentity().siteId()) {
       replica.close();
       throw new SynclineException(
-          "%s belongs to siteId=%d, and this directory to %s; move the file back to its site, and run 'syncline sync' to load a depot's snapshot"
-              .formatted(getDatabaseFile(), replica.getSiteId(), getIdentity()));
+          Text.format(
+              "%s belongs to siteId=%d, and this directory to %s; move the file back to its site, and run 'syncline sync' to load a depot's snapshot",
+              getDatabaseFile(), replica.getSiteId(), getIdentity()));
     }
     return replica.setServer(getIdentity().role().isDepot());
   }

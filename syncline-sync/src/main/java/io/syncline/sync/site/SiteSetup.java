@@ -6,6 +6,7 @@ import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
@@ -141,8 +142,9 @@ public final class SiteSetup implements AutoCloseable {
     for (Path entry : DurableFiles.listDirectory(directory)) {
       if (!isForeignEntry(entry)) {
         throw new SynclineException(
-            "%s is not empty (it holds %s); choose a new or empty directory"
-                .formatted(directory, entry.getFileName()));
+            Text.format(
+                "%s is not empty (it holds %s); choose a new or empty directory",
+                directory, entry.getFileName()));
       }
     }
   }

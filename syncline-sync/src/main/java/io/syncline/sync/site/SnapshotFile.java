@@ -1,6 +1,7 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
@@ -26,8 +27,9 @@ public final class SnapshotFile {
         file,
         () -> {
           throw new SynclineException(
-              "%s has local edits that are not in its log yet; run 'syncline serve' and try again"
-                  .formatted(site.getIdentity()));
+              Text.format(
+                  "%s has local edits that are not in its log yet; run 'syncline serve' and try again",
+                  site.getIdentity()));
         });
   }
 

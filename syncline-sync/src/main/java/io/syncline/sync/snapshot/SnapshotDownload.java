@@ -1,6 +1,7 @@
 package io.syncline.sync.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Environment;
@@ -133,8 +134,9 @@ public final class SnapshotDownload {
         || byteCount < 0
         || ChunkedFile.countChunks(byteCount) != received.getChunkHashesCount()) {
       throw new MalformedDataException(
-          "unexpected snapshot manifest: byteCount=%d, chunkCount=%d"
-              .formatted(byteCount, received.getChunkHashesCount()));
+          Text.format(
+              "unexpected snapshot manifest: byteCount=%d, chunkCount=%d",
+              byteCount, received.getChunkHashesCount()));
     }
     manifest = received;
     runTask(

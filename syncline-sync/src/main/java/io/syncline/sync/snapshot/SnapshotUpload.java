@@ -1,5 +1,6 @@
 package io.syncline.sync.snapshot;
 
+import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.EventLoop;
@@ -102,9 +103,9 @@ public final class SnapshotUpload {
         || index >= snapshot.file().getChunkCount()
         || chunkRequests.size() >= SnapshotDownload.WINDOW_CHUNK_COUNT) {
       throw new MalformedDataException(
-          "the request for snapshot chunk %d is outside the %d chunks or the window of %d"
-              .formatted(
-                  index, snapshot.file().getChunkCount(), SnapshotDownload.WINDOW_CHUNK_COUNT));
+          Text.format(
+              "the request for snapshot chunk %d is outside the %d chunks or the window of %d",
+              index, snapshot.file().getChunkCount(), SnapshotDownload.WINDOW_CHUNK_COUNT));
     }
     chunkRequests.add(request);
     sendChunks();

@@ -1,5 +1,6 @@
 package io.syncline.sync.transport;
 
+import io.syncline.core.Text;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import java.util.HashMap;
@@ -57,6 +58,6 @@ final class ConnectionAdmission {
 
   private static TransportException createLimitError(int limit, String subject) {
     return new TransportException(
-        Reason.UNREACHABLE, "the limit of %d %s was reached".formatted(limit, subject));
+        Reason.UNREACHABLE, Text.format("the limit of %d %s was reached", limit, subject));
   }
 }

@@ -1,6 +1,7 @@
 package io.syncline.sync.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.syncline.core.Text;
 import io.syncline.sync.runtime.Transport;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
@@ -41,16 +42,18 @@ final class FrameDecoder {
     ByteBuffer partial = body == null ? header : body;
     return new TransportException(
         Reason.INVALID_FRAME,
-        "truncated frame: the connection ended after %d of %d bytes"
-            .formatted(partial.position(), partial.capacity()));
+        Text.format(
+            "truncated frame: the connection ended after %d of %d bytes",
+            partial.position(), partial.capacity()));
   }
 
   static int checkLength(long length) {
     if (length < 1 || length > Transport.MAX_FRAME_BYTES) {
       throw new TransportException(
           Reason.INVALID_FRAME,
-          "%s frame: length=%d is outside 1..%d bytes"
-              .formatted(length < 1 ? "empty" : "oversized", length, Transport.MAX_FRAME_BYTES));
+          Text.format(
+              "%s frame: length=%d is outside 1..%d bytes",
+              length < 1 ? "empty" : "oversized", length, Transport.MAX_FRAME_BYTES));
     }
     return (int) length;
   }

@@ -11,6 +11,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;
@@ -159,8 +160,9 @@ final class NettyTransport implements Transport {
 
   private static SynclineException describeListenFailure(Address address, Throwable failure) {
     return new SynclineException(
-        "cannot listen on %s: %s; choose another address or stop the process that uses it"
-            .formatted(address, failure.getMessage()),
+        Text.format(
+            "cannot listen on %s: %s; choose another address or stop the process that uses it",
+            address, failure.getMessage()),
         failure);
   }
 

@@ -2,6 +2,7 @@ package io.syncline.sync.transport;
 
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.syncline.core.Text;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
@@ -34,8 +35,9 @@ final class TransportFailures {
     if (cause instanceof SSLException && detail.toLowerCase(Locale.ROOT).contains("certificate")) {
       return new TransportException(
           Reason.UNAUTHORIZED,
-          "the TLS handshake with %s failed on a certificate (%s)%s"
-              .formatted(address, detail, CERTIFICATE_REMEDY));
+          Text.format(
+              "the TLS handshake with %s failed on a certificate (%s)%s",
+              address, detail, CERTIFICATE_REMEDY));
     }
     return new TransportException(Reason.UNREACHABLE, address + ": " + describeCause(cause));
   }

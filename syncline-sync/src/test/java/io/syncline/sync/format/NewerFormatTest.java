@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
@@ -27,8 +28,8 @@ class NewerFormatTest extends FixtureTestBase {
   void refusesReplica() {
     executeSql(
         "laptop/data.db",
-        "UPDATE _syncline_meta SET value = %d WHERE name = 'format_version'"
-            .formatted(NEWER_VERSION));
+        Text.format(
+            "UPDATE _syncline_meta SET value = %d WHERE name = 'format_version'", NEWER_VERSION));
     assertRefused(() -> fleet.getReplica("laptop"));
   }
 

@@ -1,6 +1,7 @@
 package io.syncline.sim.bench.workload;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
@@ -31,24 +32,25 @@ public record BulkStatements(TableSpec target, TableSpec source, int rowCount) {
   }
 
   public String createUpdate() {
-    return "UPDATE %s SET updated_at = updated_at + 1 WHERE id < %d"
-        .formatted(target.name(), rowCount);
+    return Text.format(
+        "UPDATE %s SET updated_at = updated_at + 1 WHERE id < %d", target.name(), rowCount);
   }
 
   /** Returns an insert whose keys start at {@code firstKey}. */
   public String createInsert(long firstKey) {
-    return "INSERT INTO %s(id, %s) SELECT id + %d, %s"
-        .formatted(target.name(), listValueColumns(), firstKey, selectSourceRows());
+    return Text.format(
+        "INSERT INTO %s(id, %s) SELECT id + %d, %s",
+        target.name(), listValueColumns(), firstKey, selectSourceRows());
   }
 
   public String createInsertWithAssignedKeys() {
-    return "INSERT INTO %s(%s) SELECT %s"
-        .formatted(target.name(), listValueColumns(), selectSourceRows());
+    return Text.format(
+        "INSERT INTO %s(%s) SELECT %s", target.name(), listValueColumns(), selectSourceRows());
   }
 
   /** Compares the values of the rows in key order. Assigned keys differ between the files. */
   public void checkEqualRows(Path expectedFile, Path file) {
-    String query = "SELECT %s FROM %s ORDER BY id".formatted(listValueColumns(), target.name());
+    String query = Text.format("SELECT %s FROM %s ORDER BY id", listValueColumns(), target.name());
     try (Database expectedDatabase = Database.openReadOnly(expectedFile);
         Database database = Database.openReadOnly(file)) {
       Statement expected = expectedDatabase.prepare(query);
@@ -58,8 +60,9 @@ public record BulkStatements(TableSpec target, TableSpec source, int rowCount) {
         hasRow = expected.step();
         if (hasRow != actual.step() || (hasRow && !hasEqualValues(expected, actual))) {
           throw new SynclineException(
-              "%s in %s differs from %s at rowIndex=%d"
-                  .formatted(target.name(), file, expectedFile, rowIndex));
+              Text.format(
+                  "%s in %s differs from %s at rowIndex=%d",
+                  target.name(), file, expectedFile, rowIndex));
         }
       }
     }
@@ -71,7 +74,7 @@ public record BulkStatements(TableSpec target, TableSpec source, int rowCount) {
   }
 
   private String selectSourceRows() {
-    return "%s FROM %s WHERE id < %d".formatted(listValueColumns(), source.name(), rowCount);
+    return Text.format("%s FROM %s WHERE id < %d", listValueColumns(), source.name(), rowCount);
   }
 
   private String listValueColumns() {

@@ -2,6 +2,7 @@ package io.syncline.sim.bench.workload;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
@@ -38,8 +39,9 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
     List<String> differences = findDifferences(file);
     if (!differences.isEmpty()) {
       throw new SynclineException(
-          "%s differs from the reference model in %d tables; the first is %s"
-              .formatted(file, differences.size(), differences.get(0)));
+          Text.format(
+              "%s differs from the reference model in %d tables; the first is %s",
+              file, differences.size(), differences.get(0)));
     }
   }
 
@@ -76,8 +78,9 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
     List<String> names = table.listColumnNames(columnMask, schemaVersion);
     int[] columnIndexes = TableSpec.listColumnIndexes(columnMask);
     String query =
-        "SELECT %s FROM %s WHERE rowid BETWEEN ? AND ?"
-            .formatted(String.join(", ", names), table.name());
+        Text.format(
+            "SELECT %s FROM %s WHERE rowid BETWEEN ? AND ?",
+            String.join(", ", names), table.name());
     long rowCount = 0;
     try (Database database = Database.open(file, Clock.SYSTEM);
         Statement rows = database.prepare(query)) {

@@ -4,6 +4,7 @@ import static io.syncline.sim.bench.workload.ColumnSpec.createAdded;
 import static io.syncline.sim.bench.workload.ColumnSpec.createConstant;
 import static io.syncline.sim.bench.workload.ColumnSpec.createUpdated;
 
+import io.syncline.core.Text;
 import io.syncline.sim.bench.workload.TableSpec.IndexSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +63,7 @@ public enum Profile {
     addTable(tables, "invoice", KeyKind.INTEGER, scaleRowCount(500_000, scale));
     for (int number = 0; number < 32; number++) {
       KeyKind keyKind = number % 4 == 0 ? KeyKind.RANDOM_UUID : KeyKind.INTEGER;
-      addTable(tables, "detail_%02d".formatted(number), keyKind, scaleRowCount(45_000, scale));
+      addTable(tables, Text.format("detail_%02d", number), keyKind, scaleRowCount(45_000, scale));
     }
     return tables;
   }

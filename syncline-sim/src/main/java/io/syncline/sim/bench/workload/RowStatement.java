@@ -1,5 +1,6 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
@@ -65,18 +66,18 @@ public final class RowStatement {
       case INSERT -> createInsertSql(shape.tableName(), names);
       case DELETE -> "DELETE FROM " + shape.tableName() + " WHERE " + condition;
       case UPDATE ->
-          "UPDATE %s SET %s WHERE %s"
-              .formatted(
-                  shape.tableName(),
-                  joinEqualities(names.subList(keyColumnCount, names.size()), ", "),
-                  condition);
+          Text.format(
+              "UPDATE %s SET %s WHERE %s",
+              shape.tableName(),
+              joinEqualities(names.subList(keyColumnCount, names.size()), ", "),
+              condition);
     };
   }
 
   static String createInsertSql(String tableName, List<String> columnNames) {
     String placeholders = String.join(", ", Collections.nCopies(columnNames.size(), "?"));
-    return "INSERT INTO %s (%s) VALUES (%s)"
-        .formatted(tableName, String.join(", ", columnNames), placeholders);
+    return Text.format(
+        "INSERT INTO %s (%s) VALUES (%s)", tableName, String.join(", ", columnNames), placeholders);
   }
 
   private static String joinEqualities(List<String> columnNames, String separator) {

@@ -1,5 +1,6 @@
 package io.syncline.sim.bench.workload;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,8 +68,9 @@ public record TableSpec(
     for (IndexSpec spec : indexes) {
       if (spec.addedVersion() == version) {
         statements.add(
-            "CREATE INDEX %s_by_%s ON %s (%s)"
-                .formatted(name, spec.columnList().replace(", ", "_"), name, spec.columnList()));
+            Text.format(
+                "CREATE INDEX %s_by_%s ON %s (%s)",
+                name, spec.columnList().replace(", ", "_"), name, spec.columnList()));
       }
     }
     return statements;
@@ -87,8 +89,9 @@ public record TableSpec(
     String key = String.join(", ", keyKind.getColumnNames());
     return new ArrayList<>(
         List.of(
-            "CREATE TABLE %s (%s, %s, PRIMARY KEY (%s))"
-                .formatted(name, keyColumns, valueColumns, key)));
+            Text.format(
+                "CREATE TABLE %s (%s, %s, PRIMARY KEY (%s))",
+                name, keyColumns, valueColumns, key)));
   }
 
   private List<String> createAlterDdl(int version) {

@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.workload.Observation;
 import java.util.BitSet;
 
@@ -36,7 +37,7 @@ final class AuthorizationChecker implements PromiseChecker {
     receivedEditIds.and(editIds);
     if (!receivedEditIds.isEmpty()) {
       throw new ViolationException(
-          "%s shows edits %s %s".formatted(observation, receivedEditIds, description));
+          Text.format("%s shows edits %s %s", observation, receivedEditIds, description));
     }
   }
 }

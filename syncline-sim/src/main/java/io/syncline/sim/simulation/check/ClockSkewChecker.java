@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation.check;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.simulation.workload.ItemEdit;
@@ -25,7 +26,7 @@ final class ClockSkewChecker implements PromiseChecker {
     for (Round round : history.rounds()) {
       if (Math.abs(round.clockLeadMillis()) > Clock.MAX_SKEW_MILLIS + MEASUREMENT_ERROR_MILLIS) {
         throw new ViolationException(
-            "%s was accepted with clockLeadMillis=%d".formatted(round, round.clockLeadMillis()));
+            Text.format("%s was accepted with clockLeadMillis=%d", round, round.clockLeadMillis()));
       }
     }
     history.observations().forEach(observation -> checkNothingAheadMerged(history, observation));
@@ -52,7 +53,7 @@ final class ClockSkewChecker implements PromiseChecker {
       long leadMillis = Timestamp.toEpochMillis(time.clock()) - observation.epochMillis();
       if (leadMillis > Clock.MAX_SKEW_MILLIS + MEASUREMENT_ERROR_MILLIS) {
         throw new ViolationException(
-            "%s shows edit %d, stamped %d ms ahead".formatted(observation, editId, leadMillis));
+            Text.format("%s shows edit %d, stamped %d ms ahead", observation, editId, leadMillis));
       }
     }
   }
@@ -62,8 +63,9 @@ final class ClockSkewChecker implements PromiseChecker {
     if (!history.clockFaultHosts().contains(transaction.getAuthor())
         && stampMillis < transaction.getCommitMillis()) {
       throw new ViolationException(
-          "%s, whose clock was always right, were moved back by %d ms"
-              .formatted(transaction, transaction.getCommitMillis() - stampMillis));
+          Text.format(
+              "%s, whose clock was always right, were moved back by %d ms",
+              transaction, transaction.getCommitMillis() - stampMillis));
     }
   }
 
@@ -78,12 +80,12 @@ final class ClockSkewChecker implements PromiseChecker {
         Math.max(transaction.getCommitMillis() + allowedLeadMillis, maxEarlierMillis);
     if (stampMillis > limitMillis + MEASUREMENT_ERROR_MILLIS) {
       throw new ViolationException(
-          "%s are stamped %d ms after their commit: clockOffsetMillis=%d, isErrorObserved=%b"
-              .formatted(
-                  transaction,
-                  stampMillis - transaction.getCommitMillis(),
-                  transaction.clockOffsetMillis(),
-                  isErrorObserved));
+          Text.format(
+              "%s are stamped %d ms after their commit: clockOffsetMillis=%d, isErrorObserved=%b",
+              transaction,
+              stampMillis - transaction.getCommitMillis(),
+              transaction.clockOffsetMillis(),
+              isErrorObserved));
     }
   }
 }

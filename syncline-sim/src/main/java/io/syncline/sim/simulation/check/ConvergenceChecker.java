@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.workload.ItemColumn;
 import io.syncline.sim.simulation.workload.Observation;
 import java.util.HashMap;
@@ -20,11 +21,9 @@ final class ConvergenceChecker implements PromiseChecker {
       for (Observation other : history.finalObservations()) {
         if (!observation.findMissingEdits(other.editIds()).isEmpty()) {
           throw new ViolationException(
-              "%s lacks edits %s, which %s shows"
-                  .formatted(
-                      observation,
-                      observation.findMissingEdits(other.editIds()),
-                      other.hostName()));
+              Text.format(
+                  "%s lacks edits %s, which %s shows",
+                  observation, observation.findMissingEdits(other.editIds()), other.hostName()));
         }
       }
       ModelComparison.checkRows(history, observation);
@@ -40,9 +39,9 @@ final class ConvergenceChecker implements PromiseChecker {
               observation.schemaVersion(), version -> observation.columns());
       if (!columns.equals(observation.columns())) {
         throw new ViolationException(
-            "%s has columns %s at schemaVersion=%d, another replica had %s"
-                .formatted(
-                    observation, observation.columns(), observation.schemaVersion(), columns));
+            Text.format(
+                "%s has columns %s at schemaVersion=%d, another replica had %s",
+                observation, observation.columns(), observation.schemaVersion(), columns));
       }
     }
   }

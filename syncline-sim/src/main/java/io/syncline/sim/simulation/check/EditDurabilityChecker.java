@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.workload.Observation;
 import java.util.BitSet;
 
@@ -27,7 +28,7 @@ final class EditDurabilityChecker implements PromiseChecker {
     BitSet missingEditIds = observation.findMissingEdits(editIds);
     if (!missingEditIds.isEmpty()) {
       throw new ViolationException(
-          "%s lacks edits %s %s".formatted(observation, missingEditIds, description));
+          Text.format("%s lacks edits %s %s", observation, missingEditIds, description));
     }
   }
 }

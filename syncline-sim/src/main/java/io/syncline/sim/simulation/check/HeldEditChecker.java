@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation.check;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.SqlValue;
@@ -40,7 +41,8 @@ final class HeldEditChecker implements PromiseChecker {
       for (ItemColumn column : observation.columns()) {
         SqlValue value = row.getOrDefault(column.id(), SqlValue.NULL);
         if (!column.ownsValue(value)) {
-          throw new ViolationException("%s shows %s in %s".formatted(observation, value, column));
+          throw new ViolationException(
+              Text.format("%s shows %s in %s", observation, value, column));
         }
       }
     }
@@ -56,8 +58,9 @@ final class HeldEditChecker implements PromiseChecker {
     int expectedVersion = Math.min(round.maxSchemaVersion(), round.depotAtStart().schemaVersion());
     if (round.deviceAtEnd().schemaVersion() < expectedVersion) {
       throw new ViolationException(
-          "%s ended at schemaVersion=%d, expected %d"
-              .formatted(round, round.deviceAtEnd().schemaVersion(), expectedVersion));
+          Text.format(
+              "%s ended at schemaVersion=%d, expected %d",
+              round, round.deviceAtEnd().schemaVersion(), expectedVersion));
     }
   }
 
@@ -96,7 +99,7 @@ final class HeldEditChecker implements PromiseChecker {
           && transaction.before().schemaVersion() <= device.schemaVersion()
           && !device.editIds().get(editId)
           && !isDeferred(history, round, editId)) {
-        throw new ViolationException("%s did not apply %s".formatted(round, transaction));
+        throw new ViolationException(Text.format("%s did not apply %s", round, transaction));
       }
     }
   }

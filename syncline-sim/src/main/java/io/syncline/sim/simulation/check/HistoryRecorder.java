@@ -3,6 +3,7 @@ package io.syncline.sim.simulation.check;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
@@ -64,8 +65,8 @@ public final class HistoryRecorder {
       history.observations().add(observation);
       record.lastObservation = observation;
       recordStep(
-          "%s shows v%d %s"
-              .formatted(site, observation.schemaVersion(), observation.formatEditIds()));
+          Text.format(
+              "%s shows v%d %s", site, observation.schemaVersion(), observation.formatEditIds()));
       BitSet receivedEditIds = (BitSet) observation.editIds().clone();
       receivedEditIds.andNot(record.ownEditIds);
       replicatedEditIds.or(receivedEditIds);

@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.core.Text;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
@@ -42,8 +43,9 @@ final class ModelComparison {
     Map<Integer, SqlValue> actual = observation.rows().get(rowId);
     if (!Objects.equals(actual, expectedRows.get(rowId))) {
       throw new ViolationException(
-          "%s shows row %s as %s; the reference model of its edits gives %s"
-              .formatted(observation, rowId.key(), actual, expectedRows.get(rowId)));
+          Text.format(
+              "%s shows row %s as %s; the reference model of its edits gives %s",
+              observation, rowId.key(), actual, expectedRows.get(rowId)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.core.Text;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.model.SqlValue;
@@ -41,8 +42,9 @@ final class OwnWriteChecker implements PromiseChecker {
     }
     if (!rows.equals(transaction.after().rows())) {
       throw new ViolationException(
-          "%s shows %s after %s, expected %s"
-              .formatted(transaction.after(), transaction.after().rows(), transaction, rows));
+          Text.format(
+              "%s shows %s after %s, expected %s",
+              transaction.after(), transaction.after().rows(), transaction, rows));
     }
   }
 
@@ -57,8 +59,9 @@ final class OwnWriteChecker implements PromiseChecker {
             && history.hasUniqueTime(seenId)
             && !time.isAfter(seenTime)) {
           throw new ViolationException(
-              "edit %d of %s has %s, but its author had seen edit %d with %s"
-                  .formatted(edit.id(), transaction.before(), time, seenId, seenTime));
+              Text.format(
+                  "edit %d of %s has %s, but its author had seen edit %d with %s",
+                  edit.id(), transaction.before(), time, seenId, seenTime));
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.core.Text;
 import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
 import java.util.BitSet;
@@ -20,8 +21,9 @@ final class TransactionVisibilityChecker implements PromiseChecker {
           BitSet missingEditIds = observation.findMissingEdits(transaction.after().ownEditIds());
           if (!missingEditIds.isEmpty()) {
             throw new ViolationException(
-                "%s shows some of %s without that author's edits %s"
-                    .formatted(observation, transaction, missingEditIds));
+                Text.format(
+                    "%s shows some of %s without that author's edits %s",
+                    observation, transaction, missingEditIds));
           }
         }
       }

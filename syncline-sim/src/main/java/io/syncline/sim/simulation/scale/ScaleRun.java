@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -123,6 +124,7 @@ final class ScaleRun {
       }
       if (index > 0 && index % PROGRESS_DEVICE_COUNT < options.groupSize) {
         progress.printf(
+            Locale.ROOT,
             "devices=%d seconds=%.0f virtual_seconds=%d%n",
             index,
             (System.nanoTime() - startNanos) / 1e9,

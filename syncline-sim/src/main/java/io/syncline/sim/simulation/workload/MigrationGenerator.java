@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation.workload;
 
+import io.syncline.core.Text;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,13 +11,12 @@ import java.util.random.RandomGenerator;
 public final class MigrationGenerator {
   /** Schema version 1. */
   public static final String INITIAL_SCHEMA =
-      """
+      Text.format(
+          """
       CREATE TABLE marker(id INT NOT NULL PRIMARY KEY) WITHOUT ROWID;
       CREATE TABLE item(id INT NOT NULL PRIMARY KEY, %s, %s);
-      """
-          .formatted(
-              new ItemColumn(1, "c1").formatDefinition(),
-              new ItemColumn(2, "c2").formatDefinition());
+      """,
+          new ItemColumn(1, "c1").formatDefinition(), new ItemColumn(2, "c2").formatDefinition());
 
   private static final int MIN_COLUMN_COUNT = 2;
 
