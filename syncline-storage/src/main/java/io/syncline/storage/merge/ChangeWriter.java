@@ -6,7 +6,9 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.UnsealedRows;
+import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -89,7 +91,13 @@ final class ChangeWriter implements AutoCloseable {
   private TableMerger getMerger(Table table, RowKey nextKey) {
     if (merger == null || !merger.canContinueWith(table, nextKey)) {
       finishTable();
-      merger = new TableMerger(stores.database, table, rowClocks.openCursor(table), stores.clock);
+      merger =
+          new TableMerger(
+              stores.database,
+              table,
+              rowClocks.openCursor(table),
+              new SqlTableWriter(stores.database, table),
+              new SqlInternalRowWriter(stores.database));
     }
     return merger;
   }

@@ -84,6 +84,7 @@ public final class MergeResult {
     appliedEditCount += other.appliedEditCount;
     heldEditCount += other.heldEditCount;
     failedBatchCount += other.failedBatchCount;
+    replacedTables.addAll(other.replacedTables);
     other.changedKeys.forEach((tableName, keys) -> addChangedKeys(tableName, keys.stream()));
   }
 }

@@ -4,16 +4,13 @@ import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the application's rows of one table by key. Statements live until close. */
 public final class TableRows implements AutoCloseable {
-  static final int INSERT_GROUP_ROW_COUNT = 32;
+
   private static final int MAX_UPDATE_STATEMENT_COUNT = 1024;
 
   private final Database database;
@@ -37,8 +34,6 @@ public final class TableRows implements AutoCloseable {
   private final Map<BitSet, Statement> updates = new HashMap<>();
   private final BitSet columnIds = new BitSet();
   private @Nullable Statement insert;
-  private @Nullable Statement groupInsert;
-  private @Nullable Boolean hasLocalTriggers;
   private @Nullable Statement delete;
   private @Nullable Statement select;
 
@@ -89,87 +84,29 @@ public final class TableRows implements AutoCloseable {
     return values;
   }
 
-  /**
-   * Completes a row clock with the values that the table holds. Columns that no edit wrote become
-   * time-zero cells, and a stored row without an INSERT counts as adopted.
-   */
+  /** Completes {@code clock} with the stored values. See {@link RowValues#completeClock}. */
   public RowState loadValues(RowKey key, @Nullable RowState clock) {
-    RowState state = clock != null ? clock : RowState.ofUpdate(key, List.of());
-    List<Value> values = findValues(key);
-    List<Cell> cells = new ArrayList<>();
-    for (int index = 0; index < table.getCellColumns().size(); index++) {
-      Column column = table.getCellColumns().get(index);
-      Cell cell = state.findCell(column.id());
-      Value value = values != null ? values.get(index) : column.defaultValue();
-      if (cell != null) {
-        cells.add(cell.value() != null ? cell : new Cell(column.id(), cell.timestamp(), value));
-      } else if (values != null && state.deleteTime() == null) {
-        cells.add(new Cell(column.id(), Timestamp.ZERO, value));
-      }
-    }
-    return state
-        .withCells(cells)
-        .withInsertTime(
-            state.insertTime() == null && values != null ? Timestamp.ZERO : state.insertTime());
+    return RowValues.completeClock(table, key, clock, findValues(key));
   }
 
   /** Inserts a row, with defaults for absent cells, and returns false if the key exists. */
   public boolean insertRow(RowState row) {
     if (insert == null) {
-      insert = database.prepare("INSERT " + formatInsertion(1) + " ON CONFLICT DO NOTHING");
+      List<Column> columns =
+          Stream.concat(keyOnlyColumns.stream(), table.getCellColumns().stream()).toList();
+      insert =
+          database.prepare(
+              Text.format(
+                  "INSERT INTO %s(%s) VALUES (%s) ON CONFLICT DO NOTHING",
+                  tableName,
+                  joinColumns(columns, TableRows::quoteName, ", "),
+                  joinColumns(columns, column -> "?", ", ")));
     }
-    bindRow(insert, row, 1);
+    int index = keyOnlyColumns.isEmpty() ? 1 : bindKey(insert, row.key(), 1);
+    for (Cell cell : RowValues.addDefaults(table, row)) {
+      insert.bindValue(index++, cell.requireValue());
+    }
     return insert.executeUpdate() > 0;
-  }
-
-  /**
-   * Inserts {@link #INSERT_GROUP_ROW_COUNT} rows in one statement. Returns false if some or all of
-   * them were not inserted.
-   *
-   * <p>OR IGNORE avoids the statement journal where possible. It would also apply inside triggers,
-   * so nothing is inserted into a table that has one.
-   */
-  boolean tryInsertGroup(List<RowState> group) {
-    if (hasLocalTriggers == null) {
-      hasLocalTriggers =
-          database.queryLong(
-                  """
-                  SELECT 1 FROM sqlite_schema WHERE type = 'trigger'
-                    AND name LIKE 'local!_%' ESCAPE '!' AND tbl_name = ? COLLATE NOCASE""",
-                  table.getName())
-              != 0;
-    }
-    if (hasLocalTriggers) {
-      return false;
-    }
-    if (groupInsert == null) {
-      groupInsert = database.prepare("INSERT OR IGNORE " + formatInsertion(INSERT_GROUP_ROW_COUNT));
-    }
-    int index = 1;
-    for (RowState row : group) {
-      index = bindRow(groupInsert, row, index);
-    }
-    return groupInsert.executeUpdate() == group.size();
-  }
-
-  private String formatInsertion(int rowCount) {
-    List<Column> columns =
-        Stream.concat(keyOnlyColumns.stream(), table.getCellColumns().stream()).toList();
-    String parameters = "(" + joinColumns(columns, column -> "?", ", ") + ")";
-    return Text.format(
-        "INTO %s(%s) VALUES %s",
-        tableName,
-        joinColumns(columns, TableRows::quoteName, ", "),
-        String.join(", ", Collections.nCopies(rowCount, parameters)));
-  }
-
-  /** Returns the index of the next parameter. */
-  private int bindRow(Statement statement, RowState row, int firstIndex) {
-    int index = keyOnlyColumns.isEmpty() ? firstIndex : bindKey(statement, row.key(), firstIndex);
-    for (Cell cell : addDefaults(row)) {
-      statement.bindValue(index++, cell.requireValue());
-    }
-    return index;
   }
 
   /** Writes the cells that have values, and returns false if there is no such row. */
@@ -201,24 +138,6 @@ public final class TableRows implements AutoCloseable {
     }
     bindKey(delete, key, 1);
     return delete.executeUpdate() > 0;
-  }
-
-  /** Returns one cell for each cell column: the row's, or the default at time zero. */
-  public List<Cell> addDefaults(RowState row) {
-    if (row.cells().size() == table.getCellColumns().size()) {
-      return row.cells();
-    }
-    List<Cell> cells = new ArrayList<>(table.getCellColumns().size());
-    int index = 0;
-    for (Column column : table.getCellColumns()) {
-      boolean hasCell =
-          index < row.cells().size() && row.cells().get(index).columnId() == column.id();
-      cells.add(
-          hasCell
-              ? row.cells().get(index++)
-              : new Cell(column.id(), Timestamp.ZERO, column.defaultValue()));
-    }
-    return cells;
   }
 
   private Statement getUpdateStatement() {
@@ -266,8 +185,6 @@ public final class TableRows implements AutoCloseable {
   @Override
   public void close() {
     closeUpdates();
-    Stream.of(insert, groupInsert, delete, select)
-        .filter(Objects::nonNull)
-        .forEach(Statement::close);
+    Stream.of(insert, delete, select).filter(Objects::nonNull).forEach(Statement::close);
   }
 }

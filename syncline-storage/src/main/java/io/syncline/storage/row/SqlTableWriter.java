@@ -1,0 +1,46 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes rows with SQL statements, so the connection's triggers fire. */
+public final class SqlTableWriter implements TableWriter {
+  private final TableRows rows;
+
+  /** {@code database} must be in a write transaction during each {@link #writeRow}. */
+  public SqlTableWriter(Database database, Table table) {
+    rows = new TableRows(database, table);
+  }
+
+  @Override
+  public boolean containsRow(RowKey key) {
+    return rows.containsRow(key);
+  }
+
+  @Override
+  public @Nullable List<Value> findValues(RowKey key) {
+    return rows.findValues(key);
+  }
+
+  @Override
+  public boolean writeRow(RowOperation operation) {
+    RowKey key = operation.key();
+    return switch (operation.kind()) {
+      case UPSERT ->
+          rows.insertRow(RowState.ofUpdate(key, operation.cells()))
+              || rows.updateRow(key, operation.cells());
+      case UPDATE -> rows.updateRow(key, operation.cells());
+      case DELETE -> rows.deleteRow(key) || !rows.containsRow(key);
+    };
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

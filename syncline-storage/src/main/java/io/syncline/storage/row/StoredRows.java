@@ -1,0 +1,14 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to the rows of one application table. */
+public interface StoredRows {
+  boolean containsRow(RowKey key);
+
+  /** Returns the values of the table's cell columns, or null if no row has {@code key}. */
+  @Nullable List<Value> findValues(RowKey key);
+}

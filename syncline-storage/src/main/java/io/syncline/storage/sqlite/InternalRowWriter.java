@@ -1,0 +1,20 @@
+package io.syncline.storage.sqlite;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes whole rows of Syncline's own tables within one transaction. A write may stay invisible to
+ * queries until the commit. Values have the types that {@link Statement#bindAll} accepts and need
+ * no conversion by the column's affinity.
+ */
+public interface InternalRowWriter {
+  /**
+   * Inserts a row, or replaces the row with the same primary key.
+   *
+   * @param values one per column, in column order; the table must declare a primary key
+   */
+  void putRow(String tableName, @Nullable Object... values);
+
+  /** Deletes the row whose primary key is {@code keyValues}, if it exists. */
+  void deleteRow(String tableName, Object... keyValues);
+}

@@ -1,0 +1,46 @@
+package io.syncline.storage.sqlite;
+
+import io.syncline.core.Text;
+import io.syncline.core.sql.SqlText;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes each internal row at once, in the open transaction of a {@link Database}. */
+public final class SqlInternalRowWriter implements InternalRowWriter {
+  private final Database database;
+  private final Map<String, String> putSqlByTable = new HashMap<>();
+  private final Map<String, String> deleteSqlByTable = new HashMap<>();
+
+  public SqlInternalRowWriter(Database database) {
+    this.database = database;
+  }
+
+  @Override
+  public void putRow(String tableName, @Nullable Object... values) {
+    database.execute(
+        putSqlByTable.computeIfAbsent(tableName, name -> formatPut(name, values.length)), values);
+  }
+
+  @Override
+  public void deleteRow(String tableName, Object... keyValues) {
+    database.execute(deleteSqlByTable.computeIfAbsent(tableName, this::formatDelete), keyValues);
+  }
+
+  private static String formatPut(String tableName, int columnCount) {
+    return Text.format(
+        "INSERT OR REPLACE INTO main.%s VALUES (%s)",
+        tableName, String.join(", ", Collections.nCopies(columnCount, "?")));
+  }
+
+  private String formatDelete(String tableName) {
+    List<String> conditions =
+        database.queryList(
+            "SELECT name FROM pragma_table_info(?, 'main') WHERE pk ORDER BY pk",
+            row -> SqlText.quoteIdentifier(row.getString(0)) + " = ?",
+            tableName);
+    return Text.format("DELETE FROM main.%s WHERE %s", tableName, String.join(" AND ", conditions));
+  }
+}
