@@ -2,6 +2,7 @@ package io.syncline.core.schema;
 
 import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.sql.SqlText;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -17,9 +18,18 @@ public final class Catalog {
   private final int version;
   private final List<Table> tables;
   private final Map<Integer, Table> tablesById = new HashMap<>();
+  private final int userVersion;
+  private final List<String> localObjectNames;
+
+  /** Creates a catalog without a user version or local objects. */
+  public Catalog(int version, List<Table> tables) {
+    this(version, tables, 0, List.of());
+  }
 
   /** Creates a catalog from live and dropped {@code tables} in ascending id order. */
-  public Catalog(int version, List<Table> tables) {
+  public Catalog(int version, List<Table> tables, int userVersion, List<String> localObjectNames) {
+    this.userVersion = userVersion;
+    this.localObjectNames = List.copyOf(localObjectNames);
     this.version = version;
     this.tables = List.copyOf(tables);
     tables.forEach(table -> tablesById.put(table.getId(), table));
@@ -27,6 +37,24 @@ public final class Catalog {
 
   public int getVersion() {
     return version;
+  }
+
+  /** Returns the value that migrations have given {@code PRAGMA user_version}. */
+  public int getUserVersion() {
+    return userVersion;
+  }
+
+  /**
+   * Returns the objects that migrations define and whose contents are not replicated: {@code
+   * local_*} objects, and tables that stay unreplicated under another name.
+   */
+  public List<String> getLocalObjectNames() {
+    return localObjectNames;
+  }
+
+  /** Returns whether {@link #getLocalObjectNames} has {@code name} in any letter case. */
+  public boolean hasLocalObject(String name) {
+    return localObjectNames.stream().anyMatch(other -> SqlText.isSameName(name, other));
   }
 
   /** Returns live and dropped tables in ascending id order. */

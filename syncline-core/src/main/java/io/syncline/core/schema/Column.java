@@ -2,6 +2,7 @@ package io.syncline.core.schema;
 
 import io.syncline.core.row.Value;
 import io.syncline.core.row.Value.StorageClass;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param keyCollation the collation in the primary key's index; BINARY outside the key
  * @param strictType the only storage class besides NULL that SQLite accepts (STRICT tables and the
  *     rowid alias), or null
- * @param defaultValue the stored value in rows whose INSERT predates the column
- * @param droppedVersion {@link Catalog#NOT_DROPPED} for a live column
+ * @param isNotNull whether the table cannot store NULL in it. It never becomes true for an id: a
+ *     NOT NULL that is added later is a CHECK, which a late row may violate
+ * @param defaultValue the stored value in rows whose INSERT lacks the column, or whose {@code
+ *     derivation} fails; it never changes for an id
+ * @param droppedVersion the first version that cannot write this id, because it drops or replaces
+ *     it; {@link Catalog#NOT_DROPPED} for a live column
+ * @param nullableVersion the version that removed its NOT NULL constraint, or 0
  */
 public record Column(
     int id,
@@ -23,8 +29,80 @@ public record Column(
     boolean isNotNull,
     Value defaultValue,
     int addedVersion,
-    int droppedVersion) {
+    int droppedVersion,
+    int nullableVersion,
+    @Nullable Derivation derivation) {
   public static final int MAX_ID = 65_535;
+
+  /** Creates a column without a derivation. */
+  public Column(
+      int id,
+      String name,
+      Affinity affinity,
+      Collation keyCollation,
+      @Nullable StorageClass strictType,
+      boolean isNotNull,
+      Value defaultValue,
+      int addedVersion,
+      int droppedVersion) {
+    this(
+        id,
+        name,
+        affinity,
+        keyCollation,
+        strictType,
+        isNotNull,
+        defaultValue,
+        addedVersion,
+        droppedVersion,
+        0,
+        null);
+  }
+
+  public Column withName(String newName) {
+    return copyColumn(newName, droppedVersion, nullableVersion, derivation);
+  }
+
+  public Column withDroppedVersion(int version) {
+    return copyColumn(name, version, nullableVersion, derivation);
+  }
+
+  /** Returns this NOT NULL column without that constraint from {@code version} on. */
+  public Column withNullableVersion(int version) {
+    return copyColumn(name, droppedVersion, version, derivation);
+  }
+
+  public Column withDerivation(@Nullable Derivation newDerivation) {
+    return copyColumn(name, droppedVersion, nullableVersion, newDerivation);
+  }
+
+  private Column copyColumn(
+      String newName,
+      int newDroppedVersion,
+      int newNullableVersion,
+      @Nullable Derivation newDerivation) {
+    return new Column(
+        id,
+        newName,
+        affinity,
+        keyCollation,
+        strictType,
+        isNotNull && newNullableVersion == 0,
+        defaultValue,
+        addedVersion,
+        newDroppedVersion,
+        newNullableVersion,
+        newDerivation);
+  }
+
+  /** Returns the sources of {@code derivation}, or none. */
+  public List<Derivation.Source> getSources() {
+    return derivation == null ? List.of() : derivation.sources();
+  }
+
+  public boolean isNullableAt(int schemaVersion) {
+    return !isNotNull && schemaVersion >= nullableVersion;
+  }
 
   public boolean isDropped() {
     return droppedVersion != Catalog.NOT_DROPPED;

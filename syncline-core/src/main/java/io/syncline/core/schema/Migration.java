@@ -4,27 +4,50 @@ import io.syncline.core.codec.Hash;
 import java.util.List;
 
 /**
- * One schema version: the DDL that every site runs and the catalog that results. The file's data
- * changes are not part of it. Immutable; the signature is added by the record that carries it.
+ * One schema version: the steps that every site runs and the catalog that results. The edits of the
+ * file's residual statements are not part of it. Immutable; the signature is added by the record
+ * that carries it.
  */
 public final class Migration {
   /** The limit on {@link #encode}. */
   public static final int MAX_ENCODED_BYTES = 1 << 20;
 
   private final Header header;
-  private final List<String> statements;
+  private final List<MigrationStep> steps;
+  private final ResidualEffects residualEffects;
   private final Catalog catalog;
   private final byte[] encoded;
   private final Hash hash;
 
-  /** Creates the migration to {@code catalog}'s version. */
+  /** Creates a migration that only runs the DDL in {@code statements}. */
   public Migration(Header header, List<String> statements, Catalog catalog) {
-    this(header, statements, catalog, MigrationCodec.encodeMigration(header, statements, catalog));
+    this(
+        header,
+        statements.stream().<MigrationStep>map(MigrationStep.ExecuteSql::new).toList(),
+        catalog,
+        ResidualEffects.NONE);
   }
 
-  Migration(Header header, List<String> statements, Catalog catalog, byte[] encoded) {
+  /** Creates the migration to {@code catalog}'s version. */
+  public Migration(
+      Header header, List<MigrationStep> steps, Catalog catalog, ResidualEffects residualEffects) {
+    this(
+        header,
+        steps,
+        catalog,
+        residualEffects,
+        MigrationCodec.encodeMigration(header, steps, catalog, residualEffects));
+  }
+
+  Migration(
+      Header header,
+      List<MigrationStep> steps,
+      Catalog catalog,
+      ResidualEffects residualEffects,
+      byte[] encoded) {
     this.header = header;
-    this.statements = List.copyOf(statements);
+    this.steps = List.copyOf(steps);
+    this.residualEffects = residualEffects;
     this.catalog = catalog;
     this.encoded = encoded;
     this.hash = Hash.compute(encoded);
@@ -51,9 +74,17 @@ public final class Migration {
     return header;
   }
 
-  /** Returns the DDL, already rewritten for replication. */
+  public List<MigrationStep> getSteps() {
+    return steps;
+  }
+
+  public ResidualEffects getResidualEffects() {
+    return residualEffects;
+  }
+
+  /** Returns the SQL of each step. */
   public List<String> getStatements() {
-    return statements;
+    return steps.stream().map(MigrationStep::sql).toList();
   }
 
   public Catalog getCatalog() {

@@ -1,185 +1,135 @@
 package io.syncline.core.schema;
 
+import static io.syncline.core.schema.FieldCodec.readFlag;
+import static io.syncline.core.schema.FieldCodec.readList;
+import static io.syncline.core.schema.FieldCodec.readText;
+import static io.syncline.core.schema.FieldCodec.writeFlag;
+import static io.syncline.core.schema.FieldCodec.writeList;
+import static io.syncline.core.schema.FieldCodec.writeText;
+
 import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.core.row.Value.StorageClass;
-import io.syncline.core.row.ValueCodec;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.MigrationStep.ExecuteSql;
+import io.syncline.core.schema.MigrationStep.RedefineTable;
+import io.syncline.core.schema.ResidualEffects.TableUse;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
- * The byte format of a migration. Numbers, flags and enum ordinals are varints; text (UTF-8) and
- * lists have a varint length. A droppedVersion of 0 means live.
+ * The byte format of a migration; see also {@link FieldCodec} and {@link CatalogCodec}. Format
+ * version 1 has statement texts for steps, and ends after the catalog.
  *
  * <pre>
  * migration  formatVersion, name, createdAtMillis, isAdopted, sourceHash[16], previousHash[16],
- *            list of statement text, version, list of table
- * table      id, name, list of column, list of key column id, createdVersion, droppedVersion,
- *            list of unique
- * column     id, name, affinity, keyCollation, strictType (NULL: none), isNotNull, defaultValue,
- *            addedVersion, droppedVersion
- * unique     indexName, conflictAction
+ *            list of step, catalog, list of table use, clock, list of (siteId, sequence)
+ * step       id of the redefined table or 0, sql
+ * table use  tableId, list of column id, list of key, hasUnlistedKeys
  * </pre>
  */
 final class MigrationCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private MigrationCodec() {}
 
-  static byte[] encodeMigration(Migration.Header header, List<String> statements, Catalog catalog) {
+  static byte[] encodeMigration(
+      Migration.Header header,
+      List<MigrationStep> steps,
+      Catalog catalog,
+      ResidualEffects effects) {
     ByteWriter writer = new ByteWriter();
     writer.writeVarint(FORMAT_VERSION);
     writeText(writer, header.name());
     writer.writeVarint(header.createdAtMillis());
-    writer.writeByte(header.isAdopted() ? 1 : 0);
+    writeFlag(writer, header.isAdopted());
     writer.writeBytes(header.sourceHash().toBytes());
     writer.writeBytes(header.previousHash().toBytes());
-    writeList(writer, statements, MigrationCodec::writeText);
-    writer.writeVarint(catalog.getVersion());
-    writeList(writer, catalog.getTables(), MigrationCodec::writeTable);
+    writeList(writer, steps, MigrationCodec::writeStep);
+    CatalogCodec.writeCatalog(writer, catalog);
+    writeResidualEffects(writer, effects);
     return writer.toByteArray();
   }
 
   static Migration decodeMigration(byte[] encoded) {
     ByteReader reader = new ByteReader(encoded);
     int formatVersion = reader.readInt("formatVersion");
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new MalformedDataException(
           Text.format(
-              "migration formatVersion=%d is not supported (expected %d); upgrade Syncline",
+              "migration formatVersion=%d is not supported (expected 1 to %d); upgrade Syncline",
               formatVersion, FORMAT_VERSION));
     }
     Migration.Header header =
         new Migration.Header(
             readText(reader),
             reader.readVarint(),
-            reader.readBoundedInt("isAdopted", 1) == 1,
+            readFlag(reader, "isAdopted"),
             Hash.read(reader),
             Hash.read(reader));
-    List<String> statements = readList(reader, MigrationCodec::readText);
-    Catalog catalog =
-        new Catalog(reader.readInt("version"), readList(reader, MigrationCodec::readTable));
+    List<MigrationStep> steps =
+        readList(
+            reader,
+            input -> formatVersion == 1 ? new ExecuteSql(readText(input)) : readStep(input));
+    Catalog catalog = new CatalogCodec(formatVersion).readCatalog(reader);
+    ResidualEffects effects =
+        formatVersion == 1 ? ResidualEffects.NONE : readResidualEffects(reader);
     if (reader.hasRemaining()) {
       throw new MalformedDataException(reader.getRemaining() + " bytes follow the migration");
     }
-    return new Migration(header, statements, catalog, encoded);
+    return new Migration(header, steps, catalog, effects, encoded);
   }
 
-  private static void writeTable(ByteWriter writer, Table table) {
-    writer.writeVarint(table.getId());
-    writeText(writer, table.getName());
-    writeList(writer, table.getColumns(), MigrationCodec::writeColumn);
-    writeList(writer, table.getKeyColumns(), (output, column) -> output.writeVarint(column.id()));
-    writer.writeVarint(table.getCreatedVersion());
-    writer.writeVarint(table.isDropped() ? table.getDroppedVersion() : 0);
-    writeList(writer, table.getUniqueConstraints(), MigrationCodec::writeUniqueConstraint);
+  private static void writeStep(ByteWriter writer, MigrationStep step) {
+    writer.writeVarint(step instanceof RedefineTable redefinition ? redefinition.tableId() : 0);
+    writeText(writer, step.sql());
   }
 
-  private static Table readTable(ByteReader reader) {
-    int id = reader.readInt("tableId");
-    String name = readText(reader);
-    List<Column> columns = readList(reader, MigrationCodec::readColumn);
-    List<Integer> keyColumnIds = readList(reader, MigrationCodec::readColumnId);
-    List<Integer> columnIds = columns.stream().map(Column::id).toList();
-    if (keyColumnIds.isEmpty()
-        || !columnIds.containsAll(keyColumnIds)
-        || !columnIds.equals(columnIds.stream().distinct().sorted().toList())) {
-      throw new MalformedDataException("tableId=" + id + " has invalid column ids or key");
-    }
-    return new Table(
-        id,
-        name,
-        columns,
-        keyColumnIds,
-        reader.readInt("createdVersion"),
-        readDroppedVersion(reader),
-        readList(reader, MigrationCodec::readUniqueConstraint));
+  private static MigrationStep readStep(ByteReader reader) {
+    int tableId = reader.readInt("tableId");
+    String sql = readText(reader);
+    return tableId == 0 ? new ExecuteSql(sql) : new RedefineTable(tableId, sql);
   }
 
-  private static void writeColumn(ByteWriter writer, Column column) {
-    writer.writeVarint(column.id());
-    writeText(writer, column.name());
-    writeEnum(writer, column.affinity());
-    writeEnum(writer, column.keyCollation());
-    writeEnum(writer, Objects.requireNonNullElse(column.strictType(), StorageClass.NULL));
-    writer.writeByte(column.isNotNull() ? 1 : 0);
-    ValueCodec.writeValue(column.defaultValue(), writer);
-    writer.writeVarint(column.addedVersion());
-    writer.writeVarint(column.isDropped() ? column.droppedVersion() : 0);
+  private static void writeResidualEffects(ByteWriter writer, ResidualEffects effects) {
+    writeList(writer, effects.tables(), MigrationCodec::writeTableUse);
+    writer.writeVarint(effects.clock());
+    writeList(
+        writer,
+        new TreeMap<>(effects.appliedSequences()).entrySet(),
+        (output, entry) -> {
+          output.writeVarint(entry.getKey());
+          output.writeVarint(entry.getValue());
+        });
   }
 
-  private static Column readColumn(ByteReader reader) {
-    int id = readColumnId(reader);
-    String name = readText(reader);
-    Affinity affinity = readEnum(reader, Affinity.values());
-    Collation keyCollation = readEnum(reader, Collation.values());
-    StorageClass strictType = readEnum(reader, StorageClass.values());
-    return new Column(
-        id,
-        name,
-        affinity,
-        keyCollation,
-        strictType == StorageClass.NULL ? null : strictType,
-        reader.readBoundedInt("isNotNull", 1) == 1,
-        ValueCodec.readValue(reader),
-        reader.readInt("addedVersion"),
-        readDroppedVersion(reader));
+  private static ResidualEffects readResidualEffects(ByteReader reader) {
+    List<TableUse> tables = readList(reader, MigrationCodec::readTableUse);
+    long clock = reader.readVarint();
+    Map<Integer, Long> sequences = new TreeMap<>();
+    readList(reader, input -> Map.entry(input.readInt("siteId"), input.readVarint()))
+        .forEach(entry -> sequences.put(entry.getKey(), entry.getValue()));
+    return new ResidualEffects(tables, clock, Map.copyOf(sequences));
   }
 
-  private static void writeUniqueConstraint(ByteWriter writer, UniqueConstraint constraint) {
-    writeText(writer, constraint.indexName());
-    writeText(writer, constraint.conflictAction());
+  private static void writeTableUse(ByteWriter writer, TableUse use) {
+    writer.writeVarint(use.tableId());
+    writeList(writer, new TreeSet<>(use.columnIds()), (output, id) -> output.writeVarint(id));
+    writeList(
+        writer, new TreeSet<>(use.keys()), (output, key) -> output.writeSizedBytes(key.getBytes()));
+    writeFlag(writer, use.hasUnlistedKeys());
   }
 
-  private static UniqueConstraint readUniqueConstraint(ByteReader reader) {
-    return new UniqueConstraint(readText(reader), readText(reader));
-  }
-
-  private static int readColumnId(ByteReader reader) {
-    return reader.readBoundedInt("columnId", Column.MAX_ID);
-  }
-
-  private static int readDroppedVersion(ByteReader reader) {
-    int version = reader.readInt("droppedVersion");
-    return version == 0 ? Catalog.NOT_DROPPED : version;
-  }
-
-  @SuppressWarnings("EnumOrdinal") // The declaration order of these enums is part of the format.
-  private static void writeEnum(ByteWriter writer, Enum<?> value) {
-    writer.writeVarint(value.ordinal());
-  }
-
-  private static <T> T readEnum(ByteReader reader, T[] values) {
-    return values[reader.readBoundedInt("ordinal", values.length - 1)];
-  }
-
-  private static void writeText(ByteWriter writer, String text) {
-    writer.writeSizedBytes(text.getBytes(StandardCharsets.UTF_8));
-  }
-
-  private static String readText(ByteReader reader) {
-    return new String(reader.readSizedBytes(), StandardCharsets.UTF_8);
-  }
-
-  private static <T> void writeList(
-      ByteWriter writer, List<T> items, BiConsumer<ByteWriter, T> itemWriter) {
-    writer.writeVarint(items.size());
-    items.forEach(item -> itemWriter.accept(writer, item));
-  }
-
-  private static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> itemReader) {
-    int itemCount = reader.readBoundedInt("itemCount", reader.getRemaining());
-    List<T> items = new ArrayList<>();
-    while (items.size() < itemCount) {
-      items.add(itemReader.apply(reader));
-    }
-    return List.copyOf(items);
+  private static TableUse readTableUse(ByteReader reader) {
+    return new TableUse(
+        reader.readInt("tableId"),
+        Set.copyOf(readList(reader, CatalogCodec::readColumnId)),
+        Set.copyOf(readList(reader, input -> RowKey.fromBytes(input.readSizedBytes()))),
+        readFlag(reader, "hasUnlistedKeys"));
   }
 }

@@ -16,6 +16,7 @@ public final class Table {
   private final int createdVersion;
   private final int droppedVersion;
   private final List<UniqueConstraint> uniqueConstraints;
+  private final ColumnLineage lineage;
 
   /** Creates a table without UNIQUE constraints. */
   public Table(
@@ -67,6 +68,7 @@ public final class Table {
                 column ->
                     !column.isDropped() && (isAmbiguous || !keyColumnIds.contains(column.id())))
             .toList();
+    this.lineage = new ColumnLineage(columns, cellColumns);
   }
 
   public int getId() {
@@ -99,6 +101,11 @@ public final class Table {
             column ->
                 column.existsAt(schemaVersion) && (hasAmbiguousKey || !keyColumns.contains(column)))
         .toList();
+  }
+
+  /** Returns which columns derive their values from which. */
+  public ColumnLineage getLineage() {
+    return lineage;
   }
 
   /** Returns the live or dropped column with {@code columnId}. */

@@ -1,0 +1,168 @@
+package io.syncline.core.schema;
+
+import static io.syncline.core.schema.FieldCodec.readEnum;
+import static io.syncline.core.schema.FieldCodec.readFlag;
+import static io.syncline.core.schema.FieldCodec.readList;
+import static io.syncline.core.schema.FieldCodec.readText;
+import static io.syncline.core.schema.FieldCodec.writeEnum;
+import static io.syncline.core.schema.FieldCodec.writeFlag;
+import static io.syncline.core.schema.FieldCodec.writeList;
+import static io.syncline.core.schema.FieldCodec.writeText;
+
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.row.Value.StorageClass;
+import io.syncline.core.row.ValueCodec;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The byte format of a migration's catalog. A droppedVersion of 0 means live. Format version 1
+ * lacks the fields in brackets.
+ *
+ * <pre>
+ * catalog     version, list of table, [userVersion (4 bytes), list of local object name]
+ * table       id, name, list of column, list of key column id, createdVersion, droppedVersion,
+ *             list of unique
+ * column      id, name, affinity, keyCollation, strictType (NULL: none), isNotNull, defaultValue,
+ *             addedVersion, droppedVersion, [nullableVersion, hasDerivation, derivation if so]
+ * derivation  tableName, expression, list of (columnId, name, collation, isReplaced)
+ * unique      indexName, conflictAction
+ * </pre>
+ */
+final class CatalogCodec {
+  private final boolean isVersion1;
+
+  CatalogCodec(int formatVersion) {
+    isVersion1 = formatVersion == 1;
+  }
+
+  static void writeCatalog(ByteWriter writer, Catalog catalog) {
+    writer.writeVarint(catalog.getVersion());
+    writeList(writer, catalog.getTables(), CatalogCodec::writeTable);
+    writer.writeFixed(catalog.getUserVersion(), Integer.BYTES);
+    writeList(writer, catalog.getLocalObjectNames(), FieldCodec::writeText);
+  }
+
+  Catalog readCatalog(ByteReader reader) {
+    int version = reader.readInt("version");
+    List<Table> tables = readList(reader, this::readTable);
+    return isVersion1
+        ? new Catalog(version, tables)
+        : new Catalog(
+            version,
+            tables,
+            (int) reader.readFixed(Integer.BYTES),
+            readList(reader, FieldCodec::readText));
+  }
+
+  private static void writeTable(ByteWriter writer, Table table) {
+    writer.writeVarint(table.getId());
+    writeText(writer, table.getName());
+    writeList(writer, table.getColumns(), CatalogCodec::writeColumn);
+    writeList(writer, table.getKeyColumns(), (output, column) -> output.writeVarint(column.id()));
+    writer.writeVarint(table.getCreatedVersion());
+    writer.writeVarint(table.isDropped() ? table.getDroppedVersion() : 0);
+    writeList(writer, table.getUniqueConstraints(), CatalogCodec::writeUniqueConstraint);
+  }
+
+  private Table readTable(ByteReader reader) {
+    int id = reader.readInt("tableId");
+    String name = readText(reader);
+    List<Column> columns = readList(reader, this::readColumn);
+    List<Integer> keyColumnIds = readList(reader, CatalogCodec::readColumnId);
+    List<Integer> columnIds = columns.stream().map(Column::id).toList();
+    if (keyColumnIds.isEmpty()
+        || !columnIds.containsAll(keyColumnIds)
+        || !columnIds.equals(columnIds.stream().distinct().sorted().toList())) {
+      throw new MalformedDataException("tableId=" + id + " has invalid column ids or key");
+    }
+    return new Table(
+        id,
+        name,
+        columns,
+        keyColumnIds,
+        reader.readInt("createdVersion"),
+        readDroppedVersion(reader),
+        readList(reader, CatalogCodec::readUniqueConstraint));
+  }
+
+  private static void writeColumn(ByteWriter writer, Column column) {
+    writer.writeVarint(column.id());
+    writeText(writer, column.name());
+    writeEnum(writer, column.affinity());
+    writeEnum(writer, column.keyCollation());
+    writeEnum(writer, Objects.requireNonNullElse(column.strictType(), StorageClass.NULL));
+    writeFlag(writer, column.isNotNull());
+    ValueCodec.writeValue(column.defaultValue(), writer);
+    writer.writeVarint(column.addedVersion());
+    writer.writeVarint(column.isDropped() ? column.droppedVersion() : 0);
+    writer.writeVarint(column.nullableVersion());
+    Derivation derivation = column.derivation();
+    writeFlag(writer, derivation != null);
+    if (derivation != null) {
+      writeText(writer, derivation.tableName());
+      writeText(writer, derivation.expression());
+      writeList(writer, derivation.sources(), CatalogCodec::writeSource);
+    }
+  }
+
+  private Column readColumn(ByteReader reader) {
+    int id = readColumnId(reader);
+    String name = readText(reader);
+    Affinity affinity = readEnum(reader, Affinity.values());
+    Collation keyCollation = readEnum(reader, Collation.values());
+    StorageClass strictType = readEnum(reader, StorageClass.values());
+    return new Column(
+        id,
+        name,
+        affinity,
+        keyCollation,
+        strictType == StorageClass.NULL ? null : strictType,
+        readFlag(reader, "isNotNull"),
+        ValueCodec.readValue(reader),
+        reader.readInt("addedVersion"),
+        readDroppedVersion(reader),
+        isVersion1 ? 0 : reader.readInt("nullableVersion"),
+        !isVersion1 && readFlag(reader, "hasDerivation") ? readDerivation(reader) : null);
+  }
+
+  private static Derivation readDerivation(ByteReader reader) {
+    return new Derivation(
+        readText(reader), readText(reader), readList(reader, CatalogCodec::readSource));
+  }
+
+  private static void writeSource(ByteWriter writer, Derivation.Source source) {
+    writer.writeVarint(source.columnId());
+    writeText(writer, source.name());
+    writeEnum(writer, source.collation());
+    writeFlag(writer, source.isReplaced());
+  }
+
+  private static Derivation.Source readSource(ByteReader reader) {
+    return new Derivation.Source(
+        readColumnId(reader),
+        readText(reader),
+        readEnum(reader, Collation.values()),
+        readFlag(reader, "isReplaced"));
+  }
+
+  private static void writeUniqueConstraint(ByteWriter writer, UniqueConstraint constraint) {
+    writeText(writer, constraint.indexName());
+    writeText(writer, constraint.conflictAction());
+  }
+
+  private static UniqueConstraint readUniqueConstraint(ByteReader reader) {
+    return new UniqueConstraint(readText(reader), readText(reader));
+  }
+
+  static int readColumnId(ByteReader reader) {
+    return reader.readBoundedInt("columnId", Column.MAX_ID);
+  }
+
+  private static int readDroppedVersion(ByteReader reader) {
+    int version = reader.readInt("droppedVersion");
+    return version == 0 ? Catalog.NOT_DROPPED : version;
+  }
+}

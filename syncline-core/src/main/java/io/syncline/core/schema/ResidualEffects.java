@@ -1,0 +1,33 @@
+package io.syncline.core.schema;
+
+import io.syncline.core.row.RowKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the statements that only headquarters ran have used. Sites list the late edits that those
+ * statements missed.
+ *
+ * @param clock at least the clock of the statements' edits; a site's clock passes it on migrating
+ * @param appliedSequences by site id, the last batch that headquarters had applied when they ran
+ */
+public record ResidualEffects(
+    List<TableUse> tables, long clock, Map<Integer, Long> appliedSequences) {
+  public static final ResidualEffects NONE = new ResidualEffects(List.of(), 0, Map.of());
+
+  /** Returns whether the statements ran without batch {@code sequence} of {@code siteId}. */
+  public boolean isLate(int siteId, long sequence) {
+    return sequence > appliedSequences.getOrDefault(siteId, 0L);
+  }
+
+  /**
+   * A table that the statements read or wrote. They miss every late INSERT and DELETE in it.
+   *
+   * @param columnIds the columns that they read or wrote; the sources of these are implied
+   * @param keys the rows that they inserted or deleted
+   * @param hasUnlistedKeys whether those rows were too many for {@code keys}, so every row counts
+   */
+  public record TableUse(
+      int tableId, Set<Integer> columnIds, Set<RowKey> keys, boolean hasUnlistedKeys) {}
+}
