@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * network. Not thread-safe; several instances and processes may use one file at once.
  */
 public final class Replica implements AutoCloseable {
-  private static final String SITE_ID = "site_id";
+  static final String SITE_ID = "site_id";
   private static final int MAX_SNAPSHOT_ATTEMPT_COUNT = 10;
 
   private final Database database;
@@ -111,7 +111,7 @@ public final class Replica implements AutoCloseable {
         Database.open(file, clock),
         clock,
         database -> {
-          ReplicaFormat.checkFormat(database);
+          ReplicaUpgrade.upgradeDatabase(database, clock);
           database.runInTransaction(
               () -> {
                 new Metadata(database).setValue(SITE_ID, siteId);
@@ -125,7 +125,10 @@ public final class Replica implements AutoCloseable {
   }
 
   public static Replica open(Path file, Clock clock) {
-    return initializeDatabase(Database.open(file, clock), clock, ReplicaFormat::checkFormat);
+    return initializeDatabase(
+        Database.open(file, clock),
+        clock,
+        database -> ReplicaUpgrade.upgradeDatabase(database, clock));
   }
 
   private static Replica initializeDatabase(
@@ -317,6 +320,7 @@ public final class Replica implements AutoCloseable {
 
   /** Joins a snapshot at or below this schema version, keeping unsent edits and local objects. */
   public MergeResult mergeSnapshot(Path snapshotFile) {
+    ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
     return getMerger().mergeSnapshot(snapshotFile);
   }
 
@@ -327,6 +331,7 @@ public final class Replica implements AutoCloseable {
    * @param clockCheck as in {@link #sealEdits(Runnable)}
    */
   public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable clockCheck) {
+    ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
     return getMerger().rebuildFromSnapshot(snapshotFile, () -> sealEdits(clockCheck));
   }
 

@@ -5,7 +5,7 @@ import io.syncline.core.Text;
 
 /** The version of the {@code _syncline_*} objects in a replica or snapshot file. */
 public final class ReplicaFormat {
-  private static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   private ReplicaFormat() {}
 
@@ -13,18 +13,31 @@ public final class ReplicaFormat {
     new Metadata(database).setValue("format_version", VERSION);
   }
 
+  /** Fails unless the file has the current version. */
   public static void checkFormat(Database database) {
+    long version = readVersion(database);
+    if (version != VERSION) {
+      throw new SynclineException(
+          Text.format(
+              "%s has the earlier formatVersion=%d; run 'syncline status' on its site to upgrade it",
+              database.getFile(), version));
+    }
+  }
+
+  /** Returns the file's version. Fails if the file is no replica or has an unknown version. */
+  public static long readVersion(Database database) {
     if (database.queryLong("SELECT count(*) FROM sqlite_schema WHERE name = '_syncline_meta'")
         == 0) {
       throw new SynclineException(
           database.getFile() + " is not a Syncline replica; create the site with init or join");
     }
     long version = new Metadata(database).getLong("format_version");
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new SynclineException(
           Text.format(
               "%s has formatVersion=%d, and this release reads %d; upgrade Syncline",
               database.getFile(), version, VERSION));
     }
+    return version;
   }
 }

@@ -1,0 +1,50 @@
+package io.syncline.storage;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.ReplicaFormat;
+import java.nio.file.Path;
+
+/** Converts a replica or snapshot of format version 1 to the current format, in one transaction. */
+final class ReplicaUpgrade {
+  private ReplicaUpgrade() {}
+
+  /** Does nothing if {@code database} is current. */
+  static void upgradeDatabase(Database database, Clock clock) {
+    if (!isCurrent(database)) {
+      database.runInTransaction(
+          () -> {
+            if (!isCurrent(database)) { // Another process may have upgraded it meanwhile.
+              ReplicaFormat.recordFormat(database);
+              runSteps(database, (int) new Metadata(database).getLong(Replica.SITE_ID), clock);
+            }
+          });
+    }
+  }
+
+  /** Upgrades a downloaded snapshot in place. A depot on the previous release sends version 1. */
+  static void upgradeSnapshot(Path snapshotFile, Clock clock) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      if (isCurrent(snapshot)) {
+        return;
+      }
+    }
+    try (Database snapshot = Database.createWithRollbackJournal(snapshotFile)) {
+      upgradeDatabase(snapshot, clock);
+    }
+  }
+
+  /** Tables come first, because the triggers and views refer to them. */
+  private static void runSteps(Database database, int siteId, Clock clock) {
+    ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
+    if (schema.findDrift().isEmpty()) {
+      schema.reinstallCapture();
+    }
+  }
+
+  private static boolean isCurrent(Database database) {
+    return ReplicaFormat.readVersion(database) == ReplicaFormat.VERSION;
+  }
+}
