@@ -65,7 +65,7 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
                 "truncated batch: chunkLength=%d, remaining=%d", length, body.getSize() - offset));
       }
       long chunkOffset = offset;
-      consumer.accept(() -> new Chunk(header.siteId(), body.read(chunkOffset, length)));
+      consumer.accept(() -> new Chunk(header, body.read(chunkOffset, length)));
       offset += length;
     }
   }

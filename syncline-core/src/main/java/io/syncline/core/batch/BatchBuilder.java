@@ -5,6 +5,7 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import java.security.MessageDigest;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Folds, sorts and encodes the edits of one batch in bounded memory. Not thread-safe. */
@@ -20,18 +22,22 @@ public final class BatchBuilder {
   static final int TARGET_CHUNK_BYTES = 4 << 20;
   private static final int TARGET_CHUNK_CELLS = Chunk.MAX_CELL_COUNT / 2;
 
+  /** Below this size of keys and values, compression would gain less than a chunk's directory. */
+  private static final int MAX_INLINE_BYTES = 2 << 10;
+
   private final Catalog catalog;
   private final int schemaVersion;
   private final Consumer<byte[]> bodySink;
   private final RequiredVersion requiredVersion;
   private final MessageDigest digest = Hash.createDigest();
   private final SortedMap<Integer, List<RowState>> pendingRows = new TreeMap<>();
-  private int pendingEditCount;
+  private int pendingTimestampCount;
   private int pendingCellCount;
   private long pendingByteCount;
   private long editCount;
   private long cellCount;
   private long decodedByteCount;
+  private long minClock = Long.MAX_VALUE;
   private long maxClock;
 
   /**
@@ -55,19 +61,22 @@ public final class BatchBuilder {
     return editCount;
   }
 
+  /** Adds one edit, or a row that is folded from several. */
   public void addEdit(int tableId, RowState edit) {
+    int timestampCount = TimestampDictionary.forEachTimestamp(edit, time -> {});
+    if (pendingTimestampCount + timestampCount > Chunk.MAX_ROW_COUNT) {
+      flushChunk(Chunk::encodeStreams);
+    }
     pendingRows.computeIfAbsent(tableId, id -> new ArrayList<>()).add(edit);
     editCount++;
-    pendingEditCount++;
+    pendingTimestampCount += timestampCount;
     pendingCellCount += edit.cells().size();
     pendingByteCount += edit.key().getBytes().length;
     for (Cell cell : edit.cells()) {
       pendingByteCount += cell.requireValue().getByteCount();
     }
-    if (pendingEditCount == Chunk.MAX_ROW_COUNT
-        || pendingCellCount >= TARGET_CHUNK_CELLS
-        || pendingByteCount >= TARGET_CHUNK_BYTES) {
-      flushChunk();
+    if (pendingCellCount >= TARGET_CHUNK_CELLS || pendingByteCount >= TARGET_CHUNK_BYTES) {
+      flushChunk(Chunk::encodeStreams);
     }
   }
 
@@ -78,9 +87,13 @@ public final class BatchBuilder {
    */
   public Batch buildBatch(
       int siteId, ChainHead predecessor, long schemaHash, Supplier<ByteSource> bodySupplier) {
-    flushChunk();
+    flushChunk(
+        pendingByteCount > MAX_INLINE_BYTES
+            ? Chunk::encodeStreams
+            : rows -> Chunk.encodeInline(rows, new Timestamp(maxClock, siteId)));
     BatchHeader header =
         new BatchHeader(
+            BatchHeader.FORMAT_VERSION,
             siteId,
             predecessor.sequence() + 1,
             predecessor.hash(),
@@ -91,11 +104,12 @@ public final class BatchBuilder {
             editCount,
             cellCount,
             decodedByteCount,
+            Math.min(minClock, maxClock),
             maxClock);
     return new Batch(header, Hash.fromBytes(digest.digest(header.encode())), bodySupplier.get());
   }
 
-  private void flushChunk() {
+  private void flushChunk(Function<SortedMap<Integer, List<RowState>>, Chunk.Encoded> encoder) {
     if (pendingRows.isEmpty()) {
       return;
     }
@@ -105,20 +119,20 @@ public final class BatchBuilder {
           RowState.sortAndFold(rows);
           for (RowState row : rows) {
             requiredVersion.addRow(table, row);
+            minClock = Math.min(minClock, row.getMinClock());
             maxClock = Math.max(maxClock, row.getMaxClock());
+            cellCount += row.cells().size();
           }
         });
-    byte[] encoded = Chunk.encode(pendingRows);
-    Chunk chunk = new Chunk(0, encoded);
-    cellCount += chunk.getCellCount();
-    decodedByteCount += chunk.getDecodedByteCount();
+    Chunk.Encoded chunk = encoder.apply(pendingRows);
+    decodedByteCount += chunk.decodedByteCount();
     ByteWriter part = new ByteWriter();
-    part.writeSizedBytes(encoded);
+    part.writeSizedBytes(chunk.bytes());
     byte[] bytes = part.toByteArray();
     digest.update(bytes);
     bodySink.accept(bytes);
     pendingRows.clear();
-    pendingEditCount = 0;
+    pendingTimestampCount = 0;
     pendingCellCount = 0;
     pendingByteCount = 0;
   }

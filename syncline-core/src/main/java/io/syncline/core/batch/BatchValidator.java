@@ -19,7 +19,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a batch is one that an honest site could have sealed, so every replica can apply it.
@@ -35,6 +34,7 @@ public final class BatchValidator {
   private long rowCount;
   private long cellCount;
   private long decodedByteCount;
+  private long minClock = Long.MAX_VALUE;
   private long maxClock;
 
   private BatchValidator(BatchHeader header, Catalog catalog) {
@@ -68,7 +68,7 @@ public final class BatchValidator {
     decodedByteCount += chunk.getDecodedByteCount();
     checkCondition(
         decodedByteCount <= header.decodedByteCount(), "the body exceeds decodedByteCount");
-    long expectedCellCount = cellCount + chunk.getCellCount();
+    long maxCellCount = cellCount + Chunk.MAX_CELL_COUNT;
     for (Section section : chunk.decodeSections()) {
       Table table = catalog.getTable(section.getTableId());
       checkCondition(
@@ -78,7 +78,7 @@ public final class BatchValidator {
       cellColumns.forEach(column -> cellColumnIds.set(column.id()));
       section.forEachRow(row -> validateRow(table, cellColumnIds, row));
     }
-    checkCondition(cellCount == expectedCellCount, "a chunk's cellCount is wrong");
+    checkCondition(cellCount <= maxCellCount, "a chunk has too many cells");
   }
 
   private void validateTotals() {
@@ -88,6 +88,9 @@ public final class BatchValidator {
     checkCondition(
         cellCount == header.cellCount() && decodedByteCount == header.decodedByteCount(),
         "cellCount or decodedByteCount is wrong");
+    checkCondition(
+        header.formatVersion() == 1 || minClock == header.minClock(),
+        "minClock is not the least clock");
     checkCondition(maxClock == header.maxClock(), "maxClock is not the greatest clock");
     checkCondition(
         requiredVersion.getVersion() == header.requiredVersion(),
@@ -99,8 +102,7 @@ public final class BatchValidator {
     checkCondition(
         row.insertTime() != null || row.deleteTime() != null || !row.cells().isEmpty(),
         "a row has no edit");
-    checkCondition(
-        isPositive(row.insertTime()) && isPositive(row.deleteTime()), "a clock is not positive");
+    TimestampDictionary.forEachTimestamp(row, this::validateTimestamp);
     checkCondition(
         !row.isVisible() || row.cells().size() == cellColumnIds.cardinality(),
         "an INSERT omits columns");
@@ -108,8 +110,7 @@ public final class BatchValidator {
       checkCondition(
           cellColumnIds.get(cell.columnId()), "a column does not exist at its schemaVersion");
       checkCondition(
-          isPositive(cell.timestamp()) && cell.timestamp().isAfter(row.deleteTime()),
-          "a write precedes the row's DELETE");
+          cell.timestamp().isAfter(row.deleteTime()), "a write precedes the row's DELETE");
       checkCondition(
           !row.isVisible() || !Objects.requireNonNull(row.insertTime()).isAfter(cell.timestamp()),
           "a write precedes the row's INSERT");
@@ -122,6 +123,7 @@ public final class BatchValidator {
     requiredVersion.addRow(table, row);
     rowCount++;
     cellCount += row.cells().size();
+    minClock = Math.min(minClock, row.getMinClock());
     maxClock = Math.max(maxClock, row.getMaxClock());
   }
 
@@ -178,8 +180,9 @@ public final class BatchValidator {
     }
   }
 
-  private static boolean isPositive(@Nullable Timestamp timestamp) {
-    return timestamp == null || timestamp.clock() > 0;
+  private void validateTimestamp(Timestamp timestamp) {
+    checkCondition(timestamp.clock() > 0, "a clock is not positive");
+    checkCondition(timestamp.siteId() == header.siteId(), "a timestamp has another siteId");
   }
 
   private void checkCondition(boolean isValid, String violation) {

@@ -8,6 +8,7 @@ import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,11 +19,16 @@ import java.util.function.IntPredicate;
 /**
  * A part of a batch's body that decodes by itself: rows folded per key, sorted by table and key.
  *
- * <p>Layout, in varints: rowCount, cellCount, decodedByteCount, sectionCount; the length of the
- * {@link TimestampDictionary} and its stream; per section its tableId, rowCount and its length in
- * each stream; then per stream its compressed length (0 if it is stored raw) and its bytes. A
- * stream holds one kind of field for all sections, and is one zstd frame. Small streams are stored
- * raw, so that many small batches compress well together.
+ * <p>The first varint is {@code count << 2 | layoutCode}; codes 2 and 3 are reserved. Code 1 is
+ * {@link ChunkLayout#INLINE}: {@code count} sections follow, each as its tableId, rowCount, length
+ * and bytes. Its timestamps are relative to the batch's {@code maxClock}.
+ *
+ * <p>Code 0 is {@link ChunkLayout#STREAMS}, whose {@code count} is the rowCount; format version 1
+ * starts with the plain rowCount. Then, in varints: cellCount, decodedByteCount, sectionCount; the
+ * length of the {@link TimestampDictionary} and its stream; per section its tableId, rowCount and
+ * its length in each stream; then per stream its compressed length (0 if it is stored raw) and its
+ * bytes. A stream holds one kind of field for all sections, and is one zstd frame. Small streams
+ * are stored raw, so that many small batches compress well together.
  */
 public final class Chunk {
   static final int MAX_ROW_COUNT = 1 << 16;
@@ -41,22 +47,52 @@ public final class Chunk {
 
   private static final String SIZE_MISMATCH = "a chunk's sizes do not match its sections";
 
-  private final int siteId;
-  private final int rowCount;
-  private final int cellCount;
-  private final int decodedByteCount;
+  private static final int STREAMS_CODE = 0;
+  private static final int INLINE_CODE = 1;
+  private static final int LAYOUT_CODE_BITS = 2;
 
+  /** With at least three bytes per row, this bounds the rows and cells of an inline chunk too. */
+  private static final int MAX_INLINE_BYTES = 3 * MAX_ROW_COUNT;
+
+  private final BatchHeader header;
+  private final ChunkLayout layout;
+
+  /** For an inline chunk, a lower bound. */
+  private final int rowCount;
+
+  private final int decodedByteCount;
   private final int sectionCount;
+  private final byte[] encoded;
   private final ByteReader reader;
 
-  Chunk(int siteId, byte[] encoded) {
-    this.siteId = siteId;
-    reader = new ByteReader(encoded);
-    rowCount = reader.readBoundedInt("rowCount", MAX_ROW_COUNT);
-    cellCount = reader.readBoundedInt("cellCount", MAX_CELL_COUNT);
-    decodedByteCount = reader.readBoundedInt("decodedByteCount", MAX_DECODED_BYTES);
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Encoded(byte[] bytes, int decodedByteCount) {}
 
-    sectionCount = reader.readBoundedInt("sectionCount", rowCount);
+  Chunk(BatchHeader header, byte[] encoded) {
+    this.header = header;
+    this.encoded = encoded;
+    reader = new ByteReader(encoded);
+    int codeBits = header.formatVersion() == 1 ? 0 : LAYOUT_CODE_BITS;
+    int countAndCode = reader.readBoundedInt("rowCount", MAX_ROW_COUNT << codeBits);
+    rowCount = countAndCode >> codeBits;
+    layout =
+        switch (countAndCode - (rowCount << codeBits)) {
+          case STREAMS_CODE -> codeBits == 0 ? ChunkLayout.VERSION_1 : ChunkLayout.STREAMS;
+          case INLINE_CODE -> ChunkLayout.INLINE;
+          default ->
+              throw new MalformedDataException("a chunk has an unknown layout; upgrade Syncline");
+        };
+    if (layout == ChunkLayout.INLINE) {
+      if (encoded.length > MAX_INLINE_BYTES || rowCount > encoded.length) {
+        throw new MalformedDataException(SIZE_MISMATCH);
+      }
+      decodedByteCount = encoded.length;
+      sectionCount = rowCount;
+    } else {
+      reader.readBoundedInt("cellCount", MAX_CELL_COUNT);
+      decodedByteCount = reader.readBoundedInt("decodedByteCount", MAX_DECODED_BYTES);
+      sectionCount = reader.readBoundedInt("sectionCount", rowCount);
+    }
   }
 
   /**
@@ -73,6 +109,9 @@ public final class Chunk {
 
   /** Reads the directory without decompressing. The chunk cannot be decoded afterwards. */
   public List<SectionSize> readSectionSizes() {
+    if (layout == ChunkLayout.INLINE) {
+      return readInlineDirectory().stream().map(DirectoryEntry::toSectionSize).toList();
+    }
     int dictionaryLength = readDictionaryLength();
     if (reader.readSizedBytes().length == 0) {
       reader.readSlice(dictionaryLength);
@@ -97,26 +136,46 @@ public final class Chunk {
         + 2L * Math.max(0, byteCount - BatchBuilder.TARGET_CHUNK_BYTES);
   }
 
-  int getCellCount() {
-    return cellCount;
-  }
-
   int getDecodedByteCount() {
     return decodedByteCount;
   }
 
+  /** Like {@link #encodeStreams}, for a few rows. {@code base} has the batch's {@code maxClock}. */
+  static Encoded encodeInline(SortedMap<Integer, List<RowState>> rowsByTable, Timestamp base) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarint(rowsByTable.size() << LAYOUT_CODE_BITS | INLINE_CODE);
+    ByteWriter section = new ByteWriter();
+    ByteWriter[] streams = new ByteWriter[ChunkLayout.STREAMS.streamCount];
+    Arrays.fill(streams, section);
+    rowsByTable.forEach(
+        (tableId, rows) -> {
+          section.clear();
+          rows.forEach(
+              new SectionWriter(ChunkLayout.INLINE, TimestampDictionary.ofBase(base), streams)
+                  ::writeRow);
+          writer.writeVarint(tableId);
+          writer.writeVarint(rows.size());
+          writer.writeSizedBytes(section.toByteArray());
+        });
+    return new Encoded(writer.toByteArray(), writer.getSize());
+  }
+
   /** Encodes rows that are already folded and sorted, keyed by table id. */
-  static byte[] encode(SortedMap<Integer, List<RowState>> rowsByTable) {
+  static Encoded encodeStreams(SortedMap<Integer, List<RowState>> rowsByTable) {
     TimestampDictionary timestamps = TimestampDictionary.collectTimestamps(rowsByTable.values());
     byte[] dictionary = timestamps.encode();
-    ByteWriter[] streams = new ByteWriter[Section.STREAM_COUNT];
+    ByteWriter[] streams = new ByteWriter[ChunkLayout.STREAMS.streamCount];
     Arrays.setAll(streams, index -> new ByteWriter());
     ByteWriter directory = new ByteWriter();
     int[] ends = new int[streams.length];
     long rowCount = 0;
     long cellCount = 0;
     for (Map.Entry<Integer, List<RowState>> entry : rowsByTable.entrySet()) {
-      cellCount += Section.writeRows(entry.getValue(), timestamps, streams);
+      SectionWriter sectionWriter = new SectionWriter(ChunkLayout.STREAMS, timestamps, streams);
+      for (RowState row : entry.getValue()) {
+        sectionWriter.writeRow(row);
+        cellCount += row.cells().size();
+      }
       rowCount += entry.getValue().size();
       directory.writeVarint(entry.getKey());
       directory.writeVarint(entry.getValue().size());
@@ -126,10 +185,10 @@ public final class Chunk {
       }
     }
     ByteWriter writer = new ByteWriter();
-    writer.writeVarint(rowCount);
+    writer.writeVarint(rowCount << LAYOUT_CODE_BITS | STREAMS_CODE);
     writer.writeVarint(cellCount);
-    writer.writeVarint(Arrays.stream(ends).sum() + dictionary.length);
-
+    int decodedByteCount = Arrays.stream(ends).sum() + dictionary.length;
+    writer.writeVarint(decodedByteCount);
     writer.writeVarint(rowsByTable.size());
     writer.writeVarint(dictionary.length);
     writeStream(dictionary, writer);
@@ -137,20 +196,31 @@ public final class Chunk {
     for (ByteWriter stream : streams) {
       writeStream(stream.toByteArray(), writer);
     }
-    return writer.toByteArray();
+    return new Encoded(writer.toByteArray(), decodedByteCount);
   }
 
   /** Decompresses the chunk. Call it once. */
   public List<Section> decodeSections() {
+    if (layout == ChunkLayout.INLINE) {
+      return createSections(
+          readInlineDirectory(),
+          TimestampDictionary.ofBase(new Timestamp(header.maxClock(), header.siteId())),
+          new byte[][] {encoded});
+    }
     int dictionaryLength = readDictionaryLength();
     TimestampDictionary timestamps =
-        TimestampDictionary.decode(readStream(dictionaryLength), siteId);
+        TimestampDictionary.decode(readStream(dictionaryLength), header);
     List<DirectoryEntry> directory = readDirectory(dictionaryLength);
-    byte[][] streams = new byte[Section.STREAM_COUNT][];
-    for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
+    byte[][] streams = new byte[layout.streamCount][];
+    for (int stream = 0; stream < layout.streamCount; stream++) {
       streams[stream] =
           readStream(sectionCount == 0 ? 0 : directory.get(sectionCount - 1).ends[stream]);
     }
+    return createSections(directory, timestamps, streams);
+  }
+
+  private List<Section> createSections(
+      List<DirectoryEntry> directory, TimestampDictionary timestamps, byte[][] streams) {
     if (reader.hasRemaining()) {
       throw new MalformedDataException(SIZE_MISMATCH);
     }
@@ -158,7 +228,13 @@ public final class Chunk {
     for (DirectoryEntry entry : directory) {
       sections.add(
           new Section(
-              entry.tableId, entry.rowCount, timestamps, streams, entry.starts, entry.ends));
+              layout,
+              entry.tableId,
+              entry.rowCount,
+              timestamps,
+              streams,
+              entry.starts,
+              entry.ends));
     }
     return sections;
   }
@@ -173,6 +249,19 @@ public final class Chunk {
         : selected.stream().map(Section::createCompactCopy).toList();
   }
 
+  private List<DirectoryEntry> readInlineDirectory() {
+    List<DirectoryEntry> directory = new ArrayList<>(sectionCount);
+    for (int index = 0; index < sectionCount; index++) {
+      int tableId = reader.readInt("tableId");
+      int sectionRowCount = reader.readBoundedInt("section rowCount", reader.getRemaining());
+      int length = reader.readSlice(reader.readInt("sectionLength")).getRemaining();
+      int end = encoded.length - reader.getRemaining();
+      directory.add(
+          new DirectoryEntry(tableId, sectionRowCount, new int[] {end - length}, new int[] {end}));
+    }
+    return directory;
+  }
+
   private int readDictionaryLength() {
     return reader.readBoundedInt("dictionaryLength", decodedByteCount);
   }
@@ -181,14 +270,14 @@ public final class Chunk {
     List<DirectoryEntry> directory = new ArrayList<>(sectionCount);
     int remainingRowCount = rowCount;
     int remainingByteCount = decodedByteCount - dictionaryLength;
-    int[] ends = new int[Section.STREAM_COUNT];
+    int[] ends = new int[layout.streamCount];
     for (int index = 0; index < sectionCount; index++) {
       int tableId = reader.readInt("tableId");
       int sectionRowCount = reader.readBoundedInt("section rowCount", remainingRowCount);
       remainingRowCount -= sectionRowCount;
       int[] starts = ends;
-      ends = new int[Section.STREAM_COUNT];
-      for (int stream = 0; stream < Section.STREAM_COUNT; stream++) {
+      ends = new int[layout.streamCount];
+      for (int stream = 0; stream < layout.streamCount; stream++) {
         int length = reader.readBoundedInt("streamLength", remainingByteCount);
         remainingByteCount -= length;
         ends[stream] = starts[stream] + length;

@@ -5,9 +5,12 @@ import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.DeletedRow;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.TimestampCodec;
 import io.syncline.core.row.Value;
 import io.syncline.core.row.Value.IntegerValue;
 import io.syncline.core.row.ValueCodec;
@@ -20,31 +23,40 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * The rows of one table in one chunk, split over six streams.
+ * The rows of one table in one chunk, as seven kinds of field in the streams of a {@link
+ * ChunkLayout}.
  *
  * <p>Per row, KEY_LENGTHS has the length of the prefix shared with the previous key and of the
- * suffix, and KEYS the suffix. STRUCTURE has {@code cellCount << 2 | hasDelete << 1 | hasInsert},
- * then per cell {@code columnIdGap << 1 | hasOwnTimestamp} and the value's tag. NUMBERS and BYTES
- * have the values; an integer's reference is the column's previous integer. TIMESTAMPS has the
- * delete time, the insert time and each cell's own time, as indexes into the chunk's {@link
- * TimestampDictionary}. A cell without its own time has the previous one.
+ * suffix, and KEYS the suffix. STRUCTURE has {@code cellCount << 3 | hasReplacedTime << 2 |
+ * hasDelete << 1 | hasInsert}, then per cell {@code columnIdGap << 2 | hasReplacedTime << 1 |
+ * hasTimestamp} and the value's tag. NUMBERS and BYTES have the values; an integer's reference is
+ * the column's previous integer. TIMESTAMPS has the delete time, the insert time and each cell's
+ * own time, as indexes into the chunk's {@link TimestampDictionary} or, inline, relative to the
+ * previous one. REPLACED_TIMES has the {@link DeletedRow} and the replaced times, relative to their
+ * writes.
+ *
+ * <p>An omitted time equals the previous one. A row's replaced time starts as {@link
+ * ReplacedTime#NO_ROW} if it has an INSERT, and otherwise as the last one with site id 0. Format
+ * version 1 has neither REPLACED_TIMES nor the {@code hasReplacedTime} bits.
  */
 public final class Section {
-  static final int STREAM_COUNT = 6;
-  private static final int KEY_LENGTHS = 0;
-  private static final int KEYS = 1;
-  private static final int STRUCTURE = 2;
-  private static final int TIMESTAMPS = 3;
-  private static final int NUMBERS = 4;
-  private static final int BYTES = 5;
-  private static final int MAX_CELLS_PER_ROW = 2_000;
+  static final int KEY_LENGTHS = 0;
+  static final int KEYS = 1;
+  static final int STRUCTURE = 2;
+  static final int TIMESTAMPS = 3;
+  static final int NUMBERS = 4;
+  static final int BYTES = 5;
+  static final int REPLACED_TIMES = 6;
 
   /** Columns share reference integers by their id modulo this count. */
-  private static final int REFERENCE_COUNT = 32;
+  static final int REFERENCE_COUNT = 32;
 
   /** Bounds the heap that prefix-compressed keys can expand to. */
-  private static final int MAX_SHARED_KEY_BYTES = 63;
+  static final int MAX_SHARED_KEY_BYTES = 63;
 
+  private static final ChunkLayout[] LAYOUTS = ChunkLayout.values();
+
+  private final ChunkLayout layout;
   private final int tableId;
   private final int rowCount;
   private final byte[][] chunkStreams;
@@ -53,12 +65,14 @@ public final class Section {
   private final TimestampDictionary timestamps;
 
   Section(
+      ChunkLayout layout,
       int tableId,
       int rowCount,
       TimestampDictionary timestamps,
       byte[][] chunkStreams,
       int[] starts,
       int[] ends) {
+    this.layout = layout;
     this.tableId = tableId;
     this.rowCount = rowCount;
     this.timestamps = timestamps;
@@ -82,52 +96,51 @@ public final class Section {
 
   /** Returns an equal section that does not keep the rest of its chunk on the heap. */
   Section createCompactCopy() {
-    ByteWriter indexes = new ByteWriter();
-    TimestampDictionary ownTimestamps =
-        timestamps.selectTimestamps(openStream(TIMESTAMPS), indexes);
-    byte[][] ownStreams = new byte[STREAM_COUNT][];
+    byte[][] ownStreams = new byte[layout.streamCount][];
     Arrays.setAll(
-        ownStreams,
-        index ->
-            index == TIMESTAMPS
-                ? indexes.toByteArray()
-                : Arrays.copyOfRange(chunkStreams[index], starts[index], ends[index]));
-    int[] ownEnds = new int[STREAM_COUNT];
+        ownStreams, index -> Arrays.copyOfRange(chunkStreams[index], starts[index], ends[index]));
+    TimestampDictionary ownTimestamps = timestamps;
+    if (layout != ChunkLayout.INLINE) {
+      ByteWriter indexes = new ByteWriter();
+      ownTimestamps = timestamps.selectTimestamps(openStream(TIMESTAMPS), indexes);
+      ownStreams[TIMESTAMPS] = indexes.toByteArray();
+    }
+    int[] ownEnds = new int[ownStreams.length];
     Arrays.setAll(ownEnds, index -> ownStreams[index].length);
     return new Section(
-        tableId, rowCount, ownTimestamps, ownStreams, new int[STREAM_COUNT], ownEnds);
+        layout, tableId, rowCount, ownTimestamps, ownStreams, new int[ownEnds.length], ownEnds);
   }
 
   /** Appends this section in a self-contained form that is kept only in memory. */
+  @SuppressWarnings("EnumOrdinal") // The ordinal is never stored.
   public void pack(ByteWriter writer) {
-    ByteWriter indexes = new ByteWriter();
-    timestamps.selectTimestamps(openStream(TIMESTAMPS), indexes).pack(writer);
+    Section source = layout == ChunkLayout.INLINE ? this : createCompactCopy();
+    writer.writeByte(layout.ordinal());
+    source.timestamps.pack(writer);
     writer.writeVarint(rowCount);
-    for (int index = 0; index < STREAM_COUNT; index++) {
-      if (index == TIMESTAMPS) {
-        writer.writeSizedBytes(indexes.toByteArray());
-      } else {
-        writer.writeVarint(ends[index] - starts[index]);
-        writer.writeBytes(chunkStreams[index], starts[index], ends[index] - starts[index]);
-      }
+    for (int index = 0; index < layout.streamCount; index++) {
+      int length = source.ends[index] - source.starts[index];
+      writer.writeVarint(length);
+      writer.writeBytes(source.chunkStreams[index], source.starts[index], length);
     }
   }
 
   /** Passes each section that {@link #pack} wrote into {@code packed}, which they refer to. */
   public static void unpackSections(int tableId, byte[] packed, Consumer<Section> consumer) {
-    byte[][] streams = new byte[STREAM_COUNT][];
+    byte[][] streams = new byte[ChunkLayout.STREAMS.streamCount][];
     Arrays.fill(streams, packed);
     for (ByteReader reader = new ByteReader(packed); reader.hasRemaining(); ) {
+      ChunkLayout layout = LAYOUTS[reader.readByte()];
       TimestampDictionary timestamps = TimestampDictionary.unpack(reader);
       int rowCount = reader.readInt("rowCount");
-      int[] starts = new int[STREAM_COUNT];
-      int[] ends = new int[STREAM_COUNT];
-      for (int index = 0; index < STREAM_COUNT; index++) {
+      int[] starts = new int[layout.streamCount];
+      int[] ends = new int[layout.streamCount];
+      for (int index = 0; index < layout.streamCount; index++) {
         int length = reader.readSlice(reader.readInt("streamLength")).getRemaining();
         ends[index] = packed.length - reader.getRemaining();
         starts[index] = ends[index] - length;
       }
-      consumer.accept(new Section(tableId, rowCount, timestamps, streams, starts, ends));
+      consumer.accept(new Section(layout, tableId, rowCount, timestamps, streams, starts, ends));
     }
   }
 
@@ -136,15 +149,21 @@ public final class Section {
   }
 
   private final class RowReader implements Iterator<RowState> {
-    private final ByteReader[] streams = new ByteReader[STREAM_COUNT];
+    private final ByteReader[] streams = new ByteReader[ChunkLayout.STREAMS.streamCount];
+    private final boolean isVersion1 = layout == ChunkLayout.VERSION_1;
     private final long[] references = new long[REFERENCE_COUNT];
     private RowKey key = RowKey.MINIMUM;
     private int rowIndex;
     private int timestampIndex;
     private Timestamp timestamp = timestamps.getTimestamp(0);
 
+    private Timestamp replacedTime = ReplacedTime.UNKNOWN;
+    private Timestamp defaultReplacedTime = Timestamp.ZERO;
+
     RowReader() {
-      Arrays.setAll(streams, Section.this::openStream);
+      for (int index = 0; index < streams.length; index++) {
+        streams[index] = index < layout.streamCount ? openStream(index) : streams[0];
+      }
     }
 
     @Override
@@ -156,10 +175,30 @@ public final class Section {
     public RowState next() {
       Objects.checkIndex(rowIndex++, rowCount);
       readKey();
-      int flags = streams[STRUCTURE].readBoundedInt("rowFlags", MAX_CELLS_PER_ROW << 2 | 3);
+      int flagBits = isVersion1 ? 2 : 3;
+      int flags =
+          streams[STRUCTURE].readBoundedInt(
+              "rowFlags", ((RowState.MAX_CELL_COUNT + 1) << flagBits) - 1);
       Timestamp deleteTime = (flags & 2) != 0 ? readTimestamp() : null;
+      DeletedRow deletedRow =
+          deleteTime == null || isVersion1
+              ? DeletedRow.UNKNOWN
+              : DeletedRow.readTimes(deleteTime, streams[REPLACED_TIMES]);
       Timestamp insertTime = (flags & 1) != 0 ? readTimestamp() : null;
-      return new RowState(key, insertTime, deleteTime, readCells(flags >> 2));
+      if (!isVersion1) {
+        replacedTime = insertTime != null ? ReplacedTime.NO_ROW : defaultReplacedTime;
+        if ((flags & 4) != 0) {
+          readReplacedTime();
+        }
+      }
+      Timestamp insertReplacedTime = insertTime != null ? replacedTime : ReplacedTime.UNKNOWN;
+      return new RowState(
+          key,
+          insertTime,
+          deleteTime,
+          readCells(flags >> flagBits),
+          insertReplacedTime,
+          deletedRow);
     }
 
     private void readKey() {
@@ -176,12 +215,17 @@ public final class Section {
 
     private List<Cell> readCells(int cellCount) {
       List<Cell> cells = new ArrayList<>(cellCount);
+      int flagBits = isVersion1 ? 1 : 2;
       int columnId = 0;
       for (int index = 0; index < cellCount; index++) {
         int cellFlags =
-            streams[STRUCTURE].readBoundedInt("cellFlags", 2 * (Column.MAX_ID - columnId) - 1);
-        columnId += 1 + (cellFlags >> 1);
+            streams[STRUCTURE].readBoundedInt(
+                "cellFlags", ((Column.MAX_ID - columnId) << flagBits) - 1);
+        columnId += 1 + (cellFlags >> flagBits);
         Timestamp cellTime = (cellFlags & 1) != 0 ? readTimestamp() : timestamp;
+        if (!isVersion1 && (cellFlags & 2) != 0) {
+          readReplacedTime();
+        }
         int slot = columnId % REFERENCE_COUNT;
         Value value =
             ValueCodec.readValue(
@@ -189,66 +233,24 @@ public final class Section {
         if (value instanceof IntegerValue integer) {
           references[slot] = integer.value();
         }
-        cells.add(new Cell(columnId, cellTime, value));
+        cells.add(new Cell(columnId, cellTime, value, replacedTime));
       }
       return cells;
     }
 
     private Timestamp readTimestamp() {
-      timestampIndex = timestamps.readIndex(timestampIndex, streams[TIMESTAMPS]);
-      timestamp = timestamps.getTimestamp(timestampIndex);
+      if (layout == ChunkLayout.INLINE) {
+        timestamp = TimestampCodec.readTimestamp(timestamp, streams[TIMESTAMPS]);
+      } else {
+        timestampIndex = timestamps.readIndex(timestampIndex, streams[TIMESTAMPS]);
+        timestamp = timestamps.getTimestamp(timestampIndex);
+      }
       return timestamp;
     }
-  }
 
-  /** Appends sorted {@code rows} to {@code streams} and returns their cell count. */
-  static long writeRows(List<RowState> rows, TimestampDictionary timestamps, ByteWriter[] streams) {
-    long[] references = new long[REFERENCE_COUNT];
-    RowKey previousKey = RowKey.MINIMUM;
-    int timestampIndex = 0;
-    long cellCount = 0;
-    for (RowState row : rows) {
-      byte[] key = row.key().getBytes();
-      int sharedLength = Math.min(MAX_SHARED_KEY_BYTES, row.key().countSharedBytes(previousKey));
-      streams[KEY_LENGTHS].writeVarint(sharedLength);
-      streams[KEY_LENGTHS].writeVarint(key.length - sharedLength);
-      streams[KEYS].writeBytes(key, sharedLength, key.length - sharedLength);
-      previousKey = row.key();
-      timestampIndex = writeRow(row, timestamps, timestampIndex, references, streams);
-      cellCount += row.cells().size();
+    private void readReplacedTime() {
+      replacedTime = TimestampCodec.readTimestamp(timestamp, streams[REPLACED_TIMES]);
+      defaultReplacedTime = replacedTime.siteId() == 0 ? replacedTime : defaultReplacedTime;
     }
-    return cellCount;
-  }
-
-  /** Returns the index of the last timestamp written. */
-  private static int writeRow(
-      RowState row,
-      TimestampDictionary timestamps,
-      int previousIndex,
-      long[] references,
-      ByteWriter[] streams) {
-    ByteWriter structure = streams[STRUCTURE];
-    structure.writeVarint(
-        row.cells().size() << 2
-            | (row.deleteTime() != null ? 2 : 0)
-            | (row.insertTime() != null ? 1 : 0));
-    int index = timestamps.writeIndex(row.deleteTime(), previousIndex, streams[TIMESTAMPS]);
-    index = timestamps.writeIndex(row.insertTime(), index, streams[TIMESTAMPS]);
-    int columnId = 0;
-    for (Cell cell : row.cells()) {
-      boolean hasOwnTimestamp = cell.timestamp().clock() != timestamps.getTimestamp(index).clock();
-      structure.writeVarint((cell.columnId() - columnId - 1) << 1 | (hasOwnTimestamp ? 1 : 0));
-      columnId = cell.columnId();
-      if (hasOwnTimestamp) {
-        index = timestamps.writeIndex(cell.timestamp(), index, streams[TIMESTAMPS]);
-      }
-      int slot = columnId % REFERENCE_COUNT;
-      ValueCodec.writeValue(
-          cell.requireValue(), references[slot], structure, streams[NUMBERS], streams[BYTES]);
-      if (cell.value() instanceof IntegerValue integer) {
-        references[slot] = integer.value();
-      }
-    }
-    return index;
   }
 }

@@ -6,90 +6,126 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * The distinct timestamps of a chunk. In time order they differ little; in key order they would
  * take twice the bytes.
  *
- * <p>Layout, in varints: the count, then per timestamp {@code millisDelta << 1 | hasCounter} and,
- * if it has one, the counter. Within one millisecond the counter is the gap after the previous one.
- * An index is stored as its distance from the previous index, modulo the count, in 1 byte or, above
- * 256 timestamps, in 2.
+ * <p>Layout, in varints: {@code count << 1 | hasSiteIds} (in format version 1, the count), then per
+ * timestamp {@code millisDelta << 1 | hasCounter}, the counter if it has one, and with {@code
+ * hasSiteIds} the site id. Version 2 always has the first site id. Within one millisecond the
+ * counter is the gap after the previous one, or with {@code hasSiteIds} the difference. An index is
+ * stored as its distance from the previous index, modulo the count, in 1 byte or, above 256
+ * timestamps, in 2.
  */
 final class TimestampDictionary {
-  private static final long MAX_COUNTER = (1L << Timestamp.COUNTER_BITS) - 1;
-  private static final long MAX_MILLIS = Timestamp.toEpochMillis(Long.MAX_VALUE);
-
   private final long[] clocks;
-  private final int siteId;
 
-  private TimestampDictionary(long[] clocks, int siteId) {
-    this.clocks = clocks;
-    this.siteId = siteId;
+  /** One per clock, or a single one for all. */
+  private final int[] siteIds;
+
+  private TimestampDictionary(int count, boolean hasSiteIds) {
+    clocks = new long[count];
+    siteIds = new int[hasSiteIds ? count : 1];
   }
 
-  /** Collects the clocks of at most {@link Chunk#MAX_ROW_COUNT} edits. The site id is left 0. */
+  /** Returns the dictionary of an inline chunk, whose timestamps are relative to {@code base}. */
+  static TimestampDictionary ofBase(Timestamp base) {
+    TimestampDictionary dictionary = new TimestampDictionary(1, false);
+    dictionary.setTimestamp(0, base.clock(), base.siteId());
+    return dictionary;
+  }
+
+  /** Collects at most {@link Chunk#MAX_ROW_COUNT} timestamps. */
   static TimestampDictionary collectTimestamps(Collection<List<RowState>> tables) {
-    LongStream.Builder builder = LongStream.builder();
-    for (List<RowState> rows : tables) {
-      for (RowState row : rows) {
-        Timestamp previous =
-            addClock(row.insertTime(), addClock(row.deleteTime(), null, builder), builder);
-        for (Cell cell : row.cells()) {
-          previous = addClock(cell.timestamp(), previous, builder);
-        }
-      }
+    List<Timestamp> all = new ArrayList<>();
+    tables.forEach(rows -> rows.forEach(row -> forEachTimestamp(row, all::add)));
+    List<Timestamp> times = all.stream().sorted().distinct().toList();
+    int firstSiteId = times.get(0).siteId();
+    TimestampDictionary dictionary =
+        new TimestampDictionary(
+            times.size(), times.stream().anyMatch(time -> time.siteId() != firstSiteId));
+    for (int index = 0; index < times.size(); index++) {
+      dictionary.setTimestamp(index, times.get(index).clock(), times.get(index).siteId());
     }
-    long[] clocks = builder.build().toArray();
-    Arrays.sort(clocks);
-    int count = 0;
-    for (long clock : clocks) {
-      if (count == 0 || clock != clocks[count - 1]) {
-        clocks[count++] = clock;
-      }
-    }
-    if (count > Chunk.MAX_ROW_COUNT) {
-      throw new IllegalArgumentException("an edit has more than one timestamp: count=" + count);
-    }
-    return new TimestampDictionary(Arrays.copyOf(clocks, count), 0);
+    return dictionary;
   }
 
-  static TimestampDictionary decode(byte[] bytes, int siteId) {
+  /**
+   * Passes each timestamp of {@code row} that differs from the one before, and returns their count.
+   */
+  static int forEachTimestamp(RowState row, Consumer<Timestamp> consumer) {
+    int count = 0;
+    Timestamp deleteTime = row.deleteTime();
+    if (deleteTime != null) {
+      consumer.accept(deleteTime);
+      count++;
+    }
+    Timestamp previous = row.insertTime();
+    if (previous != null) {
+      consumer.accept(previous);
+      count++;
+    }
+    for (Cell cell : row.cells()) {
+      if (!cell.timestamp().equals(previous)) {
+        previous = cell.timestamp();
+        consumer.accept(previous);
+        count++;
+      }
+    }
+    return count;
+  }
+
+  static TimestampDictionary decode(byte[] bytes, BatchHeader batchHeader) {
     ByteReader reader = new ByteReader(bytes);
-    long[] clocks =
-        new long
-            [reader.readBoundedInt("timestampCount", Math.min(Chunk.MAX_ROW_COUNT, bytes.length))];
-    if (clocks.length == 0) {
+    boolean isVersion1 = batchHeader.formatVersion() == 1;
+    int maxCount = Math.min(Chunk.MAX_ROW_COUNT, bytes.length);
+    int countAndFlag =
+        isVersion1
+            ? reader.readBoundedInt("timestampCount", maxCount) << 1
+            : reader.readBoundedInt("timestampCount", maxCount << 1 | 1);
+    if (countAndFlag < 2) {
       throw new MalformedDataException("a chunk has no timestamps");
     }
+    TimestampDictionary dictionary =
+        new TimestampDictionary(countAndFlag >> 1, (countAndFlag & 1) != 0);
     long clock = 0;
-    for (int index = 0; index < clocks.length; index++) {
+    int siteId = batchHeader.siteId();
+    for (int index = 0; index < dictionary.clocks.length; index++) {
       long header =
           reader.readBoundedLong(
-              "timestampHeader", 2 * (MAX_MILLIS - Timestamp.toEpochMillis(clock)) + 1);
+              "timestampHeader",
+              2 * (Timestamp.MAX_EPOCH_MILLIS - Timestamp.toEpochMillis(clock)) + 1);
       clock =
-          predictClock(clock, header >> 1)
-              + ((header & 1) != 0 ? reader.readBoundedLong("counter", MAX_COUNTER) : 0);
-      clocks[index] = clock;
+          dictionary.predictClock(clock, header >> 1)
+              + ((header & 1) != 0 ? reader.readBoundedLong("counter", Timestamp.MAX_COUNTER) : 0);
+      if (!isVersion1 && index < dictionary.siteIds.length) {
+        siteId = reader.readBoundedInt("siteId", Timestamp.MAX_SITE_ID);
+      }
+      dictionary.setTimestamp(index, clock, siteId);
     }
-    return new TimestampDictionary(clocks, siteId);
+    return dictionary;
   }
 
   byte[] encode() {
     ByteWriter writer = new ByteWriter();
-    writer.writeVarint(clocks.length);
+    writer.writeVarint(clocks.length << 1 | (hasSiteIds() ? 1 : 0));
     long previousClock = 0;
-    for (long clock : clocks) {
+    for (int index = 0; index < clocks.length; index++) {
+      long clock = clocks[index];
       long millisDelta = Timestamp.toEpochMillis(clock) - Timestamp.toEpochMillis(previousClock);
       long counter = clock - predictClock(previousClock, millisDelta);
       writer.writeVarint(millisDelta << 1 | (counter != 0 ? 1 : 0));
       if (counter != 0) {
         writer.writeVarint(counter);
+      }
+      if (index < siteIds.length) {
+        writer.writeVarint(siteIds[index]);
       }
       previousClock = clock;
     }
@@ -97,7 +133,7 @@ final class TimestampDictionary {
   }
 
   Timestamp getTimestamp(int index) {
-    return new Timestamp(clocks[index], siteId);
+    return new Timestamp(clocks[index], getSiteId(index));
   }
 
   /**
@@ -105,22 +141,24 @@ final class TimestampDictionary {
    * and writes the equivalent indexes into {@code newIndexes}.
    */
   TimestampDictionary selectTimestamps(ByteReader indexes, ByteWriter newIndexes) {
-    long[] selectedClocks = new long[1 + indexes.getRemaining() / getIndexByteCount()];
-    TimestampDictionary selected = new TimestampDictionary(selectedClocks, siteId);
-    selectedClocks[0] = clocks[0];
+    TimestampDictionary selected =
+        new TimestampDictionary(1 + indexes.getRemaining() / getIndexByteCount(), hasSiteIds());
+    selected.setTimestamp(0, clocks[0], getSiteId(0));
     int index = 0;
-    for (int newIndex = 1; newIndex < selectedClocks.length; newIndex++) {
+    for (int newIndex = 1; newIndex < selected.clocks.length; newIndex++) {
       index = readIndex(index, indexes);
-      selectedClocks[newIndex] = clocks[index];
+      selected.setTimestamp(newIndex, clocks[index], getSiteId(index));
       newIndexes.writeFixed(1, selected.getIndexByteCount());
     }
     return selected;
   }
 
-  /** Appends the site id, the count and each clock's signed difference from the previous one. */
+  /** Appends the timestamps, which may be in any order, in a form that is kept only in memory. */
   void pack(ByteWriter writer) {
-    writer.writeVarint(siteId);
-    writer.writeVarint(clocks.length);
+    writer.writeVarint(clocks.length << 1 | (hasSiteIds() ? 1 : 0));
+    for (int siteId : siteIds) {
+      writer.writeVarint(siteId);
+    }
     long previousClock = 0;
     for (long clock : clocks) {
       writer.writeSignedVarint(clock - previousClock);
@@ -129,48 +167,52 @@ final class TimestampDictionary {
   }
 
   static TimestampDictionary unpack(ByteReader reader) {
-    int siteId = reader.readInt("siteId");
-    long[] clocks = new long[reader.readInt("timestampCount")];
+    int countAndFlag = reader.readInt("timestampCount");
+    TimestampDictionary dictionary =
+        new TimestampDictionary(countAndFlag >> 1, (countAndFlag & 1) != 0);
+    Arrays.setAll(dictionary.siteIds, index -> reader.readInt("siteId"));
     long clock = 0;
-    for (int index = 0; index < clocks.length; index++) {
+    for (int index = 0; index < dictionary.clocks.length; index++) {
       clock += reader.readSignedVarint();
-      clocks[index] = clock;
+      dictionary.clocks[index] = clock;
     }
-    return new TimestampDictionary(clocks, siteId);
+    return dictionary;
   }
 
   int readIndex(int previousIndex, ByteReader stream) {
     return (previousIndex + (int) stream.readFixed(getIndexByteCount())) % clocks.length;
   }
 
-  /**
-   * Writes the index of {@code timestamp} unless it is null, and returns the last index written.
-   */
-  int writeIndex(@Nullable Timestamp timestamp, int previousIndex, ByteWriter stream) {
-    if (timestamp == null) {
-      return previousIndex;
-    }
+  /** Writes the index of {@code timestamp} and returns it. */
+  int writeIndex(Timestamp timestamp, int previousIndex, ByteWriter stream) {
     int index = Arrays.binarySearch(clocks, timestamp.clock());
+    while (getSiteId(index) != timestamp.siteId()) {
+      index += Integer.signum(timestamp.siteId() - getSiteId(index));
+    }
     stream.writeFixed(Math.floorMod(index - previousIndex, clocks.length), getIndexByteCount());
     return index;
+  }
+
+  private boolean hasSiteIds() {
+    return siteIds.length > 1;
+  }
+
+  private int getSiteId(int index) {
+    return siteIds[hasSiteIds() ? index : 0];
+  }
+
+  private void setTimestamp(int index, long clock, int siteId) {
+    clocks[index] = clock;
+    siteIds[hasSiteIds() ? index : 0] = siteId;
   }
 
   private int getIndexByteCount() {
     return clocks.length <= 256 ? 1 : 2;
   }
 
-  private static long predictClock(long previousClock, long millisDelta) {
+  private long predictClock(long previousClock, long millisDelta) {
     return millisDelta == 0
-        ? previousClock + 1
+        ? previousClock + (hasSiteIds() ? 0 : 1)
         : Timestamp.toClock(Timestamp.toEpochMillis(previousClock) + millisDelta);
-  }
-
-  private static @Nullable Timestamp addClock(
-      @Nullable Timestamp timestamp, @Nullable Timestamp previous, LongStream.Builder clocks) {
-    if (timestamp == null || timestamp.equals(previous)) {
-      return previous;
-    }
-    clocks.add(timestamp.clock());
-    return timestamp;
   }
 }

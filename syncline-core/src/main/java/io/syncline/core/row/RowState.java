@@ -10,11 +10,30 @@ import org.jspecify.annotations.Nullable;
  * form. Immutable.
  *
  * @param cells in ascending column id order, each later than {@code deleteTime}
+ * @param insertReplacedTime the {@link ReplacedTime} of the row that the INSERT replaced
+ * @param deletedRow the row that the author of the DELETE saw
  */
 public record RowState(
-    RowKey key, @Nullable Timestamp insertTime, @Nullable Timestamp deleteTime, List<Cell> cells) {
+    RowKey key,
+    @Nullable Timestamp insertTime,
+    @Nullable Timestamp deleteTime,
+    List<Cell> cells,
+    Timestamp insertReplacedTime,
+    DeletedRow deletedRow) {
+  /** SQLite's limit on the columns of a table. */
+  public static final int MAX_CELL_COUNT = 2_000;
+
   private static final int HEAP_BYTES_PER_ROW = 150;
   private static final int HEAP_BYTES_PER_CELL = 50;
+
+  /** Creates a row whose INSERT and DELETE have unknown replaced times. */
+  public RowState(
+      RowKey key,
+      @Nullable Timestamp insertTime,
+      @Nullable Timestamp deleteTime,
+      List<Cell> cells) {
+    this(key, insertTime, deleteTime, cells, ReplacedTime.UNKNOWN, DeletedRow.UNKNOWN);
+  }
 
   /** Creates an INSERT. {@code cells} are in ascending column id order. */
   public static RowState ofInsert(RowKey key, Timestamp timestamp, List<Cell> cells) {
@@ -49,11 +68,15 @@ public record RowState(
   }
 
   public RowState withInsertTime(@Nullable Timestamp time) {
-    return new RowState(key, time, deleteTime, cells);
+    return new RowState(key, time, deleteTime, cells, insertReplacedTime, deletedRow);
   }
 
   public RowState withCells(List<Cell> newCells) {
-    return new RowState(key, insertTime, deleteTime, newCells);
+    return new RowState(key, insertTime, deleteTime, newCells, insertReplacedTime, deletedRow);
+  }
+
+  public RowState withDeletedRow(DeletedRow row) {
+    return new RowState(key, insertTime, deleteTime, cells, insertReplacedTime, row);
   }
 
   public @Nullable Cell findCell(int columnId) {
@@ -76,6 +99,18 @@ public record RowState(
       byteCount += HEAP_BYTES_PER_CELL + (cell.value() == null ? 0 : cell.value().getByteCount());
     }
     return byteCount;
+  }
+
+  /** Returns the least clock in this row, or {@link Long#MAX_VALUE}. */
+  public long getMinClock() {
+    long minClock =
+        Math.min(
+            insertTime == null ? Long.MAX_VALUE : insertTime.clock(),
+            deleteTime == null ? Long.MAX_VALUE : deleteTime.clock());
+    for (Cell cell : cells) {
+      minClock = Math.min(minClock, cell.timestamp().clock());
+    }
+    return minClock;
   }
 
   /** Returns the greatest clock in this row, or 0. */
@@ -111,8 +146,30 @@ public record RowState(
         joinedCells.add(cell);
       }
     }
+    RowState inserted = hasLaterInsert(other) ? this : other;
     return new RowState(
-        key, chooseLater(insertTime, other.insertTime), joinedDeleteTime, joinedCells);
+        key,
+        inserted.insertTime,
+        joinedDeleteTime,
+        joinedCells,
+        inserted.insertReplacedTime,
+        chooseDeletedRow(other));
+  }
+
+  private boolean hasLaterInsert(RowState other) {
+    return insertTime != null
+        && (insertTime.equals(other.insertTime)
+            ? insertReplacedTime.isAfter(other.insertReplacedTime)
+            : insertTime.isAfter(other.insertTime));
+  }
+
+  private DeletedRow chooseDeletedRow(RowState other) {
+    if (deleteTime != null && deleteTime.equals(other.deleteTime)) {
+      return DeletedRow.chooseCopy(deletedRow, other.deletedRow);
+    }
+    return deleteTime != null && deleteTime.isAfter(other.deleteTime)
+        ? deletedRow
+        : other.deletedRow;
   }
 
   private int getColumnId(int index) {
@@ -123,6 +180,9 @@ public record RowState(
     int order = left.timestamp().compareTo(right.timestamp());
     if (order == 0) {
       order = left.requireValue().compareTo(right.requireValue());
+    }
+    if (order == 0) {
+      order = left.replacedTime().compareTo(right.replacedTime());
     }
     return order >= 0 ? left : right;
   }

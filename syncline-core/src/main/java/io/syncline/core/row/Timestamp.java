@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Timestamp(long clock, int siteId) implements Comparable<Timestamp> {
   public static final int COUNTER_BITS = 16;
+  public static final long MAX_COUNTER = (1L << COUNTER_BITS) - 1;
+  public static final long MAX_EPOCH_MILLIS = Long.MAX_VALUE >> COUNTER_BITS;
   public static final int MAX_SITE_ID = (1 << 18) - 1;
 
   /** The insert time of adopted rows. Every edit is later. */

@@ -28,6 +28,32 @@ class BatchTest {
     checkRoundTrip(seed, editCount);
   }
 
+  @Property(tries = 300, seed = "3")
+  void decodesInlineChunk(@ForAll long seed, @ForAll @IntRange(min = 1, max = 20) int editCount) {
+    checkRoundTrip(seed, editCount);
+  }
+
+  @Property(tries = 20, seed = "4")
+  void encodesButRejectsTimestampsOfOtherSites(@ForAll @IntRange(min = 1, max = 900) int rowCount) {
+    List<RowState> expected = new ArrayList<>();
+    for (int index = 0; index < rowCount; index++) {
+      expected.add(
+          RowState.ofUpdate(
+              RowKey.of(RandomEdits.CATALOG.getTable(1), List.of(Value.ofInteger(index))),
+              List.of(
+                  new Cell(2, new Timestamp(1 + index % 5, 1 + index % 11), Value.NULL),
+                  new Cell(3, new Timestamp(1 + index % 3, 4_000 - index), Value.NULL))));
+    }
+    Batch batch =
+        RandomEdits.buildBatch(builder -> expected.forEach(row -> builder.addEdit(1, row)));
+    List<RowState> actual = new ArrayList<>();
+    batch.forEachRow((tableId, row) -> actual.add(row));
+
+    assertThat(actual).isEqualTo(expected);
+    assertThatThrownBy(() -> BatchValidator.validateBatch(batch, RandomEdits.CATALOG))
+        .hasMessageContaining("another siteId");
+  }
+
   @Test
   void spansSeveralChunks() {
     List<Chunk> chunks = new ArrayList<>();
@@ -79,9 +105,9 @@ class BatchTest {
   void refusesNewerFormat() {
     byte[] encoded =
         new RandomEdits(1).createBatch(1, (tableId, edit) -> {}).getEncoded().readAll();
-    encoded[0] = 2;
+    encoded[0] = 3;
     assertThatThrownBy(() -> Batch.decode(encoded))
-        .hasMessageContaining("formatVersion=2")
+        .hasMessageContaining("formatVersion=3")
         .hasMessageContaining("upgrade");
   }
 

@@ -3,6 +3,8 @@ package io.syncline.core.batch;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.DeletedRow;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -104,11 +106,17 @@ final class RandomEdits {
     Timestamp timestamp = new Timestamp(clock, SITE_ID);
     List<Cell> cells =
         table.getCellColumns().stream()
-            .map(column -> new Cell(column.id(), timestamp, createValue()))
+            .map(column -> new Cell(column.id(), timestamp, createValue(), createReplacedTime()))
             .toList();
     return switch (random.nextInt(4)) {
-      case 0 -> RowState.ofInsert(key, timestamp, cells);
-      case 1 -> RowState.ofDelete(key, timestamp);
+      case 0 -> new RowState(key, timestamp, null, cells, createReplacedTime(), DeletedRow.UNKNOWN);
+      case 1 ->
+          RowState.ofDelete(key, timestamp)
+              .withDeletedRow(
+                  new DeletedRow(
+                      createReplacedTime(),
+                      List.of(new DeletedRow.ColumnTime(2, createReplacedTime())),
+                      random.nextBoolean()));
       default -> RowState.ofUpdate(key, List.of(cells.get(random.nextInt(cells.size()))));
     };
   }
@@ -119,6 +127,15 @@ final class RandomEdits {
       case 1 -> Value.ofReal(random.nextInt(-100_000, 100_000) / 100.0);
       case 2 -> Value.ofText("note " + random.nextInt(100));
       default -> EDGE_VALUES.get(random.nextInt(EDGE_VALUES.size()));
+    };
+  }
+
+  private Timestamp createReplacedTime() {
+    return switch (random.nextInt(5)) {
+      case 0 -> ReplacedTime.NO_ROW;
+      case 1 -> ReplacedTime.UNKNOWN;
+      case 2 -> new Timestamp(Timestamp.toClock(random.nextInt(2)), 0);
+      default -> new Timestamp(clock - random.nextLong(1L << 40), 1 + random.nextInt(9));
     };
   }
 }

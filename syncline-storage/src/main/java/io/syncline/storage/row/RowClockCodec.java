@@ -3,9 +3,13 @@ package io.syncline.storage.row;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.DeletedRow;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.TimestampCodec;
+import io.syncline.core.row.Value;
 import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -15,133 +19,201 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs a {@link RowState} without its key.
+ * Packs a {@link RowState} without its key. A record ends with its input.
  *
- * <p>Layout, in varints: flags (1: has an insert time, 2: has a delete time, 4: has values); those
- * times; {@code coveredColumnId}; the exception count; and per exception the column id, a timestamp
- * reference and, with flag 4, the value. Every live column up to {@code coveredColumnId} that is
- * not an exception was last written by the INSERT. A reference is an index into the timestamps read
- * so far; the next unused index is followed by a new timestamp. A timestamp is its milliseconds,
- * then {@code counter << 18 | siteId}.
+ * <p>Layout: a flags byte; the delete time and the {@link DeletedRow}; the insert time, and its
+ * {@code replacedTime} unless that is {@link ReplacedTime#NO_ROW}; then groups of cells that have
+ * consecutive column ids and equal times. A group starts with the varint {@code columnIdGap << 4 |
+ * hasCount << 3 | hasValues << 2 | timeSource}, followed by its cell count if that is not 1, its
+ * new times, and its values. Times use {@link TimestampCodec}. An INSERT that precedes the DELETE
+ * decides nothing, and is omitted.
  */
 final class RowClockCodec {
   private static final int HAS_INSERT = 1;
   private static final int HAS_DELETE = 2;
+  private static final int HAS_INSERT_REPLACED_TIME = 4;
+
+  /** Flags 8 to 64 are reserved. */
+  private static final int IS_VERSION_2 = 128;
+
+  private static final int INSERT_TIMES = 0;
+  private static final int PREVIOUS_TIMES = 1;
+  private static final int NEW_TIME = 2;
+  private static final int NEW_TIME_AND_REPLACED_TIME = 3;
+  private static final int TIME_SOURCE_MASK = 3;
   private static final int HAS_VALUES = 4;
-  private static final int SITE_BITS = Integer.bitCount(Timestamp.MAX_SITE_ID);
+  private static final int HAS_COUNT = 8;
+  private static final int GROUP_FLAG_BITS = 4;
+
+  /** The start of 2035. The milliseconds of a time within 17 years of it take 6 bytes. */
+  private static final Timestamp BASE_TIME =
+      new Timestamp(Timestamp.toClock(2_051_222_400_000L), 0);
+
+  private @Nullable Timestamp insertTime;
+  private Timestamp insertReplacedTime = ReplacedTime.UNKNOWN;
+  private Timestamp time = BASE_TIME;
+  private Timestamp replacedTime = Timestamp.ZERO;
 
   private RowClockCodec() {}
 
-  /** Packs {@code row}. Without values, time-zero cells are omitted: absence means the same. */
+  /**
+   * Packs {@code row}. A time-zero cell whose value is not stored is omitted: absence means the
+   * same.
+   *
+   * @param hasValues whether to store the values of live columns too
+   */
   static void writeRecord(Table table, RowState row, boolean hasValues, ByteWriter writer) {
-    Timestamp insertTime = row.insertTime();
-    writer.writeByte(
-        (insertTime != null ? HAS_INSERT : 0)
-            | (row.deleteTime() != null ? HAS_DELETE : 0)
-            | (hasValues ? HAS_VALUES : 0));
-    List<Timestamp> timestamps = new ArrayList<>(4);
-    writeNewTimestamp(insertTime, timestamps, writer);
-    writeNewTimestamp(row.deleteTime(), timestamps, writer);
-    int coveredColumnId =
-        hasValues || insertTime == null || insertTime.clock() == 0
-            ? 0
-            : findCoveredColumnId(table, row);
-    writer.writeVarint(coveredColumnId);
-    int exceptionCount = 0;
-    for (Cell cell : row.cells()) {
-      exceptionCount += hasValues || isException(cell, coveredColumnId, insertTime) ? 1 : 0;
-    }
-    writer.writeVarint(exceptionCount);
-    for (Cell cell : row.cells()) {
-      if (hasValues || isException(cell, coveredColumnId, insertTime)) {
-        writer.writeVarint(cell.columnId());
-        int reference = timestamps.indexOf(cell.timestamp());
-        writer.writeVarint(reference < 0 ? timestamps.size() : reference);
-        if (reference < 0) {
-          writeNewTimestamp(cell.timestamp(), timestamps, writer);
+    RowClockCodec codec = new RowClockCodec();
+    codec.writeRowTimes(row, writer);
+    List<Cell> cells = row.cells();
+    for (int start = 0, end = 0, nextColumnId = 1; start < cells.size(); start = end) {
+      Cell first = cells.get(end++);
+      boolean isStored = isValueStored(table, first, hasValues);
+      while (end < cells.size()
+          && isSameGroup(cells.get(end - 1), cells.get(end))
+          && isValueStored(table, cells.get(end), hasValues) == isStored) {
+        end++;
+      }
+      if (isStored || first.timestamp().clock() != 0) {
+        codec.writeGroupHeader(
+            first, first.columnId() - nextColumnId, end - start, isStored, writer);
+        for (int index = start; isStored && index < end; index++) {
+          ValueCodec.writeValue(cells.get(index).requireValue(), writer);
         }
-        if (hasValues) {
-          ValueCodec.writeValue(cell.requireValue(), writer);
-        }
+        nextColumnId = first.columnId() + end - start;
       }
     }
   }
 
   /** Unpacks a record, omitting the cells of dropped columns. */
   static RowState readRecord(Table table, RowKey key, ByteReader reader) {
+    if (reader.peekByte() < IS_VERSION_2) {
+      return new RowClockCodecVersion1(reader).readRecord(table, key);
+    }
     int flags = reader.readByte();
-    List<Timestamp> timestamps = new ArrayList<>(4);
-    Timestamp insertTime = (flags & HAS_INSERT) != 0 ? readNewTimestamp(timestamps, reader) : null;
-    Timestamp deleteTime = (flags & HAS_DELETE) != 0 ? readNewTimestamp(timestamps, reader) : null;
-    int coveredColumnId = reader.readInt("coveredColumnId");
+    Timestamp deleteTime =
+        (flags & HAS_DELETE) != 0 ? TimestampCodec.readTimestamp(BASE_TIME, reader) : null;
+    DeletedRow deletedRow =
+        deleteTime != null ? DeletedRow.readTimes(deleteTime, reader) : DeletedRow.UNKNOWN;
+    RowClockCodec codec = new RowClockCodec();
+    if ((flags & HAS_INSERT) != 0) {
+      Timestamp insertTime = TimestampCodec.readTimestamp(BASE_TIME, reader);
+      codec.setInsertTimes(
+          insertTime,
+          (flags & HAS_INSERT_REPLACED_TIME) != 0
+              ? TimestampCodec.readTimestamp(insertTime, reader)
+              : ReplacedTime.NO_ROW);
+    }
     List<Cell> cells = new ArrayList<>();
-    List<Column> columns = table.getCellColumns();
-    int columnIndex = 0;
-    for (int remainingCount = reader.readInt("exceptionCount");
-        remainingCount >= 0;
-        remainingCount--) {
-      Cell exception = remainingCount > 0 ? readException(flags, timestamps, reader) : null;
-      int lastColumnId = exception != null ? exception.columnId() : coveredColumnId;
-      for (;
-          columnIndex < columns.size() && columns.get(columnIndex).id() <= lastColumnId;
-          columnIndex++) {
-        int columnId = columns.get(columnIndex).id();
-        if (exception != null && exception.columnId() == columnId) {
-          cells.add(exception);
-        } else if (columnId <= coveredColumnId) {
-          cells.add(new Cell(columnId, Objects.requireNonNull(insertTime), null));
-        }
+    for (int nextColumnId = 1; reader.hasRemaining(); ) {
+      nextColumnId = codec.readGroup(table, nextColumnId, reader, cells);
+    }
+    return new RowState(
+        key, codec.insertTime, deleteTime, cells, codec.insertReplacedTime, deletedRow);
+  }
+
+  /** Returns whether a row clock keeps the cells of {@code columnId}. */
+  static boolean hasClock(Table table, int columnId) {
+    return isLive(table, columnId);
+  }
+
+  private static boolean isLive(Table table, int columnId) {
+    Column column = table.findColumn(columnId);
+    return column != null && !column.isDropped();
+  }
+
+  private static boolean isValueStored(Table table, Cell cell, boolean hasValues) {
+    return cell.value() != null && (hasValues || !isLive(table, cell.columnId()));
+  }
+
+  private static boolean isSameGroup(Cell previous, Cell cell) {
+    return cell.columnId() == previous.columnId() + 1
+        && cell.timestamp().equals(previous.timestamp())
+        && cell.replacedTime().equals(previous.replacedTime());
+  }
+
+  /** The first UPDATE of a column replaces the INSERT's value, so that time need not be stored. */
+  private void setInsertTimes(Timestamp newInsertTime, Timestamp newInsertReplacedTime) {
+    insertTime = newInsertTime;
+    insertReplacedTime = newInsertReplacedTime;
+    replacedTime = newInsertTime;
+    time = newInsertTime.clock() != 0 ? newInsertTime : BASE_TIME;
+  }
+
+  private void writeRowTimes(RowState row, ByteWriter writer) {
+    Timestamp deleteTime = row.deleteTime();
+    Timestamp visibleTime = row.isVisible() ? row.insertTime() : null;
+    boolean hasReplacedTime =
+        visibleTime != null && !row.insertReplacedTime().equals(ReplacedTime.NO_ROW);
+    writer.writeByte(
+        IS_VERSION_2
+            | (visibleTime != null ? HAS_INSERT : 0)
+            | (deleteTime != null ? HAS_DELETE : 0)
+            | (hasReplacedTime ? HAS_INSERT_REPLACED_TIME : 0));
+    if (deleteTime != null) {
+      TimestampCodec.writeTimestamp(deleteTime, BASE_TIME, writer);
+      row.deletedRow().writeTimes(deleteTime, writer);
+    }
+    if (visibleTime != null) {
+      TimestampCodec.writeTimestamp(visibleTime, BASE_TIME, writer);
+      if (hasReplacedTime) {
+        TimestampCodec.writeTimestamp(row.insertReplacedTime(), visibleTime, writer);
+      }
+      setInsertTimes(visibleTime, row.insertReplacedTime());
+    }
+  }
+
+  private void writeGroupHeader(
+      Cell first, int columnIdGap, int cellCount, boolean hasValues, ByteWriter writer) {
+    int timeSource = chooseTimeSource(first);
+    writer.writeVarint(
+        columnIdGap << GROUP_FLAG_BITS
+            | (cellCount > 1 ? HAS_COUNT : 0)
+            | (hasValues ? HAS_VALUES : 0)
+            | timeSource);
+    if (cellCount > 1) {
+      writer.writeVarint(cellCount);
+    }
+    if (timeSource >= NEW_TIME) {
+      TimestampCodec.writeTimestamp(first.timestamp(), time, writer);
+      time = first.timestamp();
+    }
+    if (timeSource == NEW_TIME_AND_REPLACED_TIME) {
+      TimestampCodec.writeTimestamp(first.replacedTime(), time, writer);
+      replacedTime = first.replacedTime();
+    }
+  }
+
+  private int chooseTimeSource(Cell cell) {
+    if (cell.timestamp().equals(insertTime) && cell.replacedTime().equals(insertReplacedTime)) {
+      return INSERT_TIMES;
+    } else if (!cell.replacedTime().equals(replacedTime)) {
+      return NEW_TIME_AND_REPLACED_TIME;
+    }
+    return cell.timestamp().equals(time) ? PREVIOUS_TIMES : NEW_TIME;
+  }
+
+  /** Adds a group to {@code cells}, and returns the column id that follows it. */
+  private int readGroup(Table table, int nextColumnId, ByteReader reader, List<Cell> cells) {
+    int header = reader.readInt("groupHeader");
+    int firstColumnId = nextColumnId + (header >> GROUP_FLAG_BITS);
+    int cellCount =
+        (header & HAS_COUNT) != 0 ? reader.readBoundedInt("cellCount", Column.MAX_ID) : 1;
+    int timeSource = header & TIME_SOURCE_MASK;
+    if (timeSource >= NEW_TIME) {
+      time = TimestampCodec.readTimestamp(time, reader);
+    }
+    if (timeSource == NEW_TIME_AND_REPLACED_TIME) {
+      replacedTime = TimestampCodec.readTimestamp(time, reader);
+    }
+    Timestamp cellTime = timeSource == INSERT_TIMES ? Objects.requireNonNull(insertTime) : time;
+    Timestamp cellReplacedTime = timeSource == INSERT_TIMES ? insertReplacedTime : replacedTime;
+    for (int columnId = firstColumnId; columnId < firstColumnId + cellCount; columnId++) {
+      Value value = (header & HAS_VALUES) != 0 ? ValueCodec.readValue(reader) : null;
+      if (hasClock(table, columnId)) {
+        cells.add(new Cell(columnId, cellTime, value, cellReplacedTime));
       }
     }
-    return new RowState(key, insertTime, deleteTime, cells);
-  }
-
-  private static Cell readException(int flags, List<Timestamp> timestamps, ByteReader reader) {
-    int columnId = reader.readInt("columnId");
-    int reference = reader.readBoundedInt("timestampReference", timestamps.size());
-    Timestamp timestamp =
-        reference < timestamps.size()
-            ? timestamps.get(reference)
-            : readNewTimestamp(timestamps, reader);
-    return new Cell(
-        columnId, timestamp, (flags & HAS_VALUES) != 0 ? ValueCodec.readValue(reader) : null);
-  }
-
-  private static boolean isException(
-      Cell cell, int coveredColumnId, @Nullable Timestamp insertTime) {
-    return cell.columnId() <= coveredColumnId
-        ? !cell.timestamp().equals(insertTime)
-        : cell.timestamp().clock() != 0;
-  }
-
-  /** Returns the last id of the longest prefix of the table's columns that all have a cell. */
-  private static int findCoveredColumnId(Table table, RowState row) {
-    List<Column> columns = table.getCellColumns();
-    int count = 0;
-    while (count < row.cells().size()
-        && row.cells().get(count).columnId() == columns.get(count).id()) {
-      count++;
-    }
-    return count == 0 ? 0 : columns.get(count - 1).id();
-  }
-
-  private static void writeNewTimestamp(
-      @Nullable Timestamp timestamp, List<Timestamp> timestamps, ByteWriter writer) {
-    if (timestamp != null) {
-      long counter = timestamp.clock() - Timestamp.toClock(timestamp.getEpochMillis());
-      writer.writeVarint(timestamp.getEpochMillis());
-      writer.writeVarint(counter << SITE_BITS | timestamp.siteId());
-      timestamps.add(timestamp);
-    }
-  }
-
-  private static Timestamp readNewTimestamp(List<Timestamp> timestamps, ByteReader reader) {
-    long clock = Timestamp.toClock(reader.readVarint());
-    long counterAndSite = reader.readVarint();
-    Timestamp timestamp =
-        new Timestamp(
-            clock + (counterAndSite >>> SITE_BITS), (int) counterAndSite & Timestamp.MAX_SITE_ID);
-    timestamps.add(timestamp);
-    return timestamp;
+    return firstColumnId + cellCount;
   }
 }

@@ -85,7 +85,20 @@ class BatchSelectionTest {
     byte[] body = new byte[BODY_BYTES];
     new SplittableRandom(index).nextBytes(body);
     BatchHeader header =
-        new BatchHeader(index + 1, 1, Hash.ZERO, 0, 1, 0, 1, EDITS_PER_BATCH, 1, BODY_BYTES, 1);
+        new BatchHeader(
+            BatchHeader.FORMAT_VERSION,
+            index + 1,
+            1,
+            Hash.ZERO,
+            0,
+            1,
+            0,
+            1,
+            EDITS_PER_BATCH,
+            1,
+            BODY_BYTES,
+            1,
+            1);
     return ByteSource.concatenate(header.encode(), ByteSource.of(body)).readAll();
   }
 }
