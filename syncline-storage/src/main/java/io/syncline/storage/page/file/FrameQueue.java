@@ -1,0 +1,60 @@
+package io.syncline.storage.page.file;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Page images that are not yet in the WAL, in the order of their writes, so that the last image of
+ * a page wins. Its native memory is reused by later transactions. Thread-safe.
+ */
+final class FrameQueue {
+  static final int MAX_CHUNK_COUNT = 32;
+
+  private final int pageSize;
+  private final int chunkFrameCount;
+  private final Deque<FrameChunk> chunks = new ArrayDeque<>();
+  private final Deque<FrameChunk> emptyChunks = new ArrayDeque<>();
+
+  FrameQueue(int pageSize, int bufferSize) {
+    this.pageSize = pageSize;
+    chunkFrameCount = Math.max(1, bufferSize / MAX_CHUNK_COUNT / pageSize);
+  }
+
+  /** Returns the number of queued chunks if {@code page} completed one, and otherwise 0. */
+  int addPage(int pageNumber, byte[] page) {
+    long pageChecksum = WalChecksum.addBytes(0, page, 0, pageSize);
+    synchronized (this) {
+      FrameChunk chunk = chunks.peekLast();
+      if (chunk == null || chunk.isFull()) {
+        chunk = takeEmptyChunk();
+        chunks.addLast(chunk);
+      }
+      chunk.addPage(pageNumber, page, pageChecksum);
+      return chunk.isFull() ? chunks.size() : 0;
+    }
+  }
+
+  synchronized int getChunkCount() {
+    return chunks.size();
+  }
+
+  synchronized @Nullable FrameChunk pollChunk() {
+    return chunks.pollFirst();
+  }
+
+  synchronized FrameChunk takeEmptyChunk() {
+    FrameChunk chunk = emptyChunks.pollLast();
+    return chunk != null ? chunk : new FrameChunk(pageSize, chunkFrameCount);
+  }
+
+  synchronized void recycleChunk(FrameChunk chunk) {
+    chunk.clearFrames();
+    emptyChunks.addLast(chunk);
+  }
+
+  synchronized void clearPages() {
+    chunks.forEach(this::recycleChunk);
+    chunks.clear();
+  }
+}

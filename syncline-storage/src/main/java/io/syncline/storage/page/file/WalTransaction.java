@@ -1,0 +1,279 @@
+package io.syncline.storage.page.file;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.StorageException;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * One commit of page images, planned on a pinned snapshot without the write lock. Only the {@link
+ * PageStore} methods are thread-safe, and none of them may run during the other methods, except
+ * from within {@link Plan#rebasePlan}.
+ */
+public final class WalTransaction implements PageStore, AutoCloseable {
+  private static final int MAX_PIN_ATTEMPT_COUNT = 20;
+  private static final long PIN_RETRY_NANOS = 1_000_000;
+
+  /** After this many overwritten stagings, the last attempt keeps the write lock. */
+  private static final int MAX_STAGING_COUNT = 3;
+
+  private final LiveDatabase database;
+  private final Clock clock;
+  private final WriteLock lock;
+  private final SnapshotPin pin;
+  private final PageAllocator allocator = new PageAllocator();
+
+  /** Pages whose last frame the plan needs. Also guards {@link #revertedPages}. */
+  private final BitSet writtenPages = new BitSet();
+
+  /** Pages whose last frame must be superseded. */
+  private final BitSet revertedPages = new BitSet();
+
+  private WalState snapshot;
+  private DatabaseHeader header;
+  private FrameWriter frames;
+  private int gapFrameCount;
+  private int stagingCount = 1;
+  private int stagingStartFrameCount;
+  private int rebaseCount;
+  private long rebaseDeadlineNanos;
+  private volatile boolean hasRebaseDeadline;
+
+  /** The changes that a transaction commits. */
+  public interface Plan {
+    /**
+     * Reverts what depends on {@code changedPages} and plans it again on the new snapshot. It
+     * starts under the write lock, which the store releases if planning takes too long.
+     */
+    void rebasePlan(BitSet changedPages);
+  }
+
+  /** Pins the last commit, and runs {@code onSnapshot} while the write lock keeps it the last. */
+  public WalTransaction(LiveDatabase database, Runnable onSnapshot) {
+    this.database = database;
+    clock = database.getClock();
+    lock = database.createWriteLock();
+    pin = database.createSnapshotPin();
+    boolean isOpen = false;
+    try {
+      pin.acquireMutex();
+      snapshot = pinSnapshot(database, lock, pin, onSnapshot);
+      gapFrameCount = getMinGapFrameCount();
+      stagingStartFrameCount = snapshot.frameCount();
+      frames = new FrameWriter(database, lock, snapshot, gapFrameCount);
+      header = readHeader();
+      allocator.loadSnapshot(this, header);
+      isOpen = true;
+    } catch (IOException | StorageException e) {
+      throw new PageWriteAbortedException("cannot pin a snapshot", e);
+    } finally {
+      if (!isOpen) {
+        close();
+      }
+    }
+  }
+
+  /**
+   * Requires a frame that is not checkpointed. Otherwise the pin would take read mark 0, which
+   * permits walRestartLog, and the WAL might have no header.
+   */
+  private static WalState pinSnapshot(
+      LiveDatabase database, WriteLock lock, SnapshotPin pin, Runnable onSnapshot)
+      throws IOException {
+    for (int attemptIndex = 0; attemptIndex < MAX_PIN_ATTEMPT_COUNT; attemptIndex++) {
+      lock.acquireLock();
+      pin.pinSnapshot();
+      WalState state = database.getWalIndex().readState();
+      boolean isPinned = state.backfillCount() < state.frameCount();
+      if (isPinned) {
+        onSnapshot.run();
+      }
+      lock.releaseLock();
+      if (isPinned
+          && database.getCommittedFrames().verifyFrames(database.getWal(), state, new BitSet())) {
+        return state;
+      }
+      pin.unpinSnapshot();
+      LockSupport.parkNanos(attemptIndex * PIN_RETRY_NANOS);
+      pin.tryRestartWal();
+    }
+    throw new PageWriteAbortedException(
+        "the WAL is empty or has an invalid checksum, and other connections prevent its restart");
+  }
+
+  public int getSchemaCookie() {
+    return header.getSchemaCookie();
+  }
+
+  @Override
+  public int getPageSize() {
+    return snapshot.pageSize();
+  }
+
+  @Override
+  public int getUsableSize() {
+    return header.getUsableSize();
+  }
+
+  @Override
+  public int getPageCount() {
+    return snapshot.pageCount();
+  }
+
+  @Override
+  public void readPage(int pageNumber, byte[] page) {
+    releaseLockAfterDeadline();
+    if (pageNumber < 1 || pageNumber > snapshot.pageCount()) {
+      throw PageWriteAbortedException.ofCorruptPage(pageNumber, "it is outside the database");
+    }
+    int frameNumber = database.getCommittedFrames().findFrame(pageNumber);
+    PositionalFile file = frameNumber == 0 ? database.getMainFile() : database.getWal();
+    long position =
+        frameNumber == 0
+            ? (pageNumber - 1L) * page.length
+            : WalFormat.getFramePosition(frameNumber, page.length) + WalFormat.FRAME_HEADER_SIZE;
+    try {
+      if (!file.readBytes(position, page)) {
+        throw PageWriteAbortedException.ofCorruptPage(pageNumber, "the file is truncated");
+      }
+    } catch (IOException e) {
+      throw new PageWriteAbortedException("cannot read pageNumber=" + pageNumber, e);
+    }
+  }
+
+  @Override
+  public void writePage(int pageNumber, byte[] page) {
+    releaseLockAfterDeadline();
+    synchronized (writtenPages) {
+      writtenPages.set(pageNumber);
+    }
+    try {
+      frames.writePage(pageNumber, page);
+    } catch (IOException e) {
+      throw new PageWriteAbortedException("cannot write the WAL", e);
+    }
+  }
+
+  @Override
+  public int allocatePage() {
+    return allocator.allocatePage();
+  }
+
+  @Override
+  public void freePage(int pageNumber) {
+    allocator.freePage(pageNumber);
+  }
+
+  @Override
+  public void revertPage(int pageNumber) {
+    synchronized (writtenPages) {
+      if (writtenPages.get(pageNumber)) {
+        writtenPages.clear(pageNumber);
+        revertedPages.set(pageNumber);
+      }
+    }
+    allocator.revertPage(pageNumber);
+  }
+
+  /**
+   * Rebases {@code plan} onto the last commit until that fits into one hold of the write lock, and
+   * commits it. The timeout grows with each attempt, so clients cannot starve the commit.
+   */
+  public PageCommit commitPlan(Plan plan) {
+    try {
+      long timeoutNanos = database.getSettings().rebaseTimeoutNanos();
+      do {
+        frames.prepareCommit(getMinGapFrameCount() << (2 * (stagingCount - 1)));
+        lock.acquireLock();
+        rebaseDeadlineNanos = clock.getMonotonicNanos() + timeoutNanos;
+        BitSet changedPages = advanceSnapshot();
+        hasRebaseDeadline = gapFrameCount > 0;
+        plan.rebasePlan(changedPages);
+        hasRebaseDeadline = false;
+        timeoutNanos += timeoutNanos / 4 + 1;
+      } while (!lock.isHeld());
+
+      frames.retainLock();
+      restoreRevertedPages();
+      byte[] firstPage = allocator.writeFreelist(this, header);
+      if (database.readStateAfter(snapshot).frameCount() != snapshot.frameCount()) {
+        throw new PageWriteAbortedException(
+            "a client committed despite the write lock: this process must not open the -shm file");
+      }
+      int frameCount = frames.commitFrames(snapshot, firstPage, allocator.getPageCount());
+      return new PageCommit(frames.getProtocol(), frameCount, rebaseCount, lock.getMaxHoldNanos());
+    } catch (IOException e) {
+      throw new PageWriteAbortedException("cannot write the WAL", e);
+    }
+  }
+
+  /** Moves to the last commit, and returns the pages on which the plan can no longer rely. */
+  private BitSet advanceSnapshot() throws IOException {
+    WalState state = database.readStateAfter(snapshot);
+    BitSet changedPages = new BitSet();
+    if (!database.getCommittedFrames().verifyFrames(database.getWal(), state, changedPages)) {
+      throw new PageWriteAbortedException("a client committed a frame with an invalid checksum");
+    }
+    if (state.frameCount() > snapshot.frameCount()) {
+      rebaseCount++;
+      int schemaCookie = header.getSchemaCookie();
+      snapshot = state;
+      header = readHeader();
+      if (header.getSchemaCookie() != schemaCookie) {
+        throw new PageWriteAbortedException("a client changed the schema");
+      }
+      changedPages.or(allocator.loadSnapshot(this, header));
+    }
+    if (!frames.verifyStagedFrames(state)) {
+      int clientFrameCount = state.frameCount() - stagingStartFrameCount;
+      stagingStartFrameCount = state.frameCount();
+      gapFrameCount =
+          stagingCount++ < MAX_STAGING_COUNT ? 4 * gapFrameCount + 2 * clientFrameCount : 0;
+      frames = new FrameWriter(database, lock, state, gapFrameCount);
+      changedPages.or(writtenPages);
+      writtenPages.clear();
+      revertedPages.clear();
+    }
+    return changedPages;
+  }
+
+  /** Supersedes the frames that the plan no longer needs with the snapshot's images. */
+  private void restoreRevertedPages() {
+    revertedPages.andNot(writtenPages);
+    revertedPages.andNot(allocator.getFreePages());
+    byte[] page = new byte[getPageSize()];
+    for (int pageNumber = revertedPages.nextSetBit(0);
+        pageNumber >= 0 && pageNumber <= snapshot.pageCount();
+        pageNumber = revertedPages.nextSetBit(pageNumber + 1)) {
+      readPage(pageNumber, page);
+      writePage(pageNumber, page);
+    }
+  }
+
+  private void releaseLockAfterDeadline() {
+    if (hasRebaseDeadline && clock.getMonotonicNanos() - rebaseDeadlineNanos > 0) {
+      hasRebaseDeadline = false;
+      lock.releaseLock();
+    }
+  }
+
+  private int getMinGapFrameCount() {
+    return Math.max(1, database.getSettings().minGapSize() / getPageSize());
+  }
+
+  private DatabaseHeader readHeader() {
+    byte[] page = new byte[getPageSize()];
+    readPage(1, page);
+    return new DatabaseHeader(page);
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.releaseLock();
+    } finally {
+      pin.releaseAll();
+    }
+  }
+}

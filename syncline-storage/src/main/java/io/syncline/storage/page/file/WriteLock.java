@@ -1,0 +1,103 @@
+package io.syncline.storage.page.file;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * SQLite's write lock, for one transaction. Thread-safe; a thread that needs the lock to stay held
+ * synchronizes on this object.
+ *
+ * <p>The connection runs only BEGIN IMMEDIATE and COMMIT. Any write on it would commit over the
+ * page writer's frames, and ROLLBACK would adopt the new wal-index header with a stale page cache.
+ */
+final class WriteLock {
+  /** SQLite's busy handler sleeps too long to find the gaps between a busy client's commits. */
+  private static final long MIN_POLL_NANOS = 20_000;
+
+  private static final long MAX_POLL_NANOS = 2_000_000;
+  private static final long CHECKPOINT_PROBE_NANOS = 50_000_000;
+  private static final long TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Database.BUSY_TIMEOUT_MILLIS);
+
+  private final Database connection;
+  private final Clock clock;
+  private final BooleanSupplier isCheckpointRunning;
+  private boolean isHeld;
+  private long acquireNanos;
+  private volatile long pauseEndNanos;
+  private long maxHoldNanos;
+
+  WriteLock(Database connection, Clock clock, BooleanSupplier isCheckpointRunning) {
+    this.isCheckpointRunning = isCheckpointRunning;
+    this.connection = connection;
+    this.clock = clock;
+    pauseEndNanos = clock.getMonotonicNanos();
+  }
+
+  synchronized boolean isHeld() {
+    return isHeld;
+  }
+
+  synchronized long getMaxHoldNanos() {
+    return maxHoldNanos;
+  }
+
+  /**
+   * Returns the rest of the pause that follows each hold. It is as long as the hold, so each retry
+   * of a client's busy handler has an even chance.
+   */
+  long getRemainingPauseNanos() {
+    return pauseEndNanos - clock.getMonotonicNanos();
+  }
+
+  /** Gives way to a client's blocking checkpoint, which holds the lock and waits for the pin. */
+  synchronized void acquireLock() {
+    LockSupport.parkNanos(getRemainingPauseNanos());
+    long waitedNanos = 0;
+    long nextProbeNanos = CHECKPOINT_PROBE_NANOS;
+    int checkpointProbeCount = 0;
+    while (!tryBeginTransaction()) {
+      if (waitedNanos > nextProbeNanos) {
+        nextProbeNanos += CHECKPOINT_PROBE_NANOS;
+        checkpointProbeCount = isCheckpointRunning.getAsBoolean() ? checkpointProbeCount + 1 : 0;
+      }
+      if (waitedNanos > TIMEOUT_NANOS
+          || checkpointProbeCount > 1
+          || Thread.currentThread().isInterrupted()) {
+        throw new PageWriteAbortedException("another connection holds the write lock");
+      }
+      long pollNanos = Math.min(MAX_POLL_NANOS, MIN_POLL_NANOS + waitedNanos / 256);
+      LockSupport.parkNanos(pollNanos);
+      waitedNanos += pollNanos;
+    }
+    isHeld = true;
+    acquireNanos = clock.getMonotonicNanos();
+  }
+
+  /** Releases the lock if it is held. */
+  synchronized void releaseLock() {
+    if (isHeld) {
+      isHeld = false;
+      connection.execute("COMMIT");
+      long nowNanos = clock.getMonotonicNanos();
+      maxHoldNanos = Math.max(maxHoldNanos, nowNanos - acquireNanos);
+      pauseEndNanos = nowNanos + (nowNanos - acquireNanos);
+    }
+  }
+
+  private boolean tryBeginTransaction() {
+    try {
+      connection.execute("BEGIN IMMEDIATE");
+      return true;
+    } catch (StorageException e) {
+      if (e.isBusy()) {
+        return false;
+      }
+      throw new PageWriteAbortedException("cannot take the write lock", e);
+    }
+  }
+}
