@@ -4,8 +4,12 @@ package io.syncline.jdbc;
 record CheckedSql(String text, Access access) {
   /** A statement's effect on the transaction. */
   enum Access {
-    /** Needs no transaction: a pragma, or a query without a table. */
+    /** Needs no transaction: a query without a table. */
     NONE,
+    /**
+     * PRAGMA, EXPLAIN or maintenance. It begins no transaction, but SQLite can count it as a write.
+     */
+    UTILITY,
     READ,
     WRITE,
     /** BEGIN with the write lock. */

@@ -61,12 +61,13 @@ record ConnectionOptions(
     sqliteProperties.put("foreign_keys", "true");
     sqliteProperties.putAll(properties);
     sqliteProperties.remove("password");
+    sqliteProperties.remove("application_id");
     SQLiteConfig config = new SQLiteConfig(sqliteProperties);
     config.resetOpenMode(SQLiteOpenMode.CREATE);
     config.setOpenMode(SQLiteOpenMode.NOMUTEX); // sqlite-jdbc already serializes native calls.
     config.setJournalMode(SQLiteConfig.JournalMode.WAL);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
-    config.enableFullSync(true);
+    config.setLockingMode(SQLiteConfig.LockingMode.NORMAL);
     config.setBusyTimeout(busyTimeoutMillis);
     config.setExplicitReadOnly(false);
     return config.toProperties();

@@ -3,9 +3,16 @@ package io.syncline.jdbc;
 import io.syncline.core.Text;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.sql.ResultSet;
+import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +80,20 @@ final class GeneratedKeys {
         .toArray(String[]::new);
   }
 
+  /** Reads to the end, which is when an auto-commit statement commits or reports its failure. */
+  static List<Object[]> readRows(ResultSet rows) throws SQLException {
+    List<Object[]> result = new ArrayList<>();
+    while (rows.next()) {
+      Object[] values = new Object[rows.getMetaData().getColumnCount()];
+      for (int index = 0; index < values.length; index++) {
+        Object value = rows.getObject(index + 1);
+        values[index] = value instanceof Integer ? Long.valueOf(rows.getLong(index + 1)) : value;
+      }
+      result.add(values);
+    }
+    return result;
+  }
+
   /** The result's {@code getInt} fails on a 64-bit key, where sqlite-jdbc's truncates it. */
   static ResultSet createResultSet(List<String> columnNames, List<Object[]> rows)
       throws SQLException {
@@ -97,7 +118,46 @@ final class GeneratedKeys {
       result.last();
     }
     result.beforeFirst();
-    return result;
+    return addTypedAccessors(result);
+  }
+
+  /** Implements {@code getObject(column, Class)}, which the JDK's row set does not. */
+  private static ResultSet addTypedAccessors(ResultSet rows) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("getObject")
+              && arguments[arguments.length - 1] instanceof Class<?> type) {
+            int columnIndex =
+                arguments[0] instanceof String name ? rows.findColumn(name) : (int) arguments[0];
+            return convertValue(rows, columnIndex, type);
+          }
+          try {
+            return method.invoke(rows, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        };
+    return (ResultSet)
+        Proxy.newProxyInstance(
+            GeneratedKeys.class.getClassLoader(), new Class<?>[] {ResultSet.class}, handler);
+  }
+
+  private static @Nullable Object convertValue(ResultSet row, int columnIndex, Class<?> type)
+      throws SQLException {
+    Object value = row.getObject(columnIndex);
+    if (value == null || type.isInstance(value)) {
+      return value;
+    } else if (type == String.class) {
+      return row.getString(columnIndex);
+    } else if (type == Integer.class) {
+      return row.getInt(columnIndex);
+    } else if (type == BigDecimal.class) {
+      return row.getBigDecimal(columnIndex);
+    } else if (type == BigInteger.class) {
+      return BigInteger.valueOf(row.getLong(columnIndex));
+    }
+    throw new SQLDataException(
+        Text.format("cannot convert the key at columnIndex=%d to %s", columnIndex, type.getName()));
   }
 
   private static int getSqlType(@Nullable Object value) {

@@ -72,19 +72,9 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
     return GeneratedKeys.createResultSet(keyColumnNames, keyRows);
   }
 
-  /** Reads to the end, which is when an auto-commit statement commits or reports its failure. */
   private int insertRows() throws SQLException {
-    int previousCount = keyRows.size();
-    try (ResultSet rows = executeQuery()) {
-      while (rows.next()) {
-        Object[] values = new Object[keyColumnNames.size()];
-        for (int index = 0; index < values.length; index++) {
-          Object value = rows.getObject(index + 1);
-          values[index] = value instanceof Integer ? Long.valueOf(rows.getLong(index + 1)) : value;
-        }
-        keyRows.add(values);
-      }
-    }
-    return keyRows.size() - previousCount;
+    List<Object[]> rows = queryRows();
+    keyRows.addAll(rows);
+    return rows.size();
   }
 }

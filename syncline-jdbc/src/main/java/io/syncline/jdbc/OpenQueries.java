@@ -8,10 +8,14 @@ import java.util.List;
 import java.util.Map;
 import org.sqlite.core.CoreResultSet;
 import org.sqlite.core.CoreStatement;
+import org.sqlite.core.DB;
+import org.sqlite.core.SafeStmtPtr;
 
 /**
  * The queries of one connection that may hold a read snapshot. SQLite fails a write at once if that
- * snapshot is stale or the write lock is taken, so such a write first detaches them.
+ * snapshot is stale or the write lock is taken, so such a write first detaches them: it moves their
+ * remaining rows to a {@link RowBuffer}. A result set of sqlite-jdbc reads through its statement's
+ * native pointer, so replacing that pointer redirects every accessor.
  */
 final class OpenQueries {
   /** A statement's state that sqlite-jdbc shows only to subclasses. */
@@ -20,10 +24,16 @@ final class OpenQueries {
 
     /** Returns whether the statement stopped on a row and its result set is not open yet. */
     boolean isResultWaiting();
+
+    /** Runs {@code call} with the statement's query timeout, if it has one, as the busy timeout. */
+    <T> T callWithQueryTimeout(SqlCall<T> call) throws SQLException;
   }
 
+  private record DetachedQuery(SafeStmtPtr originalPointer, RowBuffer.Rows rows) {}
+
+  private final RowBuffer buffer = new RowBuffer();
   private final Map<CoreStatement, Query> attachedQueries = new HashMap<>();
-  private final Map<CoreStatement, DetachedRows> detachedQueries = new HashMap<>();
+  private final Map<CoreStatement, DetachedQuery> detachedQueries = new HashMap<>();
 
   synchronized <T extends CoreStatement & Query> void addQuery(T query) {
     attachedQueries.put(query, query);
@@ -32,9 +42,26 @@ final class OpenQueries {
   /** Call before {@code statement} runs again or closes. */
   synchronized void removeQuery(CoreStatement statement) throws SQLException {
     attachedQueries.remove(statement);
-    DetachedRows rows = detachedQueries.remove(statement);
-    if (rows != null) {
-      rows.close();
+    DetachedQuery detached = detachedQueries.remove(statement);
+    if (detached != null) {
+      statement.pointer = detached.originalPointer;
+      detached.rows.deleteRows();
+    }
+  }
+
+  /**
+   * Runs a write that returns rows to its end. Until then SQLite commits neither that write nor any
+   * later one of the connection.
+   */
+  synchronized <T extends CoreStatement & Query> void finishWrite(T statement) throws SQLException {
+    if (isUnfinished(statement)) {
+      try {
+        detachQuery(statement, statement.getRows());
+      } catch (SQLException e) {
+        statement.pointer.safeRunInt(DB::reset);
+        statement.getRows().close();
+        throw e;
+      }
     }
   }
 
@@ -44,15 +71,22 @@ final class OpenQueries {
     for (CoreStatement statement : List.copyOf(attachedQueries.keySet())) {
       Query query = attachedQueries.remove(statement);
       if (query != null && !statement.pointer.isClosed() && isUnfinished(query)) {
-        detachQuery(statement, query.getRows());
+        try {
+          detachQuery(statement, query.getRows());
+        } catch (SQLException e) {
+          ((Statement) statement).close(); // Its consumed rows must not look like the end.
+          throw e;
+        }
       }
     }
     return detachedQueries.size() > previousCount;
   }
 
-  synchronized void removeDetachedQueries() throws SQLException {
-    for (CoreStatement statement : List.copyOf(detachedQueries.keySet())) {
-      removeQuery(statement);
+  synchronized void closeBuffer() throws SQLException {
+    try (buffer) {
+      for (CoreStatement statement : List.copyOf(detachedQueries.keySet())) {
+        removeQuery(statement);
+      }
     }
   }
 
@@ -66,14 +100,8 @@ final class OpenQueries {
     if (rows.isOpen()) {
       rows.checkMeta(); // Caches nullability, which the copy lacks.
     }
-    DetachedRows detached = new DetachedRows(statement);
-    try {
-      detached.detachQuery();
-    } catch (SQLException e) {
-      detached.close();
-      ((Statement) statement).close(); // Its consumed rows must not look like the end.
-      throw e;
-    }
-    detachedQueries.put(statement, detached);
+    RowBuffer.Rows copy = buffer.copyRows(statement.pointer);
+    detachedQueries.put(statement, new DetachedQuery(statement.pointer, copy));
+    statement.pointer = copy.pointer;
   }
 }

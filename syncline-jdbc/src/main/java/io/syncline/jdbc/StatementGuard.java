@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class StatementGuard {
   private static final List<String> WRITE_KEYWORDS =
       List.of("insert", "update", "delete", "replace");
-  private static final List<String> PROTECTED_PRAGMAS =
-      List.of("journal_mode", "writable_schema", "schema_version", "application_id");
   private static final String INTERNAL_PREFIX = "_syncline_";
 
   private final SynclineConnection connection;
@@ -82,7 +80,8 @@ final class StatementGuard {
 
   private CheckedSql checkStatement(SqlStatement statement) throws SQLException {
     String sql = statement.getSql();
-    return switch (statement.getKind()) {
+    boolean isExplain = statement.getTokens().get(0).matches("EXPLAIN");
+    return switch (isExplain ? StatementKind.OTHER : statement.getKind()) {
       case QUERY -> new CheckedSql(sql, classifyQuery(SqlText.foldCase(sql)));
       case BEGIN ->
           connection.isReadOnly() || statement.containsSequence("DEFERRED")
@@ -92,7 +91,7 @@ final class StatementGuard {
       case SAVEPOINT -> new CheckedSql(sql, Access.SAVEPOINT);
       case PRAGMA, MAINTENANCE, OTHER -> {
         checkUtilityStatement(statement);
-        yield new CheckedSql(sql, Access.NONE);
+        yield new CheckedSql(sql, Access.UTILITY);
       }
       default -> {
         checkWrite(statement);
@@ -117,13 +116,7 @@ final class StatementGuard {
     if (statement.getTokens().get(0).matches("RESTORE")) {
       throw new SQLException("RESTORE would overwrite the replica; use 'syncline restore'");
     }
-    for (String pragma : PROTECTED_PRAGMAS) {
-      boolean isAssigned =
-          statement.containsSequence(pragma, "=") || statement.containsSequence(pragma, "(");
-      if (isAssigned && !statement.containsName("wal")) {
-        throw new SQLException("PRAGMA " + pragma + " is managed by Syncline and cannot be set");
-      }
-    }
+    PragmaRules.checkStatement(statement);
   }
 
   private void checkWrite(SqlStatement statement) throws SQLException {

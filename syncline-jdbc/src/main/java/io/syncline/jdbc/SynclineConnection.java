@@ -42,9 +42,10 @@ final class SynclineConnection extends JDBC4Connection {
         Database.toUri(site.getDatabaseFile()),
         options.createSqliteProperties());
     this.site = site;
-    transactions = new TransactionControl(getDatabase(), site, openQueries);
+    transactions = new TransactionControl(this, site, openQueries);
     guard = new StatementGuard(this);
     isInitialized = true;
+    getDatabase()._exec(Database.ENABLE_FULL_FSYNC_SQL);
     SqlClock.installClock(this, site.getClock());
   }
 
@@ -69,14 +70,20 @@ final class SynclineConnection extends JDBC4Connection {
   }
 
   /** Runs {@code call}, which executes {@code statement} and ends its previous result. */
-  <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
+  synchronized <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
       S statement, Access access, SqlCall<T> call) throws SQLException {
     openQueries.removeQuery(statement);
-    T result = runStatement(access, call);
-    if (access != Access.WRITE) {
-      openQueries.addQuery(statement);
-    }
-    return result;
+    SqlCall<T> trackedCall =
+        () -> {
+          T result = call.call();
+          if (access == Access.READ || access == Access.NONE) {
+            openQueries.addQuery(statement);
+          } else {
+            openQueries.finishWrite(statement);
+          }
+          return result;
+        };
+    return statement.callWithQueryTimeout(() -> runStatement(access, trackedCall));
   }
 
   /** An auto-commit batch cannot be retried after a failure, so it must hold no snapshot. */
@@ -90,7 +97,7 @@ final class SynclineConnection extends JDBC4Connection {
     return openQueries;
   }
 
-  private <T> T runStatement(Access access, SqlCall<T> statement) throws SQLException {
+  private synchronized <T> T runStatement(Access access, SqlCall<T> statement) throws SQLException {
     checkOpen();
     return transactions.runStatement(access, statement);
   }
@@ -169,19 +176,19 @@ final class SynclineConnection extends JDBC4Connection {
   }
 
   @Override
-  public void setAutoCommit(boolean isEnabled) throws SQLException {
+  public synchronized void setAutoCommit(boolean isEnabled) throws SQLException {
     checkOpen();
     transactions.setAutoCommit(isEnabled);
   }
 
   @Override
-  public void commit() throws SQLException {
+  public synchronized void commit() throws SQLException {
     checkManualCommit();
     transactions.commitTransaction();
   }
 
   @Override
-  public void rollback() throws SQLException {
+  public synchronized void rollback() throws SQLException {
     checkManualCommit();
     transactions.rollbackTransaction();
   }
@@ -223,7 +230,7 @@ final class SynclineConnection extends JDBC4Connection {
   public void close() throws SQLException {
     if (!isClosed()) {
       try {
-        openQueries.removeDetachedQueries();
+        openQueries.closeBuffer();
         super.close();
       } finally {
         site.release();

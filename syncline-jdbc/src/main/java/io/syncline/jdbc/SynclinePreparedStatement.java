@@ -51,6 +51,19 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     return connection.runStatement(this, access, super::executeQuery);
   }
 
+  /** Runs the statement and returns all its rows, with every integer as a Long. */
+  List<Object[]> queryRows() throws SQLException {
+    rs.maxRows = 0;
+    return connection.runStatement(
+        this,
+        access,
+        () -> {
+          try (ResultSet rows = super.executeQuery()) {
+            return GeneratedKeys.readRows(rows);
+          }
+        });
+  }
+
   @Override
   public long executeLargeUpdate() throws SQLException {
     return connection.runStatement(this, access, super::executeLargeUpdate);
@@ -70,6 +83,11 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   @Override
   public boolean isResultWaiting() {
     return resultsWaiting;
+  }
+
+  @Override
+  public <T> T callWithQueryTimeout(SqlCall<T> call) throws SQLException {
+    return withConnectionTimeout(call::call);
   }
 
   @Override

@@ -180,6 +180,11 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   }
 
   @Override
+  public <T> T callWithQueryTimeout(SqlCall<T> call) throws SQLException {
+    return withConnectionTimeout(call::call);
+  }
+
+  @Override
   protected void internalClose() throws SQLException {
     connection.getOpenQueries().removeQuery(this);
     super.internalClose();
@@ -218,6 +223,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
       return OptionalLong.empty();
     }
     keyedInsert = new KeyReturningStatement(connection, insert.get());
+    keyedInsert.setQueryTimeout(getQueryTimeout());
     return OptionalLong.of(keyedInsert.executeLargeUpdate());
   }
 

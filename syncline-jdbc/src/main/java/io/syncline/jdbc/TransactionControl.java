@@ -4,34 +4,42 @@ import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Outbox;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
+import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
+import org.sqlite.core.Codes;
 import org.sqlite.core.DB;
+import org.sqlite.core.SafeStmtPtr;
+import org.sqlite.jdbc4.JDBC4PreparedStatement;
 
 /**
- * The transaction state of one connection. With auto-commit off, a transaction begins at its first
+ * The transactions of one connection. With auto-commit off, a transaction begins at its first
  * statement, so an idle connection holds no lock. It begins IMMEDIATE, because SQLite fails a
  * deferred transaction that writes after a merge has committed, whatever the busy timeout.
+ *
+ * <p>Errors and savepoints also start and end transactions, so the state is read from SQLite and
+ * compared with what the application expects before each statement.
  */
 final class TransactionControl {
-  private enum State {
-    IDLE,
-    ACTIVE,
-    /** SQLite rolled the transaction back after an error, and the application has yet to. */
-    ABORTED
-  }
-
   private final DB database;
+  private final SafeStmtPtr beginStatement;
+  private final SafeStmtPtr commitStatement;
   private final SharedSite site;
   private final OpenQueries openQueries;
-  private State state = State.IDLE;
+
+  /** Whether the application has started a transaction and has not ended it. */
+  private boolean isTransactionExpected;
+
   private boolean isAutoCommit = true;
   private boolean isReadOnly;
   private boolean isSerializable = true;
   private long reportedChangeCount;
 
-  TransactionControl(DB database, SharedSite site, OpenQueries openQueries) {
-    this.database = database;
+  TransactionControl(SQLiteConnection connection, SharedSite site, OpenQueries openQueries)
+      throws SQLException {
+    database = connection.getDatabase();
+    beginStatement = new JDBC4PreparedStatement(connection, "BEGIN").pointer;
+    commitStatement = new JDBC4PreparedStatement(connection, "COMMIT").pointer;
     this.site = site;
     this.openQueries = openQueries;
   }
@@ -64,40 +72,36 @@ final class TransactionControl {
     isSerializable = isEnabled;
   }
 
-  /** Runs one statement inside the transaction that it needs. */
+  /** Runs one statement inside the transaction that it needs. A write must run to its end. */
   <T> T runStatement(Access access, SqlCall<T> statement) throws SQLException {
-    if (access == Access.NONE || (access == Access.READ && isAutoCommit)) {
+    if (access == Access.NONE
+        || access == Access.UTILITY
+        || (access == Access.READ && isAutoCommit)) {
       return statement.call();
     }
-    T result;
-    try {
-      result = callWithRetry(access, statement);
-      if (access == Access.BEGIN) {
-        startWriteTransaction();
-      }
-    } catch (SQLException e) {
-      throw handleFailure(e);
+    T result = callWithRetry(access, statement);
+    if (access == Access.BEGIN) {
+      startWriteTransaction();
+    } else if (access != Access.READ && access != Access.WRITE) {
+      isTransactionExpected = isInTransaction();
     }
-    if (access == Access.BEGIN_DEFERRED || access == Access.END) {
-      state = access == Access.END ? State.IDLE : State.ACTIVE;
-    }
-    if (state == State.IDLE && access != Access.READ) {
+    if (!isTransactionExpected && access != Access.READ) {
       reportCommit();
     }
     return result;
   }
 
   void commitTransaction() throws SQLException {
-    if (state != State.IDLE) {
+    if (isTransactionExpected) {
       runStatement(Access.END, () -> database._exec("COMMIT"));
     }
   }
 
   void rollbackTransaction() throws SQLException {
-    if (state == State.ACTIVE && isInTransaction()) {
+    if (isInTransaction()) {
       database._exec("ROLLBACK");
     }
-    state = State.IDLE;
+    isTransactionExpected = false;
   }
 
   /** Outside a transaction a busy statement has had no effect, so it can run again. */
@@ -106,30 +110,35 @@ final class TransactionControl {
       try {
         prepareTransaction(access);
         return statement.call();
-      } catch (SQLException e) {
-        if (!isBusy(e) || state != State.IDLE || !openQueries.detachQueries()) {
+      } catch (SQLiteException e) {
+        if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
           throw e;
+        } else if (isTransactionExpected || !openQueries.detachQueries()) {
+          throw addBusyAdvice(e);
         }
       }
     }
   }
 
-  private static boolean isBusy(SQLException failure) {
-    return failure.getErrorCode() == SQLiteErrorCode.SQLITE_BUSY.code;
+  private static SQLiteException addBusyAdvice(SQLiteException failure) {
+    return new SQLiteException(
+        failure.getMessage()
+            + "; either another connection held a write transaction beyond busyTimeout or the query"
+            + " timeout, or this one wrote in a deferred transaction after reading."
+            + " Use BEGIN IMMEDIATE",
+        failure.getResultCode());
   }
 
   private void prepareTransaction(Access access) throws SQLException {
-    if (state == State.ABORTED) {
-      throw new SQLTransactionRollbackException(
-          "an earlier error rolled this transaction back; call rollback() and run it again");
-    } else if (access == Access.WRITE && isReadOnly) {
+    reconcileState();
+    if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
-    } else if (state == State.ACTIVE || (access == Access.READ && !isSerializable)) {
+    } else if (isTransactionExpected || (access == Access.READ && !isSerializable)) {
       return;
     } else if (isReadOnly) {
       if (!isAutoCommit) {
         database._exec("BEGIN");
-        state = State.ACTIVE;
+        isTransactionExpected = true;
       }
       return;
     }
@@ -137,14 +146,28 @@ final class TransactionControl {
     if (!isAutoCommit) {
       database._exec("BEGIN IMMEDIATE");
       startWriteTransaction();
-    } else if (access == Access.WRITE && site.claimCommitPoint() && !isInTransaction()) {
+    } else if (access == Access.WRITE && site.claimCommitPoint()) {
       database._exec(Outbox.RECORD_COMMIT_POINT_SQL);
+    }
+  }
+
+  private void reconcileState() throws SQLException {
+    if (isInTransaction() == isTransactionExpected) {
+      return;
+    } else if (!isTransactionExpected) {
+      // sqlite-jdbc runs BEGIN and COMMIT after an auto-commit statement, and that COMMIT can fail.
+      database._exec("COMMIT");
+    } else if (isAutoCommit) {
+      isTransactionExpected = false;
+    } else {
+      throw new SQLTransactionRollbackException(
+          "an earlier error rolled this transaction back; call rollback() and run it again");
     }
   }
 
   /** A transaction's start is a commit point, and recording it there costs no extra fsync. */
   private void startWriteTransaction() throws SQLException {
-    state = State.ACTIVE;
+    isTransactionExpected = true;
     if (site.claimCommitPoint()) {
       database._exec(Outbox.RECORD_COMMIT_POINT_SQL);
     }
@@ -158,28 +181,18 @@ final class TransactionControl {
     }
   }
 
-  private SQLException handleFailure(SQLException failure) throws SQLException {
-    if (state == State.ACTIVE && !isInTransaction()) {
-      state = isAutoCommit ? State.IDLE : State.ABORTED;
-    }
-    if (failure instanceof SQLiteException sqliteFailure && isBusy(failure)) {
-      return new SQLiteException(
-          failure.getMessage()
-              + "; either another connection held a write transaction beyond busyTimeout, or this"
-              + " one wrote in a deferred transaction after reading. Use BEGIN IMMEDIATE",
-          sqliteFailure.getResultCode());
-    }
-    return failure;
-  }
-
   /** sqlite-jdbc does not expose sqlite3_get_autocommit, but BEGIN fails inside a transaction. */
   private boolean isInTransaction() throws SQLException {
-    try {
-      database._exec("BEGIN");
-    } catch (SQLiteException e) {
-      return true;
+    return !tryStatement(beginStatement) || !tryStatement(commitStatement);
+  }
+
+  /** Returns false for SQLITE_ERROR, and throws for any other failure. */
+  private boolean tryStatement(SafeStmtPtr statement) throws SQLException {
+    int resultCode = statement.safeRunInt(DB::step);
+    statement.safeRunInt(DB::reset);
+    if (resultCode != Codes.SQLITE_DONE && resultCode != Codes.SQLITE_ERROR) {
+      database.throwex(resultCode);
     }
-    database._exec("ROLLBACK");
-    return false;
+    return resultCode == Codes.SQLITE_DONE;
   }
 }

@@ -29,6 +29,12 @@ public final class Database implements AutoCloseable {
   private static final int MAX_CACHED_STATEMENT_COUNT = 512;
   public static final long MAX_IDLE_WAL_BYTES = 64 << 20;
 
+  /**
+   * On macOS, fsync alone leaves the data in the drive's cache. sqlite-jdbc's {@code
+   * enableFullSync} misspells the pragma and has no effect.
+   */
+  public static final String ENABLE_FULL_FSYNC_SQL = "PRAGMA fullfsync = ON";
+
   private final Path file;
   private final SQLiteConnection connection;
 
@@ -69,7 +75,6 @@ public final class Database implements AutoCloseable {
   public static Database openWithoutSchema(Path file, Clock clock) {
     SQLiteConfig config = new SQLiteConfig();
     config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
-    config.enableFullSync(true);
     config.resetOpenMode(SQLiteOpenMode.CREATE);
     return connect(file, toUri(file), clock, config);
   }
@@ -97,7 +102,6 @@ public final class Database implements AutoCloseable {
 
     config.setJournalMode(SQLiteConfig.JournalMode.WAL);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
-    config.enableFullSync(true); // On macOS, fsync alone leaves the data in the drive's cache.
     config.setJournalSizeLimit((int) MAX_IDLE_WAL_BYTES);
     return config;
   }
@@ -106,6 +110,7 @@ public final class Database implements AutoCloseable {
     try {
       SQLiteConnection connection =
           (SQLiteConnection) config.createConnection("jdbc:sqlite:" + address);
+      connection.getDatabase()._exec(ENABLE_FULL_FSYNC_SQL);
       SqlClock.installClock(connection, clock);
       return new Database(file, connection, clock);
     } catch (SQLException e) {

@@ -1,0 +1,163 @@
+package io.syncline.jdbc;
+
+import static io.syncline.jdbc.TestFleet.executeSql;
+import static io.syncline.jdbc.TestFleet.queryColumn;
+import static io.syncline.jdbc.TestFleet.readColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write that the driver has acknowledged is committed, so another connection sees it. */
+class DurabilityTest extends FleetTestBase {
+  private static final String SELECT_CODES = "SELECT code FROM part ORDER BY code";
+
+  private Connection connection;
+  private Connection other;
+
+  @BeforeEach
+  void openConnections() throws SQLException {
+    connection = DriverManager.getConnection(url);
+    other = DriverManager.getConnection(url + "?busyTimeout=0");
+  }
+
+  @AfterEach
+  void closeConnections() throws SQLException {
+    connection.close();
+    other.close();
+  }
+
+  @Test
+  void commitsEveryWriteWhileQueryAndReturningResultAreOpen() throws SQLException {
+    ResultSet query = connection.createStatement().executeQuery("SELECT name FROM sqlite_schema");
+    ResultSet returned =
+        connection.createStatement().executeQuery(createInsert("a") + " RETURNING code");
+    executeSql(connection, createInsert("b"));
+    assertThat(returned.next()).isTrue();
+    assertThat(returned.getString("code")).isEqualTo("a");
+    returned.close();
+    query.close();
+    executeSql(connection, createInsert("c") + ";" + createInsert("d") + ";" + createInsert("e"));
+    connection.close();
+
+    assertThat(queryColumn(other, SELECT_CODES)).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        INSERT + " RETURNING id",
+        "WITH t(x) AS (VALUES('a'), ('b')) INSERT INTO work_order(title) SELECT x FROM t RETURNING *",
+        "EXPLAIN " + INSERT,
+        "PRAGMA journal_mode",
+        "PRAGMA wal_checkpoint"
+      })
+  void commitsWriteWhileResultIsUnread(String sql) throws SQLException {
+    try (PreparedStatement unread = connection.prepareStatement(sql)) {
+      unread.execute();
+      executeSql(connection, createInsert("a"));
+      connection.setAutoCommit(false);
+      executeSql(connection, createInsert("b"));
+      connection.commit();
+
+      assertThat(queryColumn(other, SELECT_CODES)).containsExactly("a", "b");
+      assertThat(readColumn(unread.getResultSet())).isNotEmpty();
+    }
+  }
+
+  @Test
+  void reportsFailedCommitOfReturningStatementBeforeItsRows() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE local_note(id REFERENCES work_order DEFERRABLE INITIALLY DEFERRED)");
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO local_note VALUES(?) RETURNING 7")) {
+      insert.setInt(1, 1);
+      assertThatThrownBy(insert::executeQuery).hasMessageContaining("FOREIGN KEY");
+      insert.setObject(1, null);
+      assertThat(readColumn(insert.executeQuery())).containsExactly("7");
+      assertThat(readColumn(insert.executeQuery())).containsExactly("7");
+    }
+    assertThat(queryColumn(other, "SELECT id FROM local_note")).containsExactly(null, null);
+  }
+
+  @Test
+  void commitsTransactionThatSavepointStarted() throws SQLException {
+    executeSql(connection, "SAVEPOINT s;" + createInsert("a"));
+    connection.setAutoCommit(false);
+    connection.commit();
+
+    assertThat(queryColumn(other, SELECT_CODES)).containsExactly("a");
+  }
+
+  @Test
+  void refusesPragmasThatBreakDurabilityOrSync() throws SQLException {
+    for (String sql :
+        new String[] {
+          "PRAGMA synchronous=OFF",
+          "pragma main.\"Synchronous\"(1)",
+          "PRAGMA 'synchronous' = 'normal'",
+          "PRAGMA synchronous = -2",
+          "EXPLAIN QUERY PLAN PRAGMA synchronous = 0",
+          "PRAGMA temp.fullfsync = 0",
+          "PRAGMA locking_mode = EXCLUSIVE",
+          "PRAGMA [journal_mode] = MEMORY"
+        }) {
+      assertThatThrownBy(() -> connection.prepareStatement(sql), sql)
+          .hasMessageContaining("cannot be set");
+    }
+    assertThat(queryColumn(connection, "PRAGMA synchronous")).containsExactly("2");
+    executeSql(
+        connection,
+        "PRAGMA synchronous = EXTRA; ATTACH '' AS scratch; PRAGMA scratch.synchronous = OFF");
+    assertThat(queryColumn(connection, "PRAGMA synchronous")).containsExactly("3");
+  }
+
+  @Test
+  void overridesPropertiesThatBreakDurabilityOrSync() throws SQLException {
+    Properties properties = new Properties();
+    properties.put("synchronous", "OFF");
+    properties.put("locking_mode", "EXCLUSIVE");
+    properties.put("busyTimeout", "0");
+    try (Connection configured = DriverManager.getConnection(url, properties)) {
+      assertThat(queryColumn(configured, "PRAGMA synchronous")).containsExactly("2");
+      assertThat(queryColumn(configured, "PRAGMA fullfsync")).containsExactly("1");
+      assertThat(queryColumn(configured, "PRAGMA locking_mode")).containsExactly("normal");
+    }
+  }
+
+  @Test
+  void appliesQueryTimeoutToStartOfTransaction() throws SQLException {
+    executeSql(other, "PRAGMA busy_timeout = 60000; BEGIN");
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(1);
+      assertThatThrownBy(() -> statement.executeUpdate(INSERT, Statement.RETURN_GENERATED_KEYS))
+          .hasMessageContaining("query timeout");
+      executeSql(other, "ROLLBACK");
+
+      statement.executeUpdate(INSERT, Statement.RETURN_GENERATED_KEYS);
+      ResultSet keys = statement.getGeneratedKeys();
+      assertThat(keys.next()).isTrue();
+      assertThat(queryColumn(connection, SELECT_IDS))
+          .containsExactly(keys.getObject(1, Long.class).toString())
+          .containsExactly(keys.getObject("id", String.class));
+    }
+    assertThat(queryColumn(connection, "PRAGMA busy_timeout")).containsExactly("600000");
+  }
+
+  private static String createInsert(String code) {
+    return "INSERT INTO part(code) VALUES('" + code + "')";
+  }
+}
