@@ -1,6 +1,7 @@
 package io.syncline.storage;
 
 import io.syncline.core.Clock;
+import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -38,6 +39,7 @@ final class ReplicaUpgrade {
 
   /** Tables come first, because the triggers and views refer to them. */
   private static void runSteps(Database database, int siteId, Clock clock) {
+    DroppedValues.upgradeTables(database);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();

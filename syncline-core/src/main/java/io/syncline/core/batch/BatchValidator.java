@@ -93,7 +93,8 @@ public final class BatchValidator {
         "minClock is not the least clock");
     checkCondition(maxClock == header.maxClock(), "maxClock is not the greatest clock");
     checkCondition(
-        requiredVersion.getVersion() == header.requiredVersion(),
+        requiredVersion.getVersion() <= header.requiredVersion()
+            && header.requiredVersion() <= header.schemaVersion(),
         "requiredVersion does not match the edits");
   }
 
@@ -171,7 +172,7 @@ public final class BatchValidator {
     boolean isNumber = type == StorageClass.INTEGER || type == StorageClass.REAL;
     boolean isStorable =
         type == StorageClass.NULL
-            ? !column.isNotNull()
+            ? column.isNullableAt(header.schemaVersion())
             : (column.strictType() == null || column.strictType() == type)
                 && !(isNumber && column.affinity() == Affinity.TEXT);
     if (!isStorable) {

@@ -2,10 +2,10 @@ package io.syncline.core.batch;
 
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 
 /** Computes the oldest schema version that fits edits made at one schema version. */
@@ -32,7 +32,11 @@ final class RequiredVersion {
       }
     }
     for (Cell cell : row.cells()) {
-      requireVersion(Objects.requireNonNull(table.findColumn(cell.columnId())).addedVersion());
+      Column column = table.getColumn(cell.columnId());
+      requireVersion(column.addedVersion());
+      if (cell.value() instanceof Value.NullValue) {
+        requireVersion(column.nullableVersion());
+      }
     }
   }
 

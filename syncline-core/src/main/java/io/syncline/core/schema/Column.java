@@ -100,6 +100,26 @@ public record Column(
     return derivation == null ? List.of() : derivation.sources();
   }
 
+  /** Returns whether the column, as it was added, can store a value of {@code type}. */
+  public boolean canStore(StorageClass type) {
+    return type == StorageClass.NULL
+        ? isNullableAt(addedVersion)
+        : strictType == null || strictType == type;
+  }
+
+  /** Returns the default value, or if that is a forbidden NULL, zero or an empty value. */
+  public Value getFallbackValue() {
+    if (isNullableAt(addedVersion) || !defaultValue.equals(Value.NULL)) {
+      return defaultValue;
+    }
+    return switch (affinity) {
+      case TEXT -> Value.ofText("");
+      case BLOB -> Value.ofBlob(new byte[0]);
+      case REAL -> Value.ofReal(0);
+      case INTEGER, NUMERIC -> Value.ofInteger(0);
+    };
+  }
+
   public boolean isNullableAt(int schemaVersion) {
     return !isNotNull && schemaVersion >= nullableVersion;
   }

@@ -2,8 +2,11 @@ package io.syncline.core.schema;
 
 import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The dependencies that derivations create among the columns of one table. Immutable.
@@ -15,24 +18,36 @@ public final class ColumnLineage {
   private static final BitSet NO_COLUMNS = new BitSet();
 
   private final BitSet[] sourceIdsByColumnId;
+  private final BitSet[] replacedIdsByColumnId;
   private final BitSet sourceIds = new BitSet();
-  private final BitSet continuedIds = new BitSet();
+  private final int[] endVersionsByColumnId;
+  private final BitSet exactCopyIds = new BitSet();
   private final List<Column> derivedColumns;
 
   ColumnLineage(List<Column> columns, List<Column> cellColumns) {
     sourceIdsByColumnId = new BitSet[columns.get(columns.size() - 1).id() + 1];
-    columns.forEach(column -> sourceIdsByColumnId[column.id()] = collectSourceIds(column));
-    derivedColumns = cellColumns.stream().filter(column -> column.derivation() != null).toList();
-    derivedColumns.forEach(column -> sourceIds.or(sourceIdsByColumnId[column.id()]));
-    for (int index = columns.size() - 1; index >= 0; index--) {
-      Column column = columns.get(index);
-      if (!column.isDropped() || continuedIds.get(column.id())) {
-        continuedIds.set(column.id());
-        column.getSources().stream()
-            .filter(Derivation.Source::isReplaced)
-            .forEach(source -> continuedIds.set(source.columnId()));
+    replacedIdsByColumnId = new BitSet[sourceIdsByColumnId.length];
+    endVersionsByColumnId = new int[sourceIdsByColumnId.length];
+    Arrays.fill(endVersionsByColumnId, Catalog.NOT_DROPPED);
+    Map<Integer, Column> earlierColumns = new HashMap<>();
+    for (Column column : columns) {
+      addColumn(column, earlierColumns);
+      earlierColumns.put(column.id(), column);
+      if (!column.isDropped()) {
+        sourceIds.or(sourceIdsByColumnId[column.id()]);
       }
+      endVersionsByColumnId[column.id()] = column.droppedVersion();
+      replacedIdsByColumnId[column.id()].stream()
+          .forEach(
+              id ->
+                  endVersionsByColumnId[id] =
+                      Math.max(endVersionsByColumnId[id], column.droppedVersion()));
     }
+    derivedColumns = cellColumns.stream().filter(column -> column.derivation() != null).toList();
+  }
+
+  public boolean hasDerivedColumns() {
+    return !derivedColumns.isEmpty();
   }
 
   /** Returns the live columns that have a derivation, in ascending id order. */
@@ -54,25 +69,60 @@ public final class ColumnLineage {
   }
 
   /**
+   * Returns whether the derived value of {@code columnId} has the timestamp of {@code sourceId}.
+   */
+  public boolean replaces(int columnId, int sourceId) {
+    return replacedIdsByColumnId[columnId].get(sourceId);
+  }
+
+  /**
    * Returns whether {@code columnId} is live or a live column replaces it. A late write of any
    * other column is listed as dropped.
    */
   public boolean isContinued(int columnId) {
-    return continuedIds.get(columnId);
+    return getEndVersion(columnId) == Catalog.NOT_DROPPED;
   }
 
-  private BitSet collectSourceIds(Column column) {
-    BitSet ids = column.derivation() == null ? NO_COLUMNS : new BitSet();
+  /** Returns the version that dropped {@code columnId} or the last column that replaces it. */
+  public int getEndVersion(int columnId) {
+    return endVersionsByColumnId[columnId];
+  }
+
+  /** Returns whether the derived value of {@code columnId} is always that of its hidden source. */
+  public boolean isExactCopy(int columnId) {
+    return exactCopyIds.get(columnId);
+  }
+
+  private void addColumn(Column column, Map<Integer, Column> earlierColumns) {
+    Derivation derivation = column.derivation();
+    BitSet readIds = derivation == null ? NO_COLUMNS : new BitSet();
+    BitSet replacedIds = derivation == null ? NO_COLUMNS : new BitSet();
+    sourceIdsByColumnId[column.id()] = readIds;
+    replacedIdsByColumnId[column.id()] = replacedIds;
     for (Derivation.Source source : column.getSources()) {
-      if (source.columnId() >= column.id() || sourceIdsByColumnId[source.columnId()] == null) {
+      Column sourceColumn = earlierColumns.get(source.columnId());
+      if (sourceColumn == null) {
         throw new MalformedDataException(
             Text.format(
                 "columnId=%d reads sourceId=%d, which is not an earlier column",
                 column.id(), source.columnId()));
       }
-      ids.set(source.columnId());
-      ids.or(sourceIdsByColumnId[source.columnId()]);
+      readIds.set(source.columnId());
+      readIds.or(sourceIdsByColumnId[source.columnId()]);
+      if (source.isReplaced()) {
+        replacedIds.set(source.columnId());
+        replacedIds.or(replacedIdsByColumnId[source.columnId()]);
+      }
+      if (derivation != null && derivation.isCopy() && canStoreUnchanged(column, sourceColumn)) {
+        exactCopyIds.set(column.id());
+      }
     }
-    return ids;
+  }
+
+  private static boolean canStoreUnchanged(Column column, Column source) {
+    return source.isDropped()
+        && column.affinity() == source.affinity()
+        && (column.strictType() == null || column.strictType() == source.strictType())
+        && (column.isNullableAt(column.addedVersion()) || source.isNotNull());
   }
 }

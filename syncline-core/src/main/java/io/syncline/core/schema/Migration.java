@@ -9,6 +9,9 @@ import java.util.List;
  * that carries it.
  */
 public final class Migration {
+  /** The site id of headquarters, which publishes every migration. */
+  public static final int AUTHOR_SITE_ID = 1;
+
   /** The limit on {@link #encode}. */
   public static final int MAX_ENCODED_BYTES = 1 << 20;
 

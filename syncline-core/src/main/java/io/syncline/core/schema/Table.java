@@ -113,6 +113,16 @@ public final class Table {
     return columnId < columnsById.length ? columnsById[columnId] : null;
   }
 
+  /** Returns the live or dropped column with {@code columnId}, which must exist. */
+  public Column getColumn(int columnId) {
+    return Objects.requireNonNull(columnsById[columnId]);
+  }
+
+  /** Returns the live columns, key columns included, in ascending id order. */
+  public List<Column> getLiveColumns() {
+    return columns.stream().filter(column -> !column.isDropped()).toList();
+  }
+
   /**
    * Returns whether equal keys can be stored differently ('a' and 'A', 1 and 1.0). An INSERT then
    * carries its key columns as cells too, so the latest INSERT decides the spelling.

@@ -1,19 +1,33 @@
 package io.syncline.storage.batch;
 
+import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Column;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Keeps the values that arrived for a column or table after it was dropped. */
+/**
+ * Keeps the values that arrived for a column or table after it was dropped, and those of the late
+ * edits that a migration missed.
+ */
 public final class DroppedValues {
-  private static final String INSERT =
-      "INSERT OR IGNORE INTO _syncline_dropped VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+  /** A subquery with the rows of both tables and their {@code reason}. */
+  static final String LISTING_SQL =
+      " (SELECT *, 'dropped' AS reason FROM _syncline_dropped"
+          + " UNION ALL SELECT *, 'missed_migration' FROM _syncline_missed) ";
+
+  private static final String DROPPED_TABLE = "_syncline_dropped";
+  private static final String MISSED_TABLE = "_syncline_missed";
+  private static final List<String> TABLES = List.of(DROPPED_TABLE, MISSED_TABLE);
+  private static final String COUNTER_NAME = "dropped_value_count";
 
   private final Database database;
   private final Metadata metadata;
@@ -23,18 +37,32 @@ public final class DroppedValues {
     this.metadata = new Metadata(database);
   }
 
-  /** A row with column_id 0 stands for an INSERT into a dropped table that has only key columns. */
   public static void createTables(Database database) {
+    createTable(database, DROPPED_TABLE);
+    upgradeTables(database);
+  }
+
+  /** Adds what format version 1 lacks. */
+  public static void upgradeTables(Database database) {
+    createTable(database, MISSED_TABLE);
+  }
+
+  /**
+   * column_id is 0 for an edit without values. is_insert is 0 for an UPDATE and -1 for a DELETE.
+   */
+  private static void createTable(Database database, String tableName) {
     database.executeScript(
-        """
-        CREATE TABLE _syncline_dropped(table_id INTEGER NOT NULL, row_key BLOB NOT NULL,
+        Text.format(
+            """
+        CREATE TABLE %s(table_id INTEGER NOT NULL, row_key BLOB NOT NULL,
           column_id INTEGER NOT NULL, clock INTEGER NOT NULL, site_id INTEGER NOT NULL, value,
           dropped_version INTEGER NOT NULL, received_at INTEGER NOT NULL, is_insert INTEGER NOT NULL,
-          PRIMARY KEY(table_id, row_key, column_id, clock, site_id)) WITHOUT ROWID""");
+          PRIMARY KEY(table_id, row_key, column_id, clock, site_id)) WITHOUT ROWID""",
+            tableName));
   }
 
   public long getValueCount() {
-    return metadata.getLong("dropped_value_count");
+    return metadata.getLong(COUNTER_NAME);
   }
 
   /** Stores the values, given per table in key order, inside the caller's transaction. */
@@ -42,48 +70,76 @@ public final class DroppedValues {
     long storedCount = 0;
     for (RowState row : rows) {
       for (Cell cell : row.cells()) {
-        Column column = table.findColumn(cell.columnId());
         int droppedVersion =
-            Math.min(
-                table.getDroppedVersion(),
-                column == null ? Catalog.NOT_DROPPED : column.droppedVersion());
+            Math.min(table.getDroppedVersion(), table.getLineage().getEndVersion(cell.columnId()));
         storedCount +=
-            database.execute(
-                INSERT,
-                table.getId(),
-                row.key().getBytes(),
-                cell.columnId(),
-                cell.timestamp().clock(),
-                cell.timestamp().siteId(),
-                cell.value(),
-                droppedVersion,
-                nowMillis,
-                cell.timestamp().equals(row.insertTime()));
+            insertRow(DROPPED_TABLE, formatRow(table, row, cell, droppedVersion, nowMillis));
       }
     }
-    metadata.addToCounter("dropped_value_count", storedCount);
+    metadata.addToCounter(COUNTER_NAME, storedCount);
+  }
+
+  /** Stores the edits in {@code row} as missed by migration {@code version}. */
+  void storeMissedEdits(Table table, RowState row, int version, long nowMillis) {
+    List<Cell> cells = new ArrayList<>(row.cells());
+    Stream.of(row.isVisible() ? row.insertTime() : null, row.deleteTime())
+        .filter(Objects::nonNull)
+        .filter(time -> row.cells().stream().noneMatch(cell -> cell.timestamp().equals(time)))
+        .forEach(time -> cells.add(new Cell(0, time, Value.NULL)));
+    for (Cell cell : cells) {
+      metadata.addToCounter(
+          COUNTER_NAME, insertRow(MISSED_TABLE, formatRow(table, row, cell, version, nowMillis)));
+    }
   }
 
   /** Deletes the values received before {@code beforeMillis} and returns their count. */
   public long purgeValues(long beforeMillis) {
     return database.callInTransaction(
         () -> {
-          long purgedCount =
-              database.execute("DELETE FROM _syncline_dropped WHERE received_at < ?", beforeMillis);
-          metadata.addToCounter("dropped_value_count", -purgedCount);
+          long purgedCount = 0;
+          for (String tableName : TABLES) {
+            purgedCount +=
+                database.execute(
+                    "DELETE FROM " + tableName + " WHERE received_at < ?", beforeMillis);
+          }
+          metadata.addToCounter(COUNTER_NAME, -purgedCount);
           return purgedCount;
         });
   }
 
   /** Adds the values that another replica's file keeps. */
   public void copyFrom(Database source) {
-    source.forEachRow(
-        "SELECT * FROM _syncline_dropped",
-        row ->
-            metadata.addToCounter(
-                "dropped_value_count",
-                database.execute(
-                    INSERT,
-                    IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toArray())));
+    for (String tableName : TABLES) {
+      source.forEachRow(
+          "SELECT * FROM " + tableName,
+          row ->
+              metadata.addToCounter(
+                  COUNTER_NAME,
+                  insertRow(
+                      tableName,
+                      IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toArray())));
+    }
+  }
+
+  private static Object[] formatRow(
+      Table table, RowState row, Cell cell, int version, long nowMillis) {
+    Timestamp time = cell.timestamp();
+    int operation = time.equals(row.deleteTime()) ? -1 : time.equals(row.insertTime()) ? 1 : 0;
+    return new Object[] {
+      table.getId(),
+      row.key().getBytes(),
+      cell.columnId(),
+      time.clock(),
+      time.siteId(),
+      cell.requireValue(),
+      version,
+      nowMillis,
+      operation
+    };
+  }
+
+  private long insertRow(String tableName, Object[] values) {
+    return database.execute(
+        "INSERT OR IGNORE INTO " + tableName + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", values);
   }
 }

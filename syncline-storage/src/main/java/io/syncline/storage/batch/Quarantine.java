@@ -9,7 +9,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
-import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.core.schema.SchemaHistory;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,16 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
  * {@code predecessor}, {@code future_timestamp}, {@code apply_error}, {@code ready} (awaiting
- * replay) and {@code dropped}.
+ * replay), {@code dropped} and {@code missed_migration}.
  */
 public final class Quarantine {
-  public static final String DROPPED_REASON = "dropped";
 
   private final Database database;
-  private final ReplicaSchema schema;
+  private final SchemaHistory schema;
   private final Clock clock;
 
-  public Quarantine(Database database, ReplicaSchema schema, Clock clock) {
+  public Quarantine(Database database, SchemaHistory schema, Clock clock) {
     this.database = database;
     this.schema = schema;
     this.clock = clock;
@@ -36,8 +35,8 @@ public final class Quarantine {
   /**
    * A count for one reason, version and author.
    *
-   * @param schemaVersion the version that the batches require, or that dropped the values
-   * @param count edits, or values for the reason {@code dropped}
+   * @param schemaVersion the version that the batches require, or that dropped or missed the values
+   * @param count edits, or values for the reasons {@code dropped} and {@code missed_migration}
    */
   public record Group(
       String reason, int schemaVersion, int siteId, long count, @Nullable String error) {}
@@ -61,7 +60,9 @@ public final class Quarantine {
             + """
             , required_version, site_id, sum(edit_count), max(iif(error_cookie = ?3, error, NULL))
             FROM _syncline_held GROUP BY 1, 2, 3 UNION ALL
-            SELECT 'dropped', dropped_version, site_id, count(*), NULL FROM _syncline_dropped GROUP BY 2, 3""",
+            SELECT reason, dropped_version, site_id, count(*), NULL FROM"""
+            + DroppedValues.LISTING_SQL
+            + "GROUP BY 1, 2, 3",
         row ->
             new Group(
                 row.getString(0),
@@ -103,11 +104,13 @@ public final class Quarantine {
     return page;
   }
 
-  /** Returns a page of dropped values, by table and key. */
+  /** Returns a page of the dropped and then the missed values, by table and key. */
   public List<Entry> listDroppedValues(long offset, int limit) {
     Catalog catalog = schema.getCatalog();
     return database.queryList(
-        "SELECT table_id, row_key, column_id, clock, site_id, value, dropped_version, is_insert FROM _syncline_dropped LIMIT ? OFFSET ?",
+        "SELECT table_id, row_key, column_id, clock, site_id, value, dropped_version, is_insert, reason FROM"
+            + DroppedValues.LISTING_SQL
+            + "LIMIT ? OFFSET ?",
         row -> {
           RowKey key = RowKey.fromBytes(row.getBytes(1));
           Timestamp timestamp = new Timestamp(row.getLong(3), row.getInt(4));
@@ -115,9 +118,16 @@ public final class Quarantine {
               row.getInt(2) == 0
                   ? List.of()
                   : List.of(new Cell(row.getInt(2), timestamp, row.getValue(5)));
-          RowState state = new RowState(key, row.getBoolean(7) ? timestamp : null, null, cells);
+          RowState state =
+              new RowState(
+                  key,
+                  row.getInt(7) > 0 ? timestamp : null,
+                  row.getInt(7) < 0 ? timestamp : null,
+                  cells);
           return new Entry(
-              DROPPED_REASON, row.getInt(6), Edit.unfoldRow(catalog, row.getInt(0), state).get(0));
+              row.getString(8),
+              row.getInt(6),
+              Edit.unfoldRow(catalog, row.getInt(0), state).get(0));
         },
         limit,
         offset);

@@ -97,7 +97,8 @@ final class ChangeWriter implements AutoCloseable {
               table,
               rowClocks.openCursor(table),
               new SqlTableWriter(stores.database, table),
-              new SqlInternalRowWriter(stores.database));
+              new SqlInternalRowWriter(stores.database),
+              (column, row) -> stores.missed.recordFailure(table, column, row));
     }
     return merger;
   }

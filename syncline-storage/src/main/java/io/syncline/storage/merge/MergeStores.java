@@ -5,6 +5,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.MissedEdits;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -25,6 +26,7 @@ final class MergeStores {
   final AppliedBatches applied;
   final HeldBatches held;
   final DroppedValues dropped;
+  final MissedEdits missed;
   final Metadata metadata;
 
   MergeStores(MergeConnection connection, int siteId, Clock clock) {
@@ -38,6 +40,7 @@ final class MergeStores {
     applied = new AppliedBatches(database);
     held = new HeldBatches(database);
     dropped = new DroppedValues(database);
+    missed = new MissedEdits(database, siteId, clock);
     metadata = new Metadata(database);
   }
 

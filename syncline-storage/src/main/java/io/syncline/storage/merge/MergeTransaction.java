@@ -104,6 +104,7 @@ final class MergeTransaction {
     }
     batches.forEach(batch -> checkSchemaHash(batch.header()));
     writeRows(batches, shouldYield);
+    stores.missed.checkBatches(batches, stores.schema);
     boolean hasHeldBatches = !stores.held.isEmpty();
     long maxClock = 0;
     for (Batch batch : batches) {

@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -21,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is in one of three forms. Visible: the table holds the values and the clock only their
  * timestamps. Invisible: the clock holds the values that a later INSERT could reveal. Shadowed: a
  * merge met the row while it had unsealed edits, whose timestamps can still move back. The clock
- * then holds the whole merged row without those edits, and the table shows its join with them.
+ * then holds the whole merged row without those edits, and the table shows its join with them. In
+ * every form the clock holds the values of hidden columns, from which {@link RowDeriver} derives.
  */
 final class RowResolver {
   private final Table table;
   private final StoredRows storedRows;
+  private final RowDeriver deriver;
 
   /**
    * The writes that one change requires.
@@ -41,7 +44,8 @@ final class RowResolver {
     }
   }
 
-  RowResolver(Table table, StoredRows storedRows) {
+  RowResolver(Table table, StoredRows storedRows, RowDeriver deriver) {
+    this.deriver = deriver;
     this.table = table;
     this.storedRows = storedRows;
   }
@@ -63,12 +67,13 @@ final class RowResolver {
 
   /** Resolves this site's edits, which the table already shows, as they are sealed. */
   Resolution resolveSealedRow(RowState change, @Nullable RowState clock, boolean isShadowed) {
-    if (clock != null) {
-      return new Resolution(null, clock.join(change), isShadowed);
-    }
     // A local UPDATE proves that the row existed.
     RowState adopted = change.insertTime() == null ? change.withInsertTime(Timestamp.ZERO) : change;
-    return new Resolution(null, adopted, isShadowed);
+    RowState merged = clock != null ? clock.join(change) : adopted;
+    if (merged.isVisible()) {
+      deriver.deriveUpdate(merged, change); // Reports the expressions that fail on these edits.
+    }
+    return new Resolution(null, merged, isShadowed);
   }
 
   /** Resolves a shadowed row under the current timestamps of its {@code unsealedEdits}. */
@@ -81,16 +86,29 @@ final class RowResolver {
   private Resolution resolveUneditedRow(RowState change) {
     RowKey key = change.key();
     if (change.isVisible()) {
-      List<Cell> cells =
-          change.deleteTime() != null ? RowValues.addDefaults(table, change) : change.cells();
-      return new Resolution(RowOperation.ofUpsert(key, cells), change, false);
+      return new Resolution(RowOperation.ofUpsert(key, deriveInsertedCells(change)), change, false);
     } else if (change.deleteTime() != null) {
       return new Resolution(RowOperation.ofDelete(key), change, false);
     } else if (storedRows.containsRow(key)) {
       return new Resolution(
-          createUpdate(key, change.cells()), change.withInsertTime(Timestamp.ZERO), false);
+          createUpdate(key, deriver.deriveUpdate(change, change)),
+          change.withInsertTime(Timestamp.ZERO),
+          false);
     }
     return new Resolution(null, change, false);
+  }
+
+  /** An adopted row keeps the columns that the INSERT's version lacks, unless it was deleted. */
+  private List<Cell> deriveInsertedCells(RowState change) {
+    if (change.deleteTime() != null) {
+      return deriver.deriveRow(change);
+    }
+    List<Cell> cells = deriver.deriveUpdate(change, change);
+    boolean mayLackDerivedCells =
+        table.getLineage().hasDerivedColumns() && cells.size() < table.getCellColumns().size();
+    return mayLackDerivedCells && !storedRows.containsRow(change.key())
+        ? deriver.deriveRow(change)
+        : cells;
   }
 
   private Resolution resolveEditedRow(RowState change, RowState clock) {
@@ -102,7 +120,8 @@ final class RowResolver {
     if (!hasEqualTimestamp(clock, change)) {
       RowState merged = clock.join(change);
       if (Objects.equals(merged.deleteTime(), clock.deleteTime())) {
-        return new Resolution(createUpdate(key, merged.cells()), merged, false);
+        return new Resolution(
+            createUpdate(key, deriver.deriveUpdate(merged, change)), merged, false);
       } else if (!merged.isVisible() && merged.cells().isEmpty()) {
         return new Resolution(RowOperation.ofDelete(key), merged, false);
       }
@@ -118,7 +137,7 @@ final class RowResolver {
     if (!row.isVisible()) {
       return storedValues == null ? null : RowOperation.ofDelete(row.key());
     }
-    List<Cell> cells = RowValues.addDefaults(table, row);
+    List<Cell> cells = deriver.deriveRow(row);
     if (storedValues == null) {
       return RowOperation.ofUpsert(row.key(), cells);
     }

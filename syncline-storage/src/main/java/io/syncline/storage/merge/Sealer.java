@@ -92,6 +92,7 @@ final class Sealer {
       BatchFolder.foldBatches(encoded.getBatches(), catalog, writer::writeSealedRows);
       writer.flushWrites();
     }
+    stores.missed.checkBatches(encoded.getBatches(), stores.schema);
     for (Batch batch : encoded.getBatches()) {
       sealedBatches.appendBatch(batch, stores.clock.getEpochMillis());
       stores.applied.recordApplied(batch);

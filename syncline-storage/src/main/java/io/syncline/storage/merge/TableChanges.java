@@ -14,7 +14,7 @@ import java.util.Objects;
 /**
  * Changes to one table, in key order.
  *
- * @param rows the changes to live columns, one per row
+ * @param rows the changes to live and hidden columns, one per row
  * @param droppedRows the cells of dropped columns, unfolded so that every author's value is kept
  */
 record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows) {
@@ -53,7 +53,12 @@ record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows
     List<Cell> liveCells = new ArrayList<>(change.cells().size());
     List<Cell> droppedCells = new ArrayList<>(1);
     for (Cell cell : change.cells()) {
-      (isDropped(cell) ? droppedCells : liveCells).add(cell);
+      if (isDropped(cell)) {
+        droppedCells.add(cell);
+      }
+      if (!isDropped(cell) || table.getLineage().isSource(cell.columnId())) {
+        liveCells.add(cell);
+      }
     }
     droppedRows.add(change.withCells(droppedCells));
     return change.withCells(liveCells);
@@ -65,6 +70,6 @@ record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows
       throw new MalformedDataException(
           Text.format("columnId=%d is unknown in table %s", cell.columnId(), table.getName()));
     }
-    return column.isDropped();
+    return !table.getLineage().isContinued(column.id());
   }
 }

@@ -1,8 +1,10 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Text;
+import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowOperation;
@@ -10,7 +12,9 @@ import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /**
  * Joins changes into one table: looks up each row's clock, lets {@link RowResolver} decide, and
@@ -23,6 +27,7 @@ final class TableMerger implements AutoCloseable {
   private final Table table;
   private final TableWriter writer;
   private final InternalRowWriter internalWriter;
+  private final SqliteEvaluator evaluator;
   private final RowResolver resolver;
   private final RowClocks.Cursor clocks;
   private final boolean hadShadowedRows;
@@ -33,13 +38,15 @@ final class TableMerger implements AutoCloseable {
       Table table,
       RowClocks.Cursor clocks,
       TableWriter writer,
-      InternalRowWriter internalWriter) {
+      InternalRowWriter internalWriter,
+      BiConsumer<Column, RowState> failureListener) {
     this.database = database;
     this.table = table;
     this.clocks = clocks;
     this.writer = writer;
     this.internalWriter = internalWriter;
-    resolver = new RowResolver(table, writer);
+    evaluator = new SqliteEvaluator(table);
+    resolver = new RowResolver(table, writer, new RowDeriver(table, evaluator, failureListener));
     hadShadowedRows =
         database.queryLong(
                 "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId())
@@ -112,5 +119,6 @@ final class TableMerger implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
+    evaluator.close();
   }
 }

@@ -114,7 +114,7 @@ final class RowClockCodec {
 
   /** Returns whether a row clock keeps the cells of {@code columnId}. */
   static boolean hasClock(Table table, int columnId) {
-    return isLive(table, columnId);
+    return isLive(table, columnId) || table.getLineage().isSource(columnId);
   }
 
   private static boolean isLive(Table table, int columnId) {
@@ -123,7 +123,7 @@ final class RowClockCodec {
   }
 
   private static boolean isValueStored(Table table, Cell cell, boolean hasValues) {
-    return cell.value() != null && (hasValues || !isLive(table, cell.columnId()));
+    return cell.value() != null && (hasValues || table.getLineage().isSource(cell.columnId()));
   }
 
   private static boolean isSameGroup(Cell previous, Cell cell) {

@@ -8,6 +8,7 @@ import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,23 @@ public final class RowValues {
         cells.add(new Cell(column.id(), Timestamp.ZERO, value));
       }
     }
+    if (table.getLineage().hasDerivedColumns()) {
+      addHiddenCells(table, state, cells);
+    }
     return state
         .withCells(cells)
         .withInsertTime(
             state.insertTime() == null && values != null ? Timestamp.ZERO : state.insertTime());
+  }
+
+  private static void addHiddenCells(Table table, RowState clock, List<Cell> cells) {
+    for (Cell cell : clock.cells()) {
+      Column column = table.getColumn(cell.columnId());
+      if (column.isDropped()) {
+        cells.add(cell.value() != null ? cell : cell.withValue(column.defaultValue()));
+      }
+    }
+    cells.sort(Comparator.comparingInt(Cell::columnId));
   }
 
   /** Returns one cell for each cell column: that of {@code row}, or the default at time zero. */

@@ -21,12 +21,14 @@ final class MigrationRunner {
   private final int siteId;
   private final Outbox outbox;
   private final SchemaBaseline baseline;
+  private final ReplicaTransition transition;
 
   MigrationRunner(Database database, int siteId, Clock clock) {
     this.database = database;
     this.siteId = siteId;
     this.outbox = new Outbox(database, siteId, clock);
     this.baseline = new SchemaBaseline(database);
+    this.transition = new ReplicaTransition(database, siteId, clock);
   }
 
   /**
@@ -73,12 +75,21 @@ final class MigrationRunner {
     if (isAlreadyInstalled) {
       baseline.replaceEntries(SchemaObject.readAll(database));
     }
-    List<String> statements =
-        migrations.stream()
-            .skip(isAlreadyInstalled ? 1 : 0)
-            .flatMap(migration -> migration.getStatements().stream())
-            .toList();
-    baseline.recordChange(() -> runStatements(previous, catalog, statements, dataStatements));
+    List<Migration> remaining = migrations.subList(isAlreadyInstalled ? 1 : 0, migrations.size());
+    baseline.recordChange(
+        () -> {
+          if (!dataStatements.isEmpty()) {
+            runStatements(previous, catalog, migrations.get(0).getStatements(), dataStatements);
+            return;
+          }
+          SuspendedCapture capture = new SuspendedCapture(database, previous);
+          Catalog current = isAlreadyInstalled ? migrations.get(0).getCatalog() : previous;
+          for (Migration migration : remaining) {
+            transition.applyMigration(current, migration);
+            current = migration.getCatalog();
+          }
+          capture.resumeCapture(catalog, siteId);
+        });
     checkLocalTriggers(catalog);
   }
 

@@ -6,6 +6,7 @@ import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.SchemaHistory;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * database, so several instances and processes can share it. Confined to the database's thread; the
  * connection must see every trigger.
  */
-public final class ReplicaSchema {
+public final class ReplicaSchema implements SchemaHistory {
 
   private final Database database;
   private final int siteId;
@@ -50,21 +51,22 @@ public final class ReplicaSchema {
         """);
   }
 
-  /** Returns the applied version. */
+  @Override
   public int getVersion() {
     return store.getAppliedVersion();
   }
 
-  /** Returns the catalog of the applied version. */
+  @Override
   public Catalog getCatalog() {
     return store.findMigration(getVersion()).map(Migration::getCatalog).orElse(Catalog.EMPTY);
   }
 
-  /** Returns the newest known version, applied or not. */
+  @Override
   public int getLatestVersion() {
     return store.getLatestVersion();
   }
 
+  @Override
   public Optional<Migration> findMigration(int version) {
     return store.findMigration(version);
   }

@@ -2,10 +2,11 @@ package io.syncline.sync.security;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
+import io.syncline.core.schema.Migration;
 
 /** A site's permanent id, name and role, as certified by the fleet's authority. */
 public record SiteIdentity(int siteId, String name, Role role) {
-  public static final int HEADQUARTERS_SITE_ID = 1;
+  public static final int HEADQUARTERS_SITE_ID = Migration.AUTHOR_SITE_ID;
   public static final int MAX_SITE_ID = 262_143;
   private static final int MAX_NAME_LENGTH = 64;
 

@@ -1,0 +1,109 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.Clock;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.ResidualEffects;
+import io.syncline.core.schema.ResidualEffects.TableUse;
+import io.syncline.core.schema.SchemaHistory;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+
+/**
+ * Lists the late edits for which a migration may not give the result of plain SQLite. Headquarters
+ * lists those of every author, and any other site its own. Each method needs a write transaction.
+ */
+public final class MissedEdits {
+  private final Database database;
+  private final DroppedValues store;
+  private final int siteId;
+  private final Clock clock;
+
+  public MissedEdits(Database database, int siteId, Clock clock) {
+    this.database = database;
+    this.store = new DroppedValues(database);
+    this.siteId = siteId;
+    this.clock = clock;
+  }
+
+  /** Checks {@code batches}, which are being merged or sealed, against the applied migrations. */
+  public void checkBatches(List<Batch> batches, SchemaHistory history) {
+    int oldestVersion = Integer.MAX_VALUE;
+    for (Batch batch : batches) {
+      if (isListedAuthor(batch.header().siteId())) {
+        oldestVersion = Math.min(oldestVersion, batch.header().schemaVersion());
+      }
+    }
+    for (int version = history.getVersion(); version > oldestVersion; version--) {
+      checkBatches(batches, history.findMigration(version).orElseThrow());
+    }
+  }
+
+  private void checkBatches(List<Batch> batches, Migration migration) {
+    ResidualEffects effects = migration.getResidualEffects();
+    for (Batch batch : effects.tables().isEmpty() ? List.<Batch>of() : batches) {
+      BatchHeader header = batch.header();
+      if (isListedAuthor(header.siteId())
+          && header.schemaVersion() < migration.getVersion()
+          && effects.isLate(header.siteId(), header.sequence())) {
+        batch.forEachRow(
+            (tableId, row) ->
+                effects.tables().stream()
+                    .filter(use -> use.tableId() == tableId)
+                    .forEach(use -> checkRow(migration, use, row)));
+      }
+    }
+  }
+
+  /** Checks the batches that this site sealed before it applies {@code migration}. */
+  public void checkSealedBatches(Migration migration) {
+    ResidualEffects effects = migration.getResidualEffects();
+    if (!effects.tables().isEmpty()) {
+      long appliedSequence = effects.appliedSequences().getOrDefault(siteId, 0L);
+      checkBatches(
+          new SealedBatches(database).listBatches(appliedSequence, Integer.MAX_VALUE), migration);
+    }
+  }
+
+  /** Lists the writes in {@code row} on whose values the expression of {@code column} fails. */
+  public void recordFailure(Table table, Column column, RowState row) {
+    List<Cell> cells =
+        row.cells().stream()
+            .filter(cell -> table.getLineage().dependsOn(column.id(), cell.columnId()))
+            .filter(cell -> cell.value() != null && cell.timestamp().clock() != 0)
+            .filter(cell -> isListedAuthor(cell.timestamp().siteId()))
+            .toList();
+    boolean isInsert = cells.stream().anyMatch(cell -> cell.timestamp().equals(row.insertTime()));
+    store.storeMissedEdits(
+        table,
+        new RowState(row.key(), isInsert ? row.insertTime() : null, null, cells),
+        column.addedVersion(),
+        clock.getEpochMillis());
+  }
+
+  private void checkRow(Migration migration, TableUse use, RowState row) {
+    Table table = migration.getCatalog().getTable(use.tableId());
+    boolean isWholeRowMissed =
+        row.insertTime() != null || use.hasUnlistedKeys() || use.keys().contains(row.key());
+    List<Cell> cells =
+        row.cells().stream()
+            .filter(cell -> isWholeRowMissed || isUsed(table, use, cell.columnId()))
+            .toList();
+    store.storeMissedEdits(
+        table, row.withCells(cells), migration.getVersion(), clock.getEpochMillis());
+  }
+
+  private static boolean isUsed(Table table, TableUse use, int columnId) {
+    return use.columnIds().stream()
+        .anyMatch(usedId -> usedId == columnId || table.getLineage().dependsOn(usedId, columnId));
+  }
+
+  private boolean isListedAuthor(int authorId) {
+    return authorId == siteId || siteId == Migration.AUTHOR_SITE_ID;
+  }
+}

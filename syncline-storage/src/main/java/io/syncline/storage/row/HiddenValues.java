@@ -1,0 +1,115 @@
+package io.syncline.storage.row;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import io.syncline.core.Text;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the columns that a migration hides from a table into its row clocks, so that a late edit
+ * can be evaluated together with them.
+ *
+ * <p>A value that no edit wrote is needed only by an expression that also reads another column: an
+ * expression with one source is evaluated again only when that source gets a newer value.
+ */
+public final class HiddenValues {
+  private final Table table;
+  private final RowClocks clocks;
+  private final List<Column> sources;
+  private final BitSet jointlyReadIds = new BitSet();
+  private RowClocks.Cursor cursor;
+
+  private HiddenValues(Database database, Table previous, Table table) {
+    this.table = table;
+    BitSet readIds = new BitSet();
+    for (Column column : table.getLineage().getDerivedColumns()) {
+      BitSet ids = new BitSet();
+      previous.getCellColumns().stream()
+          .filter(source -> previous.findColumn(column.id()) == null)
+          .filter(source -> table.getLineage().dependsOn(column.id(), source.id()))
+          .forEach(source -> ids.set(source.id()));
+      readIds.or(ids);
+      if (ids.cardinality() > 1) {
+        jointlyReadIds.or(ids);
+      }
+    }
+    sources =
+        previous.getCellColumns().stream().filter(column -> readIds.get(column.id())).toList();
+    clocks = new RowClocks(database);
+    cursor = clocks.openCursor(table);
+  }
+
+  /** Call in the migration's transaction, while the stored table still matches {@code previous}. */
+  public static void saveValues(Database database, Table previous, Table table) {
+    HiddenValues values = new HiddenValues(database, previous, table);
+    if (!values.sources.isEmpty()) {
+      database.forEachRow(values.formatQuery(previous), values::saveRow);
+      values.cursor.finish();
+      values.clocks.flushBlocks();
+    }
+  }
+
+  private String formatQuery(Table previous) {
+    return Text.format(
+        "SELECT %s FROM main.%s ORDER BY %s",
+        Stream.concat(sources.stream(), previous.getKeyColumns().stream())
+            .map(column -> quoteIdentifier(column.name()))
+            .collect(joining(", ")),
+        quoteIdentifier(previous.getName()),
+        previous.getKeyColumns().stream()
+            .map(column -> quoteIdentifier(column.name()) + " COLLATE " + column.keyCollation())
+            .collect(joining(", ")));
+  }
+
+  private void saveRow(Statement row) {
+    List<Value> keyValues = new ArrayList<>(table.getKeyColumns().size());
+    while (keyValues.size() < table.getKeyColumns().size()) {
+      keyValues.add(row.getValue(sources.size() + keyValues.size()));
+    }
+    RowKey key = RowKey.of(table, keyValues);
+    if (!cursor.isBefore(key)) { // SQL orders reals among the integers, and RowKey after them.
+      cursor.finish();
+      cursor = clocks.openCursor(table);
+    }
+    RowState clock = cursor.findClock(key);
+    if (clock != null || !jointlyReadIds.isEmpty()) {
+      cursor.putClock(addValues(key, clock, row), true);
+    }
+  }
+
+  /**
+   * A stored value may be that of an unsealed edit. That edit is later than the clock's cell, and
+   * replaces it when it is sealed.
+   */
+  private RowState addValues(RowKey key, @Nullable RowState clock, Statement row) {
+    RowState state = clock != null ? clock : RowState.ofInsert(key, Timestamp.ZERO, List.of());
+    boolean hasTimeZeroValues = state.isVisible() && state.deleteTime() == null;
+    List<Cell> cells = new ArrayList<>(state.cells());
+    for (int index = 0; index < sources.size(); index++) {
+      int columnId = sources.get(index).id();
+      Cell cell = state.findCell(columnId);
+      if (cell != null && cell.value() == null) {
+        cells.set(cells.indexOf(cell), cell.withValue(row.getValue(index)));
+      } else if (cell == null && hasTimeZeroValues && jointlyReadIds.get(columnId)) {
+        cells.add(new Cell(columnId, Timestamp.ZERO, row.getValue(index)));
+      }
+    }
+    cells.sort(Comparator.comparingInt(Cell::columnId));
+    return state.withCells(cells);
+  }
+}

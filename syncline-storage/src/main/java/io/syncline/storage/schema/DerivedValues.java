@@ -1,0 +1,211 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import io.syncline.core.Text;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowDeriver;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Derivation;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * SQL for the values that a table's columns have after a migration, in terms of the stored row
+ * {@link #ROW_ALIAS}.
+ *
+ * <p>An expression is inlined where that gives the result of {@link RowDeriver}. Otherwise, and if
+ * it fails on a row, the deriver's results are staged in a temporary table.
+ */
+final class DerivedValues implements AutoCloseable {
+  static final String ROW_ALIAS = "_syncline_row";
+  private static final String STAGING_TABLE = "temp._syncline_derived";
+
+  /** Outside a generated column, these read the clock if a stored value is 'now'. */
+  private static final List<String> TIME_FUNCTIONS =
+      List.of("date", "time", "datetime", "julianday", "unixepoch", "strftime", "timediff");
+
+  private final Database database;
+  private final Table table;
+  private final Map<Integer, String> storedNames;
+  private final List<Value> parameters = new ArrayList<>();
+  private boolean isStaged;
+
+  /** {@code storedNames} has the columns that the table stores now, in ascending id order. */
+  DerivedValues(Database database, Table table, Map<Integer, String> storedNames) {
+    this.database = database;
+    this.table = table;
+    this.storedNames = storedNames;
+  }
+
+  /** Returns the column of which {@code column} is an exact copy, or {@code column}. */
+  Column findOriginal(Column column) {
+    return !storedNames.containsKey(column.id()) && table.getLineage().isExactCopy(column.id())
+        ? findOriginal(table.getColumn(column.getSources().get(0).columnId()))
+        : column;
+  }
+
+  boolean needsEvaluation(Column column) {
+    Column original = findOriginal(column);
+    return !storedNames.containsKey(original.id()) && original.derivation() != null;
+  }
+
+  /** SQL cannot give an intermediate result the affinity of its column. */
+  boolean canInline(Column column) {
+    Derivation derivation = Objects.requireNonNull(findOriginal(column).derivation());
+    SqlStatement query = SqlStatement.parse("SELECT " + derivation.expression());
+    return TIME_FUNCTIONS.stream().noneMatch(name -> query.containsSequence(name, "("))
+        && derivation.sources().stream()
+            .map(source -> findOriginal(table.getColumn(source.columnId())))
+            .allMatch(source -> storedNames.containsKey(source.id()) || isCastableConstant(source))
+        && succeedsOnEveryRow(column);
+  }
+
+  /** A scan costs less than the statement journal that undoing a failed write would need. */
+  private boolean succeedsOnEveryRow(Column column) {
+    String storableTypes =
+        Stream.of(Value.StorageClass.values())
+            .filter(findOriginal(column)::canStore)
+            .map(type -> SqlText.quoteString(SqlText.foldCase(type.name())))
+            .collect(joining(", "));
+    try {
+      return !executeStatement(
+          Text.format(
+              "SELECT 1 FROM main.%s AS %s WHERE typeof(%s) NOT IN (%s)",
+              quoteIdentifier(table.getName()), ROW_ALIAS, formatValue(column), storableTypes));
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Returns SQL for the value of {@code column}, for the next {@link #executeStatement}. */
+  String formatValue(Column column) {
+    Column original = findOriginal(column);
+    Derivation derivation = original.derivation();
+    if (storedNames.containsKey(original.id())) {
+      return formatStoredValue(original.id());
+    } else if (derivation == null) {
+      parameters.add(original.defaultValue());
+      return "?" + parameters.size();
+    } else if (isStaged) {
+      return Text.format(
+          "(SELECT c%d FROM %s WHERE %s)",
+          column.id(),
+          STAGING_TABLE,
+          table.getKeyColumns().stream()
+              .map(key -> Text.format("c%d = +%s", key.id(), formatStoredValue(key.id())))
+              .collect(joining(" AND ")));
+    }
+    return Text.format(
+        "(SELECT %s%n FROM (SELECT NULL%s) AS %s)",
+        derivation.expression(),
+        derivation.sources().stream().map(this::formatSource).collect(joining()),
+        quoteIdentifier(derivation.tableName()));
+  }
+
+  /**
+   * Runs {@code sql}, which has every result of {@link #formatValue} since the last call. Returns
+   * whether it has a result row.
+   */
+  boolean executeStatement(String sql) {
+    try (Statement statement = database.prepare(sql)) {
+      statement.bindAll(parameters.toArray());
+      return statement.step();
+    } finally {
+      parameters.clear();
+    }
+  }
+
+  boolean isStaged() {
+    return isStaged;
+  }
+
+  /** Evaluates {@code columns} for every row, and makes {@link #formatValue} read the results. */
+  void stageValues(List<Column> columns, RowDeriver deriver) {
+    List<Column> keyColumns = table.getKeyColumns();
+    database.executeScript(
+        Text.format(
+            "CREATE TABLE %1$s(%2$s, %3$s, PRIMARY KEY(%2$s)) WITHOUT ROWID",
+            STAGING_TABLE, formatStagedNames(keyColumns), formatStagedNames(columns)));
+    isStaged = true;
+    List<Integer> sourceIds =
+        storedNames.keySet().stream().filter(table.getLineage()::isSource).toList();
+    String selection =
+        Stream.concat(keyColumns.stream().map(Column::id), sourceIds.stream())
+            .map(this::formatStoredValue)
+            .collect(joining(", "));
+    String placeholders =
+        String.join(", ", Collections.nCopies(keyColumns.size() + columns.size(), "?"));
+    try (Statement insert =
+        database.prepare(Text.format("INSERT INTO %s VALUES (%s)", STAGING_TABLE, placeholders))) {
+      database.forEachRow(
+          Text.format(
+              "SELECT %s FROM main.%s AS %s",
+              selection, quoteIdentifier(table.getName()), ROW_ALIAS),
+          row -> {
+            List<Value> values = new ArrayList<>();
+            keyColumns.forEach(key -> values.add(row.getValue(values.size())));
+            List<Cell> cells = new ArrayList<>();
+            for (int sourceId : sourceIds) {
+              cells.add(
+                  new Cell(sourceId, Timestamp.ZERO, row.getValue(values.size() + cells.size())));
+            }
+            RowState state = RowState.ofUpdate(RowKey.of(table, values), cells);
+            values.addAll(deriver.deriveValues(columns, state));
+            insert.bindAll(values.toArray());
+            insert.execute();
+          });
+    }
+  }
+
+  private String formatSource(Derivation.Source source) {
+    Column column = findOriginal(table.getColumn(source.columnId()));
+    String value = formatValue(column);
+    return Text.format(
+        ", %s COLLATE %s AS %s",
+        storedNames.containsKey(column.id())
+            ? value
+            : Text.format("CAST(%s AS %s)", value, column.affinity()),
+        source.collation(),
+        quoteIdentifier(source.name()));
+  }
+
+  private String formatStoredValue(int columnId) {
+    return ROW_ALIAS + "." + quoteIdentifier(Objects.requireNonNull(storedNames.get(columnId)));
+  }
+
+  /** Returns whether CAST gives the default of an added column its affinity and the same value. */
+  private static boolean isCastableConstant(Column column) {
+    Value value = column.defaultValue();
+    return column.derivation() == null
+        && (value.equals(Value.NULL)
+            || value.getStorageClass().name().equals(column.affinity().name()));
+  }
+
+  private static String formatStagedNames(List<Column> columns) {
+    return columns.stream().map(column -> "c" + column.id()).collect(joining(", "));
+  }
+
+  @Override
+  public void close() {
+    database.executeScript("DROP TABLE IF EXISTS " + STAGING_TABLE);
+  }
+}

@@ -1,0 +1,52 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.Clock;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.MissedEdits;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.row.HiddenValues;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.sqlite.Database;
+
+/** Moves a replica's rows, row clocks and quarantine to the next schema version. */
+final class ReplicaTransition {
+  private final Database database;
+  private final Outbox outbox;
+  private final MissedEdits missedEdits;
+
+  ReplicaTransition(Database database, int siteId, Clock clock) {
+    this.database = database;
+    this.outbox = new Outbox(database, siteId, clock);
+    this.missedEdits = new MissedEdits(database, siteId, clock);
+  }
+
+  /** Needs a transaction in which capture is suspended and foreign keys are off. */
+  void applyMigration(Catalog previous, Migration migration) {
+    for (Table table : previous.getLiveTables()) {
+      Table successor = migration.getCatalog().getTable(table.getId());
+      if (!successor.isDropped() && successor.getLineage().hasDerivedColumns()) {
+        HiddenValues.saveValues(database, table, successor);
+      }
+    }
+    // Merged rows may violate a CHECK, and even ADD COLUMN verifies all of them.
+    database.executeScript("PRAGMA ignore_check_constraints = ON");
+    StepRunner.runSteps(database, previous, migration, this::recordFailure);
+    missedEdits.checkSealedBatches(migration);
+    long residualClock = migration.getResidualEffects().clock();
+    if (residualClock > 0) {
+      outbox.recordReceivedClock(residualClock);
+    }
+  }
+
+  private void recordFailure(Table table, Column column, RowKey key) {
+    RowState clock = new RowClocks(database).findClock(table, key);
+    if (clock != null) {
+      missedEdits.recordFailure(table, column, clock);
+    }
+  }
+}
