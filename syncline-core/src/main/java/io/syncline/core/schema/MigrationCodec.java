@@ -28,7 +28,7 @@ import java.util.TreeSet;
  *
  * <pre>
  * migration  formatVersion, name, createdAtMillis, isAdopted, sourceHash[16], previousHash[16],
- *            list of step, catalog, list of table use, clock, list of (siteId, sequence)
+ *            list of step, catalog, list of table use, clock, list of (siteId, appliedClock)
  * step       id of the redefined table or 0, sql
  * table use  tableId, list of column id, list of key, hasUnlistedKeys
  * </pre>
@@ -101,7 +101,7 @@ final class MigrationCodec {
     writer.writeVarint(effects.clock());
     writeList(
         writer,
-        new TreeMap<>(effects.appliedSequences()).entrySet(),
+        new TreeMap<>(effects.appliedClocks()).entrySet(),
         (output, entry) -> {
           output.writeVarint(entry.getKey());
           output.writeVarint(entry.getValue());
@@ -111,10 +111,10 @@ final class MigrationCodec {
   private static ResidualEffects readResidualEffects(ByteReader reader) {
     List<TableUse> tables = readList(reader, MigrationCodec::readTableUse);
     long clock = reader.readVarint();
-    Map<Integer, Long> sequences = new TreeMap<>();
+    Map<Integer, Long> appliedClocks = new TreeMap<>();
     readList(reader, input -> Map.entry(input.readInt("siteId"), input.readVarint()))
-        .forEach(entry -> sequences.put(entry.getKey(), entry.getValue()));
-    return new ResidualEffects(tables, clock, Map.copyOf(sequences));
+        .forEach(entry -> appliedClocks.put(entry.getKey(), entry.getValue()));
+    return new ResidualEffects(tables, clock, Map.copyOf(appliedClocks));
   }
 
   private static void writeTableUse(ByteWriter writer, TableUse use) {

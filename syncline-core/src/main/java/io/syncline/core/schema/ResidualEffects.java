@@ -10,15 +10,14 @@ import java.util.Set;
  * statements missed.
  *
  * @param clock at least the clock of the statements' edits; a site's clock passes it on migrating
- * @param appliedSequences by site id, the last batch that headquarters had applied when they ran
+ * @param appliedClocks by site id, the clock of the last edit that headquarters had when they ran
  */
-public record ResidualEffects(
-    List<TableUse> tables, long clock, Map<Integer, Long> appliedSequences) {
+public record ResidualEffects(List<TableUse> tables, long clock, Map<Integer, Long> appliedClocks) {
   public static final ResidualEffects NONE = new ResidualEffects(List.of(), 0, Map.of());
 
-  /** Returns whether the statements ran without batch {@code sequence} of {@code siteId}. */
-  public boolean isLate(int siteId, long sequence) {
-    return sequence > appliedSequences.getOrDefault(siteId, 0L);
+  /** Returns whether the statements ran without the edit at {@code editClock} of {@code siteId}. */
+  public boolean isLate(int siteId, long editClock) {
+    return editClock > appliedClocks.getOrDefault(siteId, 0L);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.ResidualEffects;
@@ -13,6 +14,7 @@ import io.syncline.core.schema.SchemaHistory;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the late edits for which a migration may not give the result of plain SQLite. Headquarters
@@ -50,7 +52,7 @@ public final class MissedEdits {
       BatchHeader header = batch.header();
       if (isListedAuthor(header.siteId())
           && header.schemaVersion() < migration.getVersion()
-          && effects.isLate(header.siteId(), header.sequence())) {
+          && effects.isLate(header.siteId(), header.maxClock())) {
         batch.forEachRow(
             (tableId, row) ->
                 effects.tables().stream()
@@ -62,11 +64,8 @@ public final class MissedEdits {
 
   /** Checks the batches that this site sealed before it applies {@code migration}. */
   public void checkSealedBatches(Migration migration) {
-    ResidualEffects effects = migration.getResidualEffects();
-    if (!effects.tables().isEmpty()) {
-      long appliedSequence = effects.appliedSequences().getOrDefault(siteId, 0L);
-      checkBatches(
-          new SealedBatches(database).listBatches(appliedSequence, Integer.MAX_VALUE), migration);
+    if (!migration.getResidualEffects().tables().isEmpty()) {
+      checkBatches(new SealedBatches(database).listBatches(0, Integer.MAX_VALUE), migration);
     }
   }
 
@@ -88,14 +87,26 @@ public final class MissedEdits {
 
   private void checkRow(Migration migration, TableUse use, RowState row) {
     Table table = migration.getCatalog().getTable(use.tableId());
+    Timestamp insertTime = keepIfLate(migration, row.insertTime());
+    Timestamp deleteTime = keepIfLate(migration, row.deleteTime());
     boolean isWholeRowMissed =
-        row.insertTime() != null || use.hasUnlistedKeys() || use.keys().contains(row.key());
+        insertTime != null || use.hasUnlistedKeys() || use.keys().contains(row.key());
     List<Cell> cells =
         row.cells().stream()
+            .filter(cell -> keepIfLate(migration, cell.timestamp()) != null)
             .filter(cell -> isWholeRowMissed || isUsed(table, use, cell.columnId()))
             .toList();
     store.storeMissedEdits(
-        table, row.withCells(cells), migration.getVersion(), clock.getEpochMillis());
+        table,
+        new RowState(row.key(), insertTime, deleteTime, cells),
+        migration.getVersion(),
+        clock.getEpochMillis());
+  }
+
+  private static @Nullable Timestamp keepIfLate(Migration migration, @Nullable Timestamp time) {
+    return time != null && migration.getResidualEffects().isLate(time.siteId(), time.clock())
+        ? time
+        : null;
   }
 
   private static boolean isUsed(Table table, TableUse use, int columnId) {
