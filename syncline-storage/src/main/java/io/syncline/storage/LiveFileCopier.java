@@ -11,7 +11,10 @@ import io.syncline.storage.sqlite.DatabaseFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ public final class LiveFileCopier implements AutoCloseable {
 
   private final Clock clock;
   private @Nullable FileChannel input;
+  private @Nullable Object inputFileKey;
 
   public LiveFileCopier(Clock clock) {
     this.clock = clock;
@@ -77,8 +81,11 @@ public final class LiveFileCopier implements AutoCloseable {
   }
 
   private void copyMainFile(Database source, Path target) throws IOException {
-    if (input == null) {
+    Object fileKey = Files.readAttributes(source.getFile(), BasicFileAttributes.class).fileKey();
+    if (input == null || !Objects.equals(fileKey, inputFileKey)) {
+      close(); // The descriptor is that of a replaced file.
       input = FileChannel.open(source.getFile());
+      inputFileKey = fileKey;
     }
     long pageBytes = source.queryLong("PRAGMA page_size");
     long byteCount = source.queryLong("PRAGMA page_count") * pageBytes;

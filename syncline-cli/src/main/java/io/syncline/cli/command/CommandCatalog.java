@@ -29,6 +29,7 @@ public final class CommandCatalog {
           "backup",
           "restore",
           "snapshot",
+          "recover",
           "repair",
           "skip",
           "completion");
@@ -61,6 +62,7 @@ public final class CommandCatalog {
       case "restore" -> new RestoreCommand();
       case "snapshot" -> new SnapshotCommand();
 
+      case "recover" -> new RecoverCommand();
       case "repair" -> new RepairCommand();
       case "skip" -> new SkipCommand();
       case "completion" -> new CompletionCommand();

@@ -103,7 +103,7 @@ final class ServeCommand extends SiteCommand {
         printLine("The admin page is at http://" + adminServer.getAddress() + "/");
       }
       printLine(site.getIdentity().name() + " is listening on " + depot.getAddress());
-      shutdown.awaitRequest();
+      shutdown.awaitRequest(depot.getFatalFailure());
     }
   }
 

@@ -13,7 +13,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Write a depot's rows to a file for 'join --snapshot'. It holds no private key.",
+    description =
+        "Write a site's rows to a file for 'join --snapshot' or 'recover'. It holds no private key.",
     footer = {"%nExample:", "  syncline snapshot depot /media/usb/fleet.snapshot"})
 final class SnapshotCommand extends SiteCommand {
   @Parameters(index = "1", paramLabel = "FILE", description = "The file to write.")

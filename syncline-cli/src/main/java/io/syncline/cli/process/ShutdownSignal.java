@@ -23,6 +23,16 @@ public final class ShutdownSignal implements AutoCloseable {
     requested.await();
   }
 
+  /** Like {@link #awaitRequest()}, and throws the result of {@code failure} if that comes first. */
+  public void awaitRequest(CompletableFuture<RuntimeException> failure)
+      throws InterruptedException {
+    var unused = failure.thenRun(requested::countDown);
+    requested.await();
+    if (failure.isDone()) {
+      throw failure.join();
+    }
+  }
+
   @Override
   public void close() {
     closed.complete(true);

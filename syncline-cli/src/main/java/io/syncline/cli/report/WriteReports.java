@@ -57,7 +57,7 @@ public final class WriteReports {
   }
 
   private void forEachRetainedBatch(Consumer<Batch> consumer) {
-    try (StreamLog log = StreamLog.open(site.getLogFile(), site.getClock())) {
+    try (StreamLog log = site.openLog()) {
       BatchCursor cursor =
           log.getReader().openBatchCursor(log.getFloors().listMissing(log.getHeads()));
       for (LoggedBatch batch = cursor.readNextBatch();

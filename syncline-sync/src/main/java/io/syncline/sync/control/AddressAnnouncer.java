@@ -4,19 +4,26 @@ import io.syncline.sync.control.ControlProto.DepotAddress;
 import io.syncline.sync.control.ControlProto.RecordBody;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps a depot's address record current. A restored depot can receive a later record of its own
  * with another address, and then announces again.
  */
 final class AddressAnnouncer {
-  /** Two live copies of one depot would otherwise overrule each other without end. */
-  private static final int MAX_ANNOUNCEMENT_COUNT = 8;
+  /**
+   * After this many announcements the delay between them doubles, which bounds the records of two
+   * running copies.
+   */
+  private static final int IMMEDIATE_ANNOUNCEMENT_COUNT = 3;
+
+  private static final int MAX_DELAY_EXPONENT = 12;
 
   private final ControlService service;
   private final Address address;
   private final int siteId;
   private int announcementCount;
+  private long announcementNanos;
 
   AddressAnnouncer(ControlService service, Address address) {
     this.service = service;
@@ -25,12 +32,22 @@ final class AddressAnnouncer {
   }
 
   void announceIfChanged() {
-    if (!isAnnounced(service.getView()) && announcementCount < MAX_ANNOUNCEMENT_COUNT) {
+    if (!isAnnounced(service.getView()) && isAnnouncementAllowed()) {
       Futures.handleOutcome(
           service.submitTask(() -> service.getStore().callInTransaction(this::storeAddress)),
-          storedCount -> announcementCount += storedCount,
+          storedCount -> {
+            announcementCount += storedCount;
+            announcementNanos = service.getEnvironment().getClock().getMonotonicNanos();
+          },
           failure -> service.logFailure("announce the address " + address, failure));
     }
+  }
+
+  private boolean isAnnouncementAllowed() {
+    int exponent = Math.min(announcementCount - IMMEDIATE_ANNOUNCEMENT_COUNT, MAX_DELAY_EXPONENT);
+    return exponent < 0
+        || service.getEnvironment().getClock().getMonotonicNanos() - announcementNanos
+            >= TimeUnit.SECONDS.toNanos(1L << exponent);
   }
 
   private boolean isAnnounced(FleetView view) {

@@ -3,6 +3,7 @@ package io.syncline.sync.depot;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.sync.integrity.NodeSupervisor;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
@@ -11,20 +12,29 @@ import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A running depot or headquarters. All methods can be called from any thread. */
 public final class DepotNode implements AutoCloseable {
   private final EventLoop eventLoop;
-  private final Depot depot;
-  private final Address address;
-  private @Nullable CompletableFuture<Void> stopped;
+  private final @Nullable Address advertisedAddress;
+  private final CompletableFuture<RuntimeException> fatalFailure = new CompletableFuture<>();
+  private final NodeSupervisor<Depot> supervisor;
+  private volatile Address address;
+  private volatile @Nullable Depot depot;
 
-  private DepotNode(EventLoop eventLoop, Depot depot, Address address) {
-    this.eventLoop = eventLoop;
-    this.depot = depot;
-    this.address = address;
+  private DepotNode(
+      Environment environment,
+      Site site,
+      SyncSettings settings,
+      Address listenAddress,
+      @Nullable Address advertisedAddress) {
+    eventLoop = environment.getEventLoop();
+    address = listenAddress;
+    this.advertisedAddress = advertisedAddress;
+    supervisor = new NodeSupervisor<>(environment, site, settings, new DepotLifecycle());
   }
 
   /**
@@ -50,10 +60,8 @@ public final class DepotNode implements AutoCloseable {
         .getEventLoop()
         .startOperation(
             () ->
-                openDepot(
-                    new NodeServices(environment, site, settings),
-                    listenAddress,
-                    advertisedAddress));
+                new DepotNode(environment, site, settings, listenAddress, advertisedAddress)
+                    .awaitStart());
   }
 
   /** Returns the bound address, with the chosen port if port 0 was requested. */
@@ -63,16 +71,17 @@ public final class DepotNode implements AutoCloseable {
 
   /** Returns figures that are at most one heartbeat old. Does not block. */
   public DepotStats getStats() {
-    return depot.getStats();
+    return Objects.requireNonNull(depot).getStats();
+  }
+
+  /** Completes with the cause if the depot stops by itself, because it must not or cannot serve. */
+  public CompletableFuture<RuntimeException> getFatalFailure() {
+    return fatalFailure;
   }
 
   /** Closes every connection, and completes when the node's files are closed. Idempotent. */
   public CompletableFuture<Void> stop() {
-    return eventLoop.startOperation(
-        () -> {
-          stopped = stopped == null ? depot.stop() : stopped;
-          return stopped;
-        });
+    return eventLoop.startOperation(supervisor::stop);
   }
 
   /** Blocks until {@link #stop} completes, so it must not run on the event loop. */
@@ -81,42 +90,61 @@ public final class DepotNode implements AutoCloseable {
     Futures.awaitResult(stop());
   }
 
-  private static CompletableFuture<DepotNode> openDepot(
-      NodeServices services, Address listenAddress, @Nullable Address advertisedAddress) {
-    return services
-        .restoreMissingDatabase(services.getSite().getDepotAddresses(), TransferProgress.NONE)
-        .thenCompose(unused -> services.alignLog(false))
-        .thenCompose(unused -> services.getApplier().readState())
-        .thenCompose(unused -> services.getLog().submitRead(StreamLog::getClockAgreementMillis))
-        .thenCompose(
-            agreementMillis ->
-                listen(
-                    services,
-                    new Depot(services, agreementMillis),
-                    listenAddress,
-                    advertisedAddress))
-        .exceptionallyCompose(
-            failure ->
-                services.close().thenCompose(unused -> CompletableFuture.failedFuture(failure)));
+  private CompletableFuture<DepotNode> awaitStart() {
+    return supervisor
+        .getNode()
+        .thenApply(
+            started -> {
+              supervisor.startPeriodicChecks();
+              Depot.runInBackground(supervisor.getStartFailure().thenAccept(this::stopWithFailure));
+              return this;
+            });
   }
 
-  private static CompletableFuture<DepotNode> listen(
-      NodeServices services,
-      Depot depot,
-      Address listenAddress,
-      @Nullable Address advertisedAddress) {
-    return services
-        .getControl()
-        .listen(listenAddress, depot::acceptConnection)
-        .thenApply(
-            listener -> {
-              services
-                  .getControl()
-                  .announceAddress(
-                      advertisedAddress != null ? advertisedAddress : listener.getAddress());
-              depot.start();
-              return new DepotNode(
-                  services.getEnvironment().getEventLoop(), depot, listener.getAddress());
-            });
+  private void stopWithFailure(RuntimeException failure) {
+    Depot.runInBackground(stop());
+    fatalFailure.complete(failure);
+  }
+
+  private final class DepotLifecycle implements NodeSupervisor.Lifecycle<Depot> {
+    @Override
+    public CompletableFuture<Depot> startNode(NodeServices services) {
+      return DuplicateServerProbe.checkNoOtherCopyServes(services, address)
+          .thenCompose(
+              unused ->
+                  services.restoreMissingDatabase(
+                      services.getSite().getDepotAddresses(), TransferProgress.NONE))
+          .thenCompose(unused -> services.alignLog(false))
+          .thenCompose(unused -> services.getApplier().readState())
+          .thenCompose(unused -> services.getLog().submitRead(StreamLog::getClockAgreementMillis))
+          .thenCompose(agreementMillis -> listen(services, new Depot(services, agreementMillis)));
+    }
+
+    @Override
+    public CompletableFuture<Void> stopNode(Depot node) {
+      return node.stop();
+    }
+
+    private CompletableFuture<Depot> listen(NodeServices services, Depot started) {
+      return services
+          .getControl()
+          .listen(address, started::acceptConnection)
+          .thenApply(
+              listener -> {
+                address = listener.getAddress();
+                depot = started;
+                services
+                    .getControl()
+                    .announceAddress(advertisedAddress != null ? advertisedAddress : address);
+                Depot.runInBackground(
+                    started
+                        .getGossip()
+                        .getInstances()
+                        .getRefusal()
+                        .thenAccept(DepotNode.this::stopWithFailure));
+                started.start();
+                return started;
+              });
+    }
   }
 }

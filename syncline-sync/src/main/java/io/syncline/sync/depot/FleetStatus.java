@@ -24,7 +24,7 @@ public final class FleetStatus {
    * a depot's directory, whether or not the depot runs.
    */
   public static List<SiteStatus> readSites(Site site) {
-    try (StreamLog log = StreamLog.open(site.getLogFile(), site.getClock())) {
+    try (StreamLog log = site.openLog()) {
       Map<Integer, SiteRecord> syncs = readRecords(log, SiteRecord.BodyCase.STATUS);
       Map<Integer, SiteRecord> refusals = readRecords(log, SiteRecord.BodyCase.CLOCK_OFFSET_MILLIS);
       Set<Integer> siteIds = new TreeSet<>(syncs.keySet());

@@ -4,6 +4,7 @@ import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
 import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.protocol.DuplicateServerException;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
@@ -48,6 +49,7 @@ final class Gossip implements NeighbourDialer.Network {
   private final List<GossipSession> sessions = new ArrayList<>();
   private final FetchScheduler scheduler;
   private final SeedDialer seedDialer;
+  private final ServerInstances instances;
   private final NeighbourDialer dialer;
   private final VersionVector unannouncedHeads = new VersionVector();
   private final Throttle announcer;
@@ -72,6 +74,7 @@ final class Gossip implements NeighbourDialer.Network {
     this.host = host;
     EventLoop eventLoop = services.getEnvironment().getEventLoop();
     scheduler = new FetchScheduler(services.getLog().getHeads(), sessions);
+    instances = new ServerInstances(services);
     dialer = new NeighbourDialer(this, services.getEnvironment().getRandom());
     seedDialer = new SeedDialer(services, host::applyControlRecords);
     announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announceHeads);
@@ -84,6 +87,10 @@ final class Gossip implements NeighbourDialer.Network {
 
   FetchScheduler getScheduler() {
     return scheduler;
+  }
+
+  ServerInstances getInstances() {
+    return instances;
   }
 
   NeighbourDialer getDialer() {
@@ -244,7 +251,8 @@ final class Gossip implements NeighbourDialer.Network {
 
   @Override
   public void dialDepot(int depotId) {
-    Hello.Builder hello = Hello.newBuilder().setMode(Hello.Mode.GOSSIP);
+    Hello.Builder hello =
+        Hello.newBuilder().setMode(Hello.Mode.GOSSIP).setInstanceId(instances.getInstanceId());
     OutboundHandshake handshake =
         new OutboundHandshake(
             services,
@@ -270,6 +278,7 @@ final class Gossip implements NeighbourDialer.Network {
       throw Link.createUnreachableError("its address now belongs to " + agreement.link().getPeer());
     }
     dialer.recordSuccess(depotId);
+    instances.recordLink(agreement.link(), agreement.welcome().getInstanceId());
     addSession(agreement.link(), agreement.sentVector(), agreement.peerVector(), true);
   }
 
@@ -277,6 +286,9 @@ final class Gossip implements NeighbourDialer.Network {
     LOGGER.debug("cannot reach depot siteId={}: {}", depotId, failure.getMessage());
     if (failure instanceof ClockSkewException skew) {
       clockMonitor.recordDisagreement(depotId, skew.getOffsetMillis(), skew.isPeerVerified());
+    }
+    if (failure instanceof DuplicateServerException) {
+      instances.getRefusal().complete(failure);
     }
     dialer.recordFailure(depotId);
     host.updateState();

@@ -85,7 +85,8 @@ final class InboundHandshake implements Link.Listener {
       tickCount = 0;
       CompletableFuture<Void> exchange = services.getControl().awaitExchange(link.getConnection());
       link.suspendUntil(
-          isGossip(hello) ? exchange : exchange.thenCompose(unused -> prepareForDevice()),
+          exchange.thenCompose(
+              unused -> isGossip(hello) ? refuseDuplicate(hello) : prepareForDevice()),
           unused -> startSession(hello));
     }
   }
@@ -136,6 +137,24 @@ final class InboundHandshake implements Link.Listener {
     return false;
   }
 
+  private CompletableFuture<Void> refuseDuplicate(Hello hello) {
+    return depot
+        .getGossip()
+        .getInstances()
+        .isDuplicate(link.getPeer().siteId(), hello.getInstanceId())
+        .thenAccept(
+            isDuplicate -> {
+              if (isDuplicate) {
+                LOGGER.warn("refused a second running copy of {}", link.getPeer());
+                link.refusePeer(
+                    Refusal.newBuilder()
+                        .setReason(Refusal.Reason.DUPLICATE_SERVER)
+                        .setDescription(
+                            "it is connected to " + services.getSite().getIdentity().name()));
+              }
+            });
+  }
+
   private CompletableFuture<Void> prepareForDevice() {
     depot.getClockMonitor().recordWitness(Role.DEVICE);
     depot.getReadiness().notifyWhenReady(ready);
@@ -168,6 +187,9 @@ final class InboundHandshake implements Link.Listener {
             .setIsIsolated(depot.getGossip().isIsolated())
             .setVectorDifference(VectorCodec.encodeDifference(peerVector.get(), heads));
     if (isGossip(hello)) {
+      ServerInstances instances = depot.getGossip().getInstances();
+      instances.recordLink(link, hello.getInstanceId());
+      welcome.setInstanceId(instances.getInstanceId());
       link.send(Message.newBuilder().setWelcome(welcome));
       depot.getGossip().addSession(link, heads, peerVector.get(), false);
     } else {

@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             agreement.welcome().getUploadsList(),
             agreement.clockSteps(),
             this);
-    relaySender = new RangeSender(link, services, streamIds -> finishRoundIfDone());
+    relaySender = new RangeSender(link, services, this::recordRelayStep);
     reporter = new StatusReporter(services, link);
     speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
@@ -222,6 +223,13 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     return VectorCodec.decodeFetch(agreement.welcome().getRelay()).stream()
         .filter(gap -> isDepot || !view.isDistrusted(StreamIds.getDepotId(gap.streamId())))
         .toList();
+  }
+
+  private void recordRelayStep(Set<Long> unavailableStreamIds) {
+    if (pullProblem == null) {
+      pullProblem = DepotLoss.findProblem(services, agreement, unavailableStreamIds).orElse(null);
+    }
+    finishRoundIfDone();
   }
 
   /** Pushes wait here and not in the connection, where they would delay every other message. */

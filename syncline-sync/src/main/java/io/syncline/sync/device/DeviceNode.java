@@ -1,6 +1,5 @@
 package io.syncline.sync.device;
 
-import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -9,8 +8,8 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
 /**
  * Syncs one site with the depots: single rounds, or continuously. All methods can be called from
@@ -18,16 +17,15 @@ import java.util.function.Function;
  */
 public final class DeviceNode implements AutoCloseable {
   private final EventLoop eventLoop;
-  private final CompletableFuture<DeviceScheduler> scheduler;
+  private final CompletableFuture<DeviceSupervisor> supervisor;
 
   /** Opens no file and no connection yet. The node does not close {@code site}. */
   public DeviceNode(
       Environment environment, Site site, SyncSettings settings, SyncListener listener) {
     eventLoop = environment.getEventLoop();
-    scheduler =
+    supervisor =
         CompletableFuture.supplyAsync(
-            () -> new DeviceScheduler(new NodeServices(environment, site, settings), listener),
-            eventLoop);
+            () -> new DeviceSupervisor(environment, site, settings, listener), eventLoop);
   }
 
   /** Runs one round with the first depot of the site's own list that answers. */
@@ -42,7 +40,7 @@ public final class DeviceNode implements AutoCloseable {
    * @param depots the addresses to try, in order; if empty, the site's own list
    */
   public CompletableFuture<SyncResult> syncOnce(List<Address> depots) {
-    return callScheduler(state -> state.requestRound(depots));
+    return callSupervisor(state -> state.requestRound(depots));
   }
 
   /**
@@ -52,12 +50,16 @@ public final class DeviceNode implements AutoCloseable {
    * @param depots the addresses to try, in order; if empty, the site's own list
    */
   public void watchDepots(List<Address> depots) {
-    runOnScheduler(state -> state.startWatching(depots));
+    Futures.handleOutcome(
+        callSupervisor(state -> state.startWatching(depots)), unused -> {}, DeviceNode::logFailure);
   }
 
   /** Tells a watching node to push now, instead of at its next poll. */
   public void notifyLocalCommit() {
-    runOnScheduler(DeviceScheduler::pushNewEdits);
+    Futures.handleOutcome(
+        callSupervisor(state -> state.getScheduler().thenAccept(DeviceScheduler::pushNewEdits)),
+        unused -> {},
+        DeviceNode::logFailure);
   }
 
   /** Runs the known migrations, merges what was received and replays the quarantine, offline. */
@@ -72,7 +74,7 @@ public final class DeviceNode implements AutoCloseable {
 
   /** Fails unfinished rounds, and completes when the node's files are closed. Idempotent. */
   public CompletableFuture<Void> stop() {
-    return callScheduler(DeviceScheduler::stop);
+    return callSupervisor(DeviceSupervisor::stop);
   }
 
   /** Blocks until {@link #stop} completes, so it must not run on the event loop. */
@@ -83,10 +85,15 @@ public final class DeviceNode implements AutoCloseable {
 
   private <T> CompletableFuture<T> callScheduler(
       Function<DeviceScheduler, CompletableFuture<T>> operation) {
-    return eventLoop.startOperation(() -> scheduler.thenCompose(operation));
+    return callSupervisor(state -> state.getScheduler().thenCompose(operation));
   }
 
-  private void runOnScheduler(Consumer<DeviceScheduler> action) {
-    eventLoop.execute(() -> action.accept(scheduler.join()));
+  private <T> CompletableFuture<T> callSupervisor(
+      Function<DeviceSupervisor, CompletableFuture<T>> operation) {
+    return eventLoop.startOperation(() -> supervisor.thenCompose(operation));
+  }
+
+  private static void logFailure(RuntimeException failure) {
+    LoggerFactory.getLogger(DeviceNode.class).error("cannot run a request to the device", failure);
   }
 }

@@ -111,8 +111,7 @@ final class StatusReporter {
     Pruner pruner = new Pruner(services);
     return pruner
         .pruneReplica(replicated)
-        .thenCombine(
-            services.getLog().submitRead(StatusReporter::chooseRangeAge), (unused, age) -> age)
+        .thenCombine(services.getLog().submitRead(this::chooseRangeAge), (unused, age) -> age)
         .thenCompose(
             age ->
                 age.isEmpty()
@@ -130,11 +129,13 @@ final class StatusReporter {
   }
 
   /** Returns the age from which replicated ranges are deleted; empty if nothing is due. */
-  private static OptionalLong chooseRangeAge(StreamLog log) {
+  private OptionalLong chooseRangeAge(StreamLog log) {
     if (log.countRetainedBytes() > MAX_GRACE_BYTES) {
       return OptionalLong.of(0);
     }
-    return log.getTruncator().hasRecordOlderThan(2 * RANGE_GRACE_MILLIS)
+    // A fleet's only depot has no peer from which to regain ranges after a restore.
+    return services.getControl().getView().getDepots().size() > 1
+            && log.getTruncator().hasRecordOlderThan(2 * RANGE_GRACE_MILLIS)
         ? OptionalLong.of(RANGE_GRACE_MILLIS)
         : OptionalLong.empty();
   }

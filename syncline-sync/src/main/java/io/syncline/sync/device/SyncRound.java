@@ -20,6 +20,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private final boolean isWatching;
   private final ReplicaRebuild rebuild;
   private final long startNanos;
+  private final int initialSignedVersion;
   private final long initialMergedEditCount;
   private final long initialEntryCount;
   private @Nullable DepotSession session;
@@ -33,10 +34,12 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private boolean isSnapshotRequested;
 
   /** What a Hello needs. A whole status would also inspect the schema and count the outbox. */
-  private record SchemaState(int version, int maxVersion) {
+  private record SchemaState(int version, int latestVersion, int maxVersion) {
     static SchemaState read(Replica replica) {
       return new SchemaState(
-          replica.getSchema().getVersion(), replica.getSchema().getPin().orElse(Integer.MAX_VALUE));
+          replica.getSchema().getVersion(),
+          replica.getSchema().getLatestVersion(),
+          replica.getSchema().getPin().orElse(Integer.MAX_VALUE));
     }
   }
 
@@ -45,6 +48,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     this.listener = listener;
     this.isWatching = isWatching;
     rebuild = new ReplicaRebuild(services);
+    initialSignedVersion = services.getControl().getView().getSchemaVersion();
     startNanos = services.getClock().getMonotonicNanos();
     initialMergedEditCount = services.getApplier().getMergedEditCount();
     initialEntryCount = services.getCounters().getReceivedEntryCount();
@@ -88,6 +92,13 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
 
   @Override
   public CompletableFuture<SyncResult> startSession(OutboundHandshake.Agreement agreement) {
+    if (Objects.requireNonNull(initialSchema).latestVersion() > initialSignedVersion) {
+      agreement
+          .link()
+          .continueWith(
+              services.getReplica().execute(services.getSite()::checkMigrationsAreSigned),
+              unused -> {});
+    }
     if (rebuild.isDue(agreement)) {
       return rebuild
           .rebuildReplica(agreement, this::reportDownload, listener)

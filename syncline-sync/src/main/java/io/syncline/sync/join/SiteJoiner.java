@@ -111,7 +111,9 @@ public final class SiteJoiner {
       schema.applyPendingMigrations();
     }
     store.close();
-    return setup.commitSite(identity, clock);
+    Site joined = setup.commitSite(identity, clock);
+    joined.openLog().close(); // Marks log.db with the fleet's identity.
+    return joined;
   }
 
   /** Otherwise the first sync would drop their table, and then verify the schema again. */

@@ -25,6 +25,9 @@ public final class Handshakes {
   /** Returns the failure that a refusal for another reason than the clock or the vector means. */
   public static RuntimeException toFailure(Refusal refusal) {
     String description = PeerText.sanitizeText(refusal.getDescription());
+    if (refusal.getReason() == Refusal.Reason.DUPLICATE_SERVER) {
+      return new DuplicateServerException(description);
+    }
     if (refusal.getRetryMillis() > 0) {
       return new PeerBusyException(description, refusal.getRetryMillis());
     }

@@ -48,7 +48,7 @@ public final class NodeServices {
     this.environment = environment;
     this.site = site;
     this.settings = settings;
-    Supplier<StreamLog> logOpener = () -> StreamLog.open(site.getLogFile(), environment.getClock());
+    Supplier<StreamLog> logOpener = site::openLog;
     control = new ControlService(environment, site.getControlStore(), settings.heartbeatMillis());
     log = new LogService(environment, logOpener, settings.logReaderCount());
     replica = createReplicaWorker("replica");

@@ -3,9 +3,11 @@ package io.syncline.sync.protocol;
 import com.google.protobuf.UnsafeByteOperations;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.Fragment;
@@ -30,7 +32,7 @@ final class PushReader {
   private final Map<Hash, Long> uploadedByteCounts;
   private final Runnable clockCheck;
   private final Deque<Batch> unreadBatches = new ArrayDeque<>();
-  private long listedSequence;
+  private ChainHead listedHead = ChainHead.EMPTY;
   private long listedByteCount;
   private long sealedOutboxSequence = -1;
 
@@ -63,7 +65,10 @@ final class PushReader {
    * @param listsAlways whether to look for batches even if this call sealed none
    */
   Page readPage(Replica replica, boolean seals, boolean listsAlways, long maxByteCount) {
-    boolean hasSealed = seals && sealNewEdits(replica);
+    boolean hasSealed = seals && sealNewEdits(replica, !listsAlways);
+    if ((hasSealed || listsAlways) && !isInChain(replica, listedHead)) {
+      throw Link.createUnreachableError("data.db was restored during the connection");
+    }
     if (unreadBatches.isEmpty() && (hasSealed || listsAlways)) {
       listBatches(replica);
     }
@@ -76,9 +81,24 @@ final class PushReader {
     return new Page(pushes, listedByteCount);
   }
 
-  private boolean sealNewEdits(Replica replica) {
+  /**
+   * Returns false if a restore of the file has removed the batch at {@code head}, or reused its
+   * sequence number.
+   */
+  static boolean isInChain(Replica replica, ChainHead head) {
+    SealedBatches batches = replica.getSealedBatches();
+    return batches.getChainHead().sequence() >= head.sequence()
+        && batches.listBatches(head.sequence() - 1, 1).stream()
+            .allMatch(
+                batch ->
+                    batch.header().sequence() > head.sequence()
+                        || batch.hash().equals(head.hash()));
+  }
+
+  private boolean sealNewEdits(Replica replica, boolean isPoll) {
     long outboxSequence = replica.getOutbox().getLastSequence();
-    if (outboxSequence == sealedOutboxSequence) {
+    // A restored file repeats outbox sequence numbers, so only a poll relies on them.
+    if (isPoll && outboxSequence == sealedOutboxSequence) {
       return false;
     }
     replica.sealEdits(clockCheck);
@@ -90,9 +110,9 @@ final class PushReader {
     for (Batch batch :
         replica
             .getSealedBatches()
-            .listMissing(depotVector, listedSequence, MAX_LISTED_BATCH_COUNT)) {
+            .listMissing(depotVector, listedHead.sequence(), MAX_LISTED_BATCH_COUNT)) {
       unreadBatches.add(batch);
-      listedSequence = batch.header().sequence();
+      listedHead = batch.toChainHead();
       listedByteCount += batch.getEncoded().getSize() - getUploadedByteCount(batch);
     }
   }

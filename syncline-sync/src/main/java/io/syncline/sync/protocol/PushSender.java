@@ -4,6 +4,7 @@ import io.syncline.core.Text;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Receipt;
@@ -105,8 +106,7 @@ public final class PushSender {
       List<BatchHeader> headers = push.headers().subList(0, batchCount);
       confirmedEditCount += headers.stream().mapToLong(BatchHeader::editCount).sum();
       unstoredConfirmations.add(
-          new Confirmation(
-              headers.get(0).sequence(), headers.get(batchCount - 1).sequence(), receipt));
+          new Confirmation(headers.get(0).sequence(), headers.get(batchCount - 1), receipt));
       storingCount++;
       Futures.handleOutcome(
           replica.execute(this::storeReceipts), unused -> finishStoring(), this::failWork);
@@ -205,16 +205,19 @@ public final class PushSender {
           for (Confirmation item = unstoredConfirmations.poll();
               item != null;
               item = unstoredConfirmations.poll()) {
-            opened
-                .getSealedBatches()
-                .recordReceipt(
-                    item.firstSequence(),
-                    item.lastSequence(),
-                    item.receipt().getStreamId(),
-                    item.receipt().getEndOffset());
+            item.storeReceipt(opened.getSealedBatches());
           }
         });
   }
 
-  private record Confirmation(long firstSequence, long lastSequence, Receipt receipt) {}
+  private record Confirmation(long firstSequence, BatchHeader lastHeader, Receipt receipt) {
+    /** After a restore of the file, other batches can have the confirmed sequence numbers. */
+    void storeReceipt(SealedBatches batches) {
+      if (batches.listBatches(lastHeader.sequence() - 1, 1).stream()
+          .anyMatch(batch -> batch.header().equals(lastHeader))) {
+        batches.recordReceipt(
+            firstSequence, lastHeader.sequence(), receipt.getStreamId(), receipt.getEndOffset());
+      }
+    }
+  }
 }

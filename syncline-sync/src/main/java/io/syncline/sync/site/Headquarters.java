@@ -64,6 +64,9 @@ public final class Headquarters {
       try (ControlStore store =
           ControlStore.open(setup.getLayout().getControlFile(), identity, clock)) {
         Authority.startChain(store, migrations, clock, random);
+        try (Replica replica = Replica.open(databaseFile, clock)) {
+          new FleetIdentity(store).checkReplica(replica);
+        }
       }
       return setup.commitSite(identity, clock);
     }

@@ -6,6 +6,7 @@ import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
@@ -115,14 +116,41 @@ public final class Site implements AutoCloseable {
               + " is missing or empty; restore a backup, or let 'syncline sync' or 'syncline serve' load the snapshot of another site that is a running depot");
     }
     Replica replica = Replica.open(getDatabaseFile(), clock);
-    if (replica.getSiteId() != getIdentity().siteId()) {
+    try {
+      new FleetIdentity(controlStore).checkReplica(replica);
+    } catch (RuntimeException e) {
       replica.close();
-      throw new SynclineException(
-          Text.format(
-              "%s belongs to siteId=%d, and this directory to %s; move the file back to its site, and run 'syncline sync' to load a depot's snapshot",
-              getDatabaseFile(), replica.getSiteId(), getIdentity()));
+      throw e;
     }
     return replica.setServer(getIdentity().role().isDepot());
+  }
+
+  /** Opens or creates the log, which the caller confines to one thread and closes. */
+  public StreamLog openLog() {
+    StreamLog log = StreamLog.open(getLogFile(), clock);
+    try {
+      new FleetIdentity(controlStore).checkLog(getLogFile(), clock);
+      return log;
+    } catch (RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Fails if {@code replica} has a migration that is not in the signed chain. Call it after an
+   * exchange of control records, because {@code control.db} can be older than {@code data.db}.
+   */
+  public void checkMigrationsAreSigned(Replica replica) {
+    int version = replica.getSchema().getLatestVersion();
+    new FleetIdentity(controlStore).checkReplica(replica);
+    int signedVersion = controlStore.refreshView().getSchemaVersion();
+    if (version > signedVersion) {
+      throw new SynclineException(
+          Text.format(
+              "%s has schema version %d, and this site and its depot have signed migrations only up to version %d; sync with a depot that has the later ones, or, if the file is from another fleet, move it away and sync again",
+              getDatabaseFile(), version, signedVersion));
+    }
   }
 
   /** Hands the published migrations that {@code replica} lacks to it, without applying them. */

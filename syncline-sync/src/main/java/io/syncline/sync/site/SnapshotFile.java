@@ -34,7 +34,7 @@ public final class SnapshotFile {
   }
 
   /**
-   * Exports a snapshot of a depot, which may be running. Blocks.
+   * Exports a snapshot of a site, which may be running. Blocks.
    *
    * @param download returns a serving depot's snapshot, which this call consumes. It is used if
    *     {@code site} has edits that are not in its log, which only its server can put there.
@@ -47,12 +47,36 @@ public final class SnapshotFile {
           ArchiveKind.SNAPSHOT,
           writer -> {
             if (!tryWriteSnapshot(site, snapshot)) {
+              if (!site.getIdentity().role().isDepot()) {
+                throw new SynclineException(
+                    site.getIdentity() + " has unsent edits; run 'syncline sync' and try again");
+              }
               Files.move(download.get(), snapshot, StandardCopyOption.REPLACE_EXISTING);
             }
             writer.addBytes(AUTHORITY_ENTRY, getAuthorityKey(site.getControlStore()));
             writer.addBytes(RECORDS_ENTRY, site.getControlStore().exportRecords());
             writer.addFile(DATABASE_ENTRY, snapshot);
           });
+    }
+  }
+
+  /**
+   * Merges a snapshot file into {@code site}, which may be running, or creates its missing {@code
+   * data.db}. Blocks.
+   */
+  public static void importSnapshot(Site site, Path file) {
+    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+      Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
+      extractSnapshot(file, site.getControlStore(), snapshot, TransferProgress.NONE);
+      if (!site.hasDatabase()) {
+        site.installSnapshot(snapshot);
+        return;
+      }
+      try (Replica replica = site.openReplica()) {
+        site.installMigrations(replica);
+        replica.applyPendingMigrations();
+        replica.mergeSnapshot(snapshot);
+      }
     }
   }
 
@@ -81,14 +105,13 @@ public final class SnapshotFile {
 
   /** An edit that is in no stream has had no clock check, and would reach only the imaged sites. */
   private static boolean tryWriteSnapshot(Site site, Path snapshot) {
-    if (!site.getIdentity().role().isDepot()) {
-      throw new SynclineException(
-          "cannot export a snapshot of " + site.getIdentity() + "; use the directory of a depot");
-    }
+
     try (Replica replica = site.openReplica()) {
       return replica.getOutbox().getEditCount() == 0
           && replica.tryWriteSnapshot(snapshot)
-          && replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty();
+          && (site.getIdentity().role().isDepot()
+              ? replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty()
+              : replica.getSealedBatches().getUnacknowledgedEditCount() == 0);
     }
   }
 

@@ -149,9 +149,12 @@ class JoinTest extends ControlFleetTestBase {
     Path file = root.resolve("image.snapshot");
     assertThatThrownBy(() -> SnapshotFile.exportSnapshot(headquarters.site, file))
         .hasMessageContaining("not in its log");
-    assertThatThrownBy(
-            () -> SnapshotFile.exportSnapshot(fleet.addDevice("laptop", headquarters).site, file))
-        .hasMessageContaining("directory of a depot");
+    Site laptop = fleet.addDevice("laptop", headquarters).site;
+    try (Replica replica = laptop.openReplica()) {
+      replica.getDatabase().execute("DELETE FROM job");
+    }
+    assertThatThrownBy(() -> SnapshotFile.exportSnapshot(laptop, file))
+        .hasMessageContaining("has unsent edits");
     assertThat(file).doesNotExist();
   }
 

@@ -1,0 +1,139 @@
+package io.syncline.sync.integrity;
+
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.PeriodicTask;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Site;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a device or a depot, and replaces it by a new instance when its files have changed beneath
+ * it. So no cache of any component outlives a restore. Confined to the event loop.
+ *
+ * @param <N> the state machine of the device or the depot
+ */
+public final class NodeSupervisor<N> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeSupervisor.class);
+
+  private final Environment environment;
+  private final Site site;
+  private final SyncSettings settings;
+  private final Lifecycle<N> lifecycle;
+  private final CompletableFuture<RuntimeException> startFailure = new CompletableFuture<>();
+  private CompletableFuture<Instance<N>> instance;
+  private CompletableFuture<Void> check = CompletableFuture.completedFuture(null);
+  private @Nullable PeriodicTask periodicCheck;
+  private @Nullable CompletableFuture<Void> stopped;
+
+  /** Starts and stops one instance. */
+  public interface Lifecycle<N> {
+    /** If it fails, the supervisor closes {@code services}. */
+    CompletableFuture<N> startNode(NodeServices services);
+
+    /** Completes when the node's services are closed. */
+    CompletableFuture<Void> stopNode(N node);
+  }
+
+  private record Instance<N>(N node, FileMonitor monitor) {}
+
+  /** Starts the first instance. */
+  public NodeSupervisor(
+      Environment environment, Site site, SyncSettings settings, Lifecycle<N> lifecycle) {
+    this.environment = environment;
+    this.site = site;
+    this.settings = settings;
+    this.lifecycle = lifecycle;
+    instance = startInstance();
+  }
+
+  /** Completes with the current instance, after a restart that is in progress. */
+  public CompletableFuture<N> getNode() {
+    return instance.thenApply(Instance::node);
+  }
+
+  /** Completes if an instance cannot start. There is no further attempt. */
+  public CompletableFuture<RuntimeException> getStartFailure() {
+    return startFailure;
+  }
+
+  /** Checks the files now, and once per heartbeat from now on. */
+  public void startPeriodicChecks() {
+    if (periodicCheck == null && stopped == null) {
+      periodicCheck =
+          new PeriodicTask(
+              environment.getEventLoop(), settings.heartbeatMillis(), this::checkFiles);
+      checkFiles();
+    }
+  }
+
+  /** Starts a check of the files, unless one is in progress. */
+  public void checkFiles() {
+    if (check.isDone()) {
+      check =
+          instance.thenCompose(
+              current ->
+                  current
+                      .monitor()
+                      .findChange()
+                      .thenAccept(
+                          change -> change.ifPresent(cause -> restartInstance(current, cause))));
+    }
+  }
+
+  /** Like {@link #getNode}, after a check of the files. */
+  public CompletableFuture<N> getCheckedNode() {
+    checkFiles();
+    return check.thenCompose(unused -> getNode());
+  }
+
+  /** Completes when the files are closed. Idempotent. */
+  public CompletableFuture<Void> stop() {
+    if (stopped == null) {
+      if (periodicCheck != null) {
+        periodicCheck.cancel();
+      }
+      stopped =
+          getNode()
+              .handle(
+                  (node, failure) ->
+                      failure == null
+                          ? lifecycle.stopNode(node)
+                          : CompletableFuture.<Void>completedFuture(null))
+              .thenCompose(Function.identity());
+    }
+    return stopped;
+  }
+
+  private void restartInstance(Instance<N> current, String cause) {
+    if (stopped == null) {
+      LOGGER.warn("{}; reopening the site", cause);
+      instance =
+          lifecycle
+              .stopNode(current.node())
+              .handle((unused, failure) -> true)
+              .thenCompose(unused -> startInstance());
+    }
+  }
+
+  private CompletableFuture<Instance<N>> startInstance() {
+    NodeServices services = new NodeServices(environment, site, settings);
+    FileMonitor monitor = new FileMonitor(services);
+    return lifecycle
+        .startNode(services)
+        .thenApply(node -> new Instance<>(node, monitor))
+        .exceptionallyCompose(
+            failure ->
+                services
+                    .close()
+                    .whenComplete(
+                        (unused, closeFailure) ->
+                            startFailure.complete(Futures.unwrapFailure(failure)))
+                    .thenCompose(unused -> CompletableFuture.failedFuture(failure)));
+  }
+}
