@@ -6,8 +6,8 @@ import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,12 +100,13 @@ public final class NodeSupervisor<N> {
       }
       stopped =
           getNode()
-              .handle(
-                  (node, failure) ->
-                      failure == null
-                          ? lifecycle.stopNode(node)
-                          : CompletableFuture.<Void>completedFuture(null))
-              .thenCompose(Function.identity());
+              .thenApply(Optional::of)
+              .exceptionally(failure -> Optional.empty())
+              .thenCompose(
+                  node ->
+                      node.isPresent()
+                          ? lifecycle.stopNode(node.get())
+                          : CompletableFuture.completedFuture(null));
     }
     return stopped;
   }
