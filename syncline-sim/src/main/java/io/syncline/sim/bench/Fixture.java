@@ -5,6 +5,7 @@ import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.EditMix;
 import io.syncline.sim.bench.workload.EditWriter;
+import io.syncline.sim.bench.workload.ReplicaAging;
 import io.syncline.sim.bench.workload.Visibility;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.sync.control.CredentialsFile;
@@ -48,7 +49,15 @@ record Fixture(
   }
 
   record Configuration(
-      Backlog backlog, int writerCount, int writerEditCount, int laptopEditCount) {}
+      Backlog backlog,
+      int writerCount,
+      int writerEditCount,
+      int laptopEditCount,
+      long agedEditCount) {
+    Configuration(Backlog backlog, int writerCount, int writerEditCount, int laptopEditCount) {
+      this(backlog, writerCount, writerEditCount, laptopEditCount, 0);
+    }
+  }
 
   /** Builds the files, unless {@code isReuseAllowed} and an earlier run has built the same. */
   static Fixture prepareFiles(
@@ -92,6 +101,11 @@ record Fixture(
       fleet.publishMigrations(Workload.LATEST_VERSION);
     }
     fixture.loadBacklog(workload, directory.resolve(DEPOT));
+    ReplicaAging.ageReplica(
+        workload,
+        FleetBuilder.getDatabaseFile(directory.resolve(LAPTOP)),
+        configuration.agedEditCount(),
+        FleetBuilder.SETUP_CLOCK);
     Path plainFile = FleetBuilder.getDatabaseFile(Files.createDirectory(directory.resolve(PLAIN)));
     BaseDatabase.runMigrations(workload, Files.copy(baseFile, plainFile), Workload.LAPTOP_VERSION);
     for (Path file : List.of(plainFile, FleetBuilder.getDatabaseFile(directory.resolve(LAPTOP)))) {

@@ -42,6 +42,8 @@ final class ReconnectBenchmark extends BenchmarkCommand {
     WARM,
     /** A new {@code syncline sync} process, from its start to its exit. */
     COLD,
+    /** The same, while another process commits ten times a second through plain SQLite. */
+    COLD_WRITER,
     /** Through a link of 35 Mbit/s down, 3 Mbit/s up and 50 ms round trip. */
     THROTTLED,
     /** While an application commits ten times a second through the JDBC driver. */
@@ -80,6 +82,12 @@ final class ReconnectBenchmark extends BenchmarkCommand {
       description = "Reuses the sites of the previous run in the work directory.")
   private boolean isReuseAllowed;
 
+  @Option(
+      names = "--aged-edits",
+      description = "Edits whose row clocks the laptop has before the sync (default: 0).")
+  private long agedEditCount;
+
+  private final List<Baseline.Timing> unsyncedBaselineTimings = new ArrayList<>();
   private final List<Baseline.Timing> baselineTimings = new ArrayList<>();
   private final Map<Variant, List<SyncSample>> samplesByVariant = new EnumMap<>(Variant.class);
   private double plainByteCount = Double.NaN;
@@ -95,7 +103,8 @@ final class ReconnectBenchmark extends BenchmarkCommand {
             backlog,
             Math.max(1, writerCount / factor),
             options.getEditCount() * factor,
-            options.getEditCount());
+            options.getEditCount(),
+            agedEditCount);
     long startNanos = System.nanoTime();
     Fixture fixture = Fixture.prepareFiles(options, configuration, isReuseAllowed);
     Stream.concat(Stream.of(Variant.WARM), variants.stream())
@@ -108,6 +117,9 @@ final class ReconnectBenchmark extends BenchmarkCommand {
               .addField("checked_row_interval", testbed.expected.getSamplingInterval()));
       for (int runIndex = isWarmUpSkipped ? 1 : 0; runIndex <= options.repeatCount; runIndex++) {
         if (baseline != null) {
+          if (runIndex > 0) {
+            runUnsyncedBaseline(testbed, baseline);
+          }
           runBaseline(testbed, baseline, runIndex);
         }
         for (Variant variant : samplesByVariant.keySet()) {
@@ -131,10 +143,19 @@ final class ReconnectBenchmark extends BenchmarkCommand {
     return new Baseline(before, Workload.LAPTOP_VERSION, testbed.expected, Workload.LATEST_VERSION);
   }
 
+  private void runUnsyncedBaseline(Testbed testbed, Baseline baseline) throws Exception {
+    Path file = testbed.restoreDatabase(Fixture.PLAIN);
+    prepareMemory(file);
+    Baseline.Timing timing = baseline.applyChanges(file, false);
+    unsyncedBaselineTimings.add(timing);
+    printLine(
+        new ResultLine("run baseline_without_fsync").addField("seconds", timing.getSeconds()));
+  }
+
   private void runBaseline(Testbed testbed, Baseline baseline, int runIndex) throws Exception {
     Path file = testbed.restoreDatabase(Fixture.PLAIN);
     prepareMemory(file);
-    Baseline.Timing timing = baseline.applyChanges(file);
+    Baseline.Timing timing = baseline.applyChanges(file, true);
     if (runIndex > 0) {
       baselineTimings.add(timing);
     }
@@ -155,6 +176,7 @@ final class ReconnectBenchmark extends BenchmarkCommand {
     Address depot = testbed.startRun(catchUp);
     prepareMemory(testbed.getDatabaseFile(Fixture.LAPTOP));
     SyncSample sample = measureSync(testbed, variant, depot);
+    testbed.awaitPushApplied();
     testbed.stopDepot();
     ResultLine line =
         new ResultLine((runIndex == 0 ? "warm_up " : "run ") + formatName(variant))
@@ -166,6 +188,7 @@ final class ReconnectBenchmark extends BenchmarkCommand {
     if (runIndex > 0) {
       checkPush(testbed, sample);
       testbed.checkContents(Fixture.LAPTOP);
+      testbed.checkContents(Fixture.DEPOT);
       getSamples(variant).add(sample);
     }
   }
@@ -185,11 +208,13 @@ final class ReconnectBenchmark extends BenchmarkCommand {
               createRequest.apply(proxy.getAddress()), SyncSample.class);
         }
       }
-      case PROCESS_WRITER -> {
+      case PROCESS_WRITER, COLD_WRITER -> {
         ProbeWriter writer =
             ProbeWriter.startOnPlainConnection(testbed.getDatabaseFile(Fixture.LAPTOP));
         SyncSample sample =
-            testbed.laptop.sendRequest(createRequest.apply(depot), SyncSample.class);
+            variant == Variant.COLD_WRITER
+                ? ColdSync.measureSync(directory, depot)
+                : testbed.laptop.sendRequest(createRequest.apply(depot), SyncSample.class);
         yield new SyncSample(
             sample.seconds(),
             sample.checkpointSeconds(),
@@ -221,6 +246,14 @@ final class ReconnectBenchmark extends BenchmarkCommand {
   private void printSummary(Testbed testbed) throws IOException {
     double baselineSeconds = computeBaselineMedian(Baseline.Timing::getSeconds);
     double warmSeconds = ResultLine.computeMedian(getSamples(Variant.WARM), SyncSample::seconds);
+    double unsyncedSeconds =
+        unsyncedBaselineTimings.isEmpty()
+            ? Double.NaN
+            : ResultLine.computeMedian(unsyncedBaselineTimings, Baseline.Timing::getSeconds);
+    printLine(
+        new ResultLine("median baseline")
+            .addField("seconds", baselineSeconds)
+            .addField("without_fsync_s", unsyncedSeconds));
     samplesByVariant.forEach(
         (variant, samples) -> {
           double seconds = ResultLine.computeMedian(samples, SyncSample::seconds);
@@ -228,8 +261,9 @@ final class ReconnectBenchmark extends BenchmarkCommand {
               new ResultLine("median " + formatName(variant))
                   .addField("seconds", seconds)
                   .addField("over_baseline", seconds / baselineSeconds)
+                  .addField("over_baseline_without_fsync", seconds / unsyncedSeconds)
                   .addField("over_warm", seconds / warmSeconds);
-          if (variant == Variant.COLD) {
+          if (variant == Variant.COLD || variant == Variant.COLD_WRITER) {
             addColdRatios(line, seconds);
           }
           printLine(

@@ -3,10 +3,12 @@ package io.syncline.sim.bench;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.ContentsChecker;
 import io.syncline.sim.bench.workload.ExpectedContents;
+import io.syncline.sim.bench.workload.Visibility;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.sync.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +20,7 @@ final class Testbed implements AutoCloseable {
   final List<Author> writers;
   final ExpectedContents expected;
   final WorkerProcess laptop;
+  private final Author laptopAuthor;
   private final WorkerProcess depot;
   private final Path templateDirectory;
   private final Path runDirectory;
@@ -25,11 +28,10 @@ final class Testbed implements AutoCloseable {
   Testbed(WorkloadOptions options, Fixture fixture, int laptopHeapMegabytes) throws IOException {
     workload = options.createWorkload(fixture.weekStartMillis());
     writers = fixture.createWriters(workload);
+    laptopAuthor = fixture.createLaptopAuthor(workload);
     expected =
         ExpectedContents.of(
-            workload,
-            Stream.concat(writers.stream(), Stream.of(fixture.createLaptopAuthor(workload)))
-                .toList());
+            workload, Stream.concat(writers.stream(), Stream.of(laptopAuthor)).toList());
     templateDirectory = options.getDirectory().resolve(Fixture.TEMPLATES);
     runDirectory = options.getDirectory().resolve("run");
     laptop = new WorkerProcess("device", laptopHeapMegabytes);
@@ -58,6 +60,18 @@ final class Testbed implements AutoCloseable {
         new NodeWorker.Request(
             NodeWorker.Action.SERVE, getDirectory(Fixture.DEPOT).toString(), null, catchUp, false),
         Address.class);
+  }
+
+  /** Waits until the running depot shows the laptop's last edit. */
+  void awaitPushApplied() throws Exception {
+    try (Visibility visibility =
+        new Visibility(workload, getDatabaseFile(Fixture.DEPOT), List.of(laptopAuthor))) {
+      Timer.waitUntil(
+          "the depot applied the laptop's edits",
+          Duration.ofMinutes(5),
+          Duration.ofMillis(20),
+          visibility::isComplete);
+    }
   }
 
   void stopDepot() throws IOException {

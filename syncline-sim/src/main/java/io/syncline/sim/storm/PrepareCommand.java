@@ -79,7 +79,7 @@ final class PrepareCommand implements Callable<Integer> {
     double seconds = Double.MAX_VALUE;
     for (int runIndex = 0; runIndex < BASELINE_RUN_COUNT; runIndex++) {
       SiteFiles.restoreFiles(builder.getBaseFile(), file);
-      seconds = Math.min(seconds, baseline.applyChanges(file).getSeconds());
+      seconds = Math.min(seconds, baseline.applyChanges(file, true).getSeconds());
     }
     Files.delete(file);
     return seconds;

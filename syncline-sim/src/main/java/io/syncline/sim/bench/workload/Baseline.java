@@ -26,7 +26,6 @@ public final class Baseline {
   /** The page cache holds every dirty page, so that none is written twice. */
   private static final String PRAGMAS =
       """
-      PRAGMA synchronous=FULL;
       PRAGMA wal_autocheckpoint=0;
       PRAGMA temp_store=MEMORY;
       PRAGMA cache_size=-8000000;
@@ -61,10 +60,11 @@ public final class Baseline {
     return statements.length;
   }
 
-  /** Applies the changes to a file that has the earlier state. */
-  public Timing applyChanges(Path file) {
+  /** Applies the changes to a file that has the earlier state. Only a durable commit fsyncs. */
+  public Timing applyChanges(Path file, boolean isDurable) {
     try (Database database = Database.open(file, Clock.SYSTEM)) {
       database.executeScript(PRAGMAS);
+      database.setDurable(isDurable);
       Map<String, Statement> statementsBySql = new HashMap<>();
       long startNanos = System.nanoTime();
       database.execute("BEGIN IMMEDIATE");

@@ -8,12 +8,14 @@ import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -35,7 +37,9 @@ public record BatchEncoder(
       boolean isFull =
           edits.get(endIndex - 1).endsTransaction() && endIndex - startIndex >= minEditCount;
       if (isFull || endIndex == edits.size()) {
-        Batch batch = createBatch(author, edits.subList(startIndex, endIndex), predecessor);
+        Batch batch =
+            createBatch(
+                author, edits.subList(startIndex, endIndex), predecessor, Edit::generateValue);
         batches.add(batch);
         predecessor = batch.toChainHead();
         startIndex = endIndex;
@@ -44,12 +48,17 @@ public record BatchEncoder(
     return batches;
   }
 
-  private Batch createBatch(Author author, List<Edit> edits, ChainHead predecessor) {
+  /** {@code valueSource} returns the value that an edit writes to a column index. */
+  Batch createBatch(
+      Author author,
+      List<Edit> edits,
+      ChainHead predecessor,
+      BiFunction<Edit, Integer, Value> valueSource) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     BatchBuilder builder = new BatchBuilder(catalog, author.schemaVersion(), body::writeBytes);
     for (Edit edit : edits) {
       Table table = catalog.findLiveTable(edit.table().name()).orElseThrow();
-      builder.addEdit(table.getId(), toRowState(edit, table));
+      builder.addEdit(table.getId(), toRowState(edit, table, valueSource));
     }
     long schemaHash = schemaHashByVersion.applyAsLong(author.schemaVersion());
     return builder.buildBatch(
@@ -57,13 +66,14 @@ public record BatchEncoder(
   }
 
   /** The catalog lists the columns in the order of their creation, as the workload does. */
-  private static RowState toRowState(Edit edit, Table table) {
+  private static RowState toRowState(
+      Edit edit, Table table, BiFunction<Edit, Integer, Value> valueSource) {
     RowKey key = RowKey.of(table, edit.table().createKey(edit.rowIndex()));
     Timestamp timestamp = new Timestamp(edit.clock(), edit.author().siteId());
     List<Cell> cells = new ArrayList<>();
     for (int columnIndex : TableSpec.listColumnIndexes(edit.columnMask())) {
       Column column = table.getColumns().get(table.getKeyColumns().size() + columnIndex);
-      cells.add(new Cell(column.id(), timestamp, edit.generateValue(columnIndex)));
+      cells.add(new Cell(column.id(), timestamp, valueSource.apply(edit, columnIndex)));
     }
     return switch (edit.kind()) {
       case INSERT -> RowState.ofInsert(key, timestamp, cells);
