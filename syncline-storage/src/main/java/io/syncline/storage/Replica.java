@@ -20,23 +20,22 @@ import io.syncline.storage.capture.StateViews;
 import io.syncline.storage.inspect.Digest;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.WriteHistory;
-import io.syncline.storage.merge.Checkpointer;
-import io.syncline.storage.merge.MergeBudget;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.merge.SealPreparer;
-import io.syncline.storage.merge.WriterActivity;
-import io.syncline.storage.merge.WriterHandoff;
+import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
+import io.syncline.storage.wal.WalManager;
+import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +56,11 @@ public final class Replica implements AutoCloseable {
   private final SealedBatches sealedBatches;
   private final AppliedBatches appliedBatches;
   private final HeldBatches heldBatches;
-  private final WriterHandoff handoff;
-  private final Checkpointer checkpointer;
+  private final WalManager walManager;
+  private final WriteScheduler scheduler;
   private final SealPreparer sealPreparer;
   private @Nullable Merger merger;
-  private boolean isServer;
+  private StorageExecutors executors = StorageExecutors.PARALLEL;
 
   private Replica(Database database, Clock clock) {
     this.database = database;
@@ -73,12 +72,9 @@ public final class Replica implements AutoCloseable {
     sealedBatches = new SealedBatches(database);
     appliedBatches = new AppliedBatches(database);
     heldBatches = new HeldBatches(database);
-    handoff =
-        new WriterHandoff(
-            database,
-            clock,
-            new WriterActivity(database.getFile(), clock, outbox::getLastEditMillis));
-    checkpointer = new Checkpointer(database, clock, handoff);
+    walManager = new WalManager(database.getFile(), task -> executors.checkpoint().execute(task));
+    scheduler = new WriteScheduler(walManager, clock, LockSupport::parkNanos);
+    scheduler.registerConnection(database);
   }
 
   /**
@@ -142,11 +138,13 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  /**
-   * Allows longer merge transactions, for a site that nobody works at. Call it before any merge.
-   */
-  public Replica setServer(boolean isServer) {
-    this.isServer = isServer;
+  /** Replaces {@link StorageExecutors#PARALLEL}. Call it before any merge or seal. */
+  public Replica setExecutors(StorageExecutors executors) {
+    this.executors = executors;
+    return this;
+  }
+
+  public Replica setServer(boolean unused) {
     return this;
   }
 
@@ -212,18 +210,14 @@ public final class Replica implements AutoCloseable {
     return outbox.isEmpty() ? List.of() : getMerger().sealEdits(sealPreparer, clockCheck);
   }
 
-  /** Runs {@link ReplicaSchema#applyPendingMigrations}, paced and checkpointed like a merge. */
+  /** Runs {@link ReplicaSchema#applyPendingMigrations}. */
   public void applyPendingMigrations() {
-    if (schema.isMigrationDue()) {
-      checkpointer.callMigration(schema::applyPendingMigrations);
-    } else {
-      schema.applyPendingMigrations(); // It also repairs the triggers' order and the key counters.
-    }
+    schema.applyPendingMigrations();
   }
 
-  /** Returns how much to pass to {@link #mergeBatches}. */
-  public MergeBudget getMergeBudget() {
-    return getMerger().getBudget();
+  /** Returns how many edits to pass to {@link #mergeBatches}. */
+  public long getMaxMergeEditCount() {
+    return getMerger().getMaxEditCount();
   }
 
   /**
@@ -236,19 +230,11 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
-   * Like {@link #mergeBatches}, but rolls a long transaction back and returns empty if an
-   * application starts to wait for the write lock. {@link #getMergeBudget} is then small.
-   */
-  public Optional<MergeResult> tryMerge(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    return getMerger().tryMergeBatches(batches, streamOffsets);
-  }
-
-  /**
    * Applies a bounded part of the quarantine. Repeat it while the result has progress, and now and
    * then while idle: it also releases the space of an idle WAL.
    */
   public MergeResult replayBatches() {
-    checkpointer.trimWal();
+    scheduler.trimIdleWal(database);
     return heldBatches.isEmpty() ? new MergeResult() : getMerger().replayBatches();
   }
 
@@ -267,7 +253,6 @@ public final class Replica implements AutoCloseable {
    */
   public void runWithoutFsync(Runnable work) {
     database.runWithoutFsync(() -> database.runInTransaction(work));
-    checkpointer.scheduleCheckpoint();
   }
 
   /** Fsyncs every earlier merge. */
@@ -360,7 +345,7 @@ public final class Replica implements AutoCloseable {
 
   private Merger getMerger() {
     if (merger == null) {
-      merger = new Merger(database.getFile(), siteId, clock, checkpointer, handoff, isServer);
+      merger = new Merger(database.getFile(), siteId, clock, scheduler);
     }
     merger.refreshSchema();
     return merger;
@@ -370,10 +355,9 @@ public final class Replica implements AutoCloseable {
   public void close() {
     Merger openMerger = merger;
     try (database;
-        checkpointer;
+        walManager;
         openMerger) {
       sealPreparer.close();
-      checkpointer.startDeferredCheckpoint(); // Overlaps the merger's unmapping of the file.
     }
   }
 }

@@ -11,7 +11,6 @@ import io.syncline.core.row.Value;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.inspect.WriteHistory.Outcome;
 import io.syncline.storage.inspect.WriteHistory.Write;
-import io.syncline.storage.sqlite.WriterSignal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -248,7 +247,7 @@ class ReplicaTest {
   }
 
   @Test
-  void longMergeYieldsToWaitingWriter() {
+  void mergeInSeveralTransactionsAppliesAllAndAdvancesVector() {
     List<Batch> batches = new ArrayList<>();
     for (int index = 1; index <= 3; index++) {
       batches.add(
@@ -258,11 +257,7 @@ class ReplicaTest {
                   "WITH RECURSIVE n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 9999) INSERT INTO job SELECT i * 3 + 10 + %d, 's', i FROM n",
                   index)));
     }
-    new WriterSignal(second.getDatabase().getFile(), fleet).signalWriter();
 
-    assertThat(second.getMergeBudget().isContended()).isTrue();
-    assertThat(second.tryMerge(batches, Map.of(1L, 3L))).isEmpty();
-    assertThat(second.getAppliedVector()).isEmpty();
     assertThat(second.mergeBatches(batches, Map.of(1L, 3L)).getAppliedEditCount())
         .isEqualTo(30_000);
     assertThat(second.computeDigest().hash()).isEqualTo(first.computeDigest().hash());

@@ -4,6 +4,7 @@ import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
+import java.util.Map;
 
 /**
  * The stored edit count of a prefix of the outbox. A counter in the triggers would dirty another
@@ -24,27 +25,32 @@ final class EditCountCheckpoint {
     this.database = database;
   }
 
-  /** The transaction reads first, so SQLite fails its write at once if another writer is active. */
+  /** Counts without the write lock, and gives up if another connection holds it. */
   void advanceCheckpoint() {
+    if (database.queryLong(SELECT_UNCOUNTED_SQL) <= MAX_UNCOUNTED_RECORD_COUNT) {
+      return;
+    }
+    Map<String, Long> checkpoint = database.callInSnapshot(this::computeCheckpoint);
+    long timeoutMillis = database.queryLong("PRAGMA busy_timeout");
     try {
-      database.callInSnapshot(this::storeCountIfDue);
+      database.executeScript("PRAGMA busy_timeout = 0");
+      database.runInTransaction(() -> checkpoint.forEach(new Metadata(database)::setValue));
     } catch (StorageException e) {
       if (!e.isBusy() && !e.isDiskFull()) {
         throw e;
       }
+    } finally {
+      database.executeScript("PRAGMA busy_timeout = " + timeoutMillis);
     }
   }
 
-  private boolean storeCountIfDue() {
-    if (database.queryLong(SELECT_UNCOUNTED_SQL) <= MAX_UNCOUNTED_RECORD_COUNT) {
-      return false;
-    }
-    Metadata metadata = new Metadata(database);
-    metadata.setValue("outbox_edit_count", database.queryLong(OutboxSql.COUNT_EDITS));
-    metadata.setValue(
-        "outbox_counted_sequence", database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE));
-    metadata.setValue(
-        "outbox_first_sequence", database.queryLong("SELECT " + OutboxSql.FIRST_SEQUENCE));
-    return true;
+  private Map<String, Long> computeCheckpoint() {
+    return Map.of(
+        "outbox_edit_count",
+        database.queryLong(OutboxSql.COUNT_EDITS),
+        "outbox_counted_sequence",
+        database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE),
+        "outbox_first_sequence",
+        database.queryLong("SELECT " + OutboxSql.FIRST_SEQUENCE));
   }
 }

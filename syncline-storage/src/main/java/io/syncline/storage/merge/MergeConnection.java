@@ -1,9 +1,9 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
-import io.syncline.core.Text;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 
@@ -19,19 +19,15 @@ final class MergeConnection implements AutoCloseable {
 
   private final Database database;
   private final TriggerFilter triggerFilter;
-  private final Checkpointer checkpointer;
 
-  MergeConnection(Path file, Clock clock, Checkpointer checkpointer) {
+  MergeConnection(Path file, Clock clock, WriteScheduler scheduler) {
     database = Database.openWithoutSchema(file, clock);
     triggerFilter = new TriggerFilter(database);
     triggerFilter.refreshSchema();
     database.executeScript(
-        Text.format(
-            "PRAGMA ignore_check_constraints = ON; PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -%d; PRAGMA mmap_size = %d",
-            CACHE_KIBIBYTES, MMAP_BYTES));
-    database.executeScript("PRAGMA journal_size_limit = -1"); // See Checkpointer.trimWal.
+        "PRAGMA ignore_check_constraints = ON; PRAGMA cache_size = -" + CACHE_KIBIBYTES);
     UnsealedRows.createTemporaryTable(database);
-    this.checkpointer = checkpointer;
+    scheduler.registerConnection(database);
   }
 
   /** Call before reading outside a transaction. See {@link TriggerFilter#refreshSchema}. */
@@ -39,30 +35,19 @@ final class MergeConnection implements AutoCloseable {
     triggerFilter.refreshSchema();
   }
 
-  /**
-   * SQLite unmaps the file whenever another connection has committed, so reads are then cheaper.
-   */
-  void setMapped(boolean isMapped) {
-    database.executeScript("PRAGMA mmap_size = " + (isMapped ? MMAP_BYTES : 0));
-  }
-
   Database getDatabase() {
     return database;
   }
 
   <T> T callInTransaction(boolean isDurable, Supplier<T> work) {
-    checkpointer.limitWalSize();
     database.setDurable(isDurable);
-    T result =
-        database.callInTransaction(
-            () -> {
-              triggerFilter.hideTriggers();
-              T value = work.get();
-              triggerFilter.checkTriggersHidden();
-              return value;
-            });
-    checkpointer.scheduleCheckpoint();
-    return result;
+    return database.callInTransaction(
+        () -> {
+          triggerFilter.hideTriggers();
+          T value = work.get();
+          triggerFilter.checkTriggersHidden();
+          return value;
+        });
   }
 
   @Override

@@ -6,18 +6,21 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.storage.merge.MergeTransaction.YieldException;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
+import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,37 +28,24 @@ import java.util.function.Consumer;
 /** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
 public final class Merger implements AutoCloseable {
   private static final int MAX_REPLAY_BATCH_COUNT = 50_000;
-  private static final Comparator<Batch> CHAIN_ORDER =
-      Comparator.<Batch>comparingInt(batch -> batch.header().siteId())
-          .thenComparingLong(batch -> batch.header().sequence());
 
-  private enum Mode {
-    MERGE,
-    YIELDING_MERGE,
-    REPLAY
-  }
+  /** The edits of one call, after which the site can seal and push again. */
+  private static final long MAX_SQL_EDIT_COUNT = 100_000;
+
+  private static final int EDITS_PER_FRAME = 2;
 
   private final MergeStores stores;
-  private final Checkpointer checkpointer;
-  private final MergePacer pacer;
-  private final WriterHandoff handoff;
+  private final WriteScheduler scheduler;
+  private final TransactionSizer sizer = new TransactionSizer();
 
   /** The sites whose newest batch waits behind their own backlog; replay takes them first. */
   private final Set<Integer> liveSiteIds = new HashSet<>();
 
   private int liveSchemaVersion;
 
-  public Merger(
-      Path file,
-      int siteId,
-      Clock clock,
-      Checkpointer checkpointer,
-      WriterHandoff handoff,
-      boolean isServer) {
-    stores = new MergeStores(new MergeConnection(file, clock, checkpointer), siteId, clock);
-    this.checkpointer = checkpointer;
-    this.handoff = handoff;
-    pacer = new MergePacer(handoff.getActivity(), clock, isServer);
+  public Merger(Path file, int siteId, Clock clock, WriteScheduler scheduler) {
+    stores = new MergeStores(new MergeConnection(file, clock, scheduler), siteId, clock);
+    this.scheduler = scheduler;
   }
 
   public static void createTables(Database database) {
@@ -74,40 +64,21 @@ public final class Merger implements AutoCloseable {
     stores.connection.refreshSchema();
   }
 
-  public MergeBudget getBudget() {
-    return pacer.getBudget(false);
+  public long getMaxEditCount() {
+    return MAX_SQL_EDIT_COUNT;
   }
 
   public List<BatchHeader> sealEdits(SealPreparer preparer, Runnable clockCheck) {
-    return handoff.callAfterWriters(() -> new Sealer(stores, clockCheck).sealEdits(preparer));
+    return new Sealer(stores, clockCheck).sealEdits(preparer);
   }
 
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    return mergeBatches(batches, streamOffsets, Mode.MERGE);
-  }
-
-  public Optional<MergeResult> tryMergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    try {
-      return Optional.of(mergeBatches(batches, streamOffsets, Mode.YIELDING_MERGE));
-    } catch (YieldException e) {
-      return Optional.empty();
-    }
+    return mergeInOrder(sortChains(batches), streamOffsets, false);
   }
 
   public MergeResult replayBatches() {
-    MergeResult result = new MergeResult();
-    List<Batch> batches =
-        stores.held.isEmpty()
-            ? List.of()
-            : stores.database.callInSnapshot(this::selectReplayBatches);
-    try {
-      if (!batches.isEmpty()) {
-        mergeOrSplit(batches, Map.of(), Mode.REPLAY, result);
-      }
-      return result;
-    } catch (YieldException e) {
-      return replayBatches(); // The writer's signal now limits the selection.
-    }
+    List<Batch> batches = stores.database.callInSnapshot(this::selectReplayBatches);
+    return batches.isEmpty() ? new MergeResult() : mergeInOrder(batches, Map.of(), true);
   }
 
   public MergeResult mergeSnapshot(Path snapshotFile) {
@@ -118,10 +89,35 @@ public final class Merger implements AutoCloseable {
     return new ReplicaRebuilder(stores).rebuildReplica(snapshotFile, sealEdits);
   }
 
-  private MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets, Mode mode) {
+  /** Puts each site's batches in chain order, and keeps the order in which the sites alternate. */
+  private static List<Batch> sortChains(List<Batch> batches) {
+    Map<Integer, Deque<Batch>> chains = new HashMap<>();
+    batches.stream()
+        .sorted(Comparator.comparingLong(batch -> batch.header().sequence()))
+        .forEachOrdered(
+            batch ->
+                chains
+                    .computeIfAbsent(batch.header().siteId(), siteId -> new ArrayDeque<>())
+                    .add(batch));
+    return batches.stream()
+        .map(batch -> Objects.requireNonNull(chains.get(batch.header().siteId())).remove())
+        .toList();
+  }
+
+  /** Uses short transactions. The offsets are stored with the last one. */
+  private MergeResult mergeInOrder(
+      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
     MergeResult result = new MergeResult();
-    mergeOrSplit(batches.stream().sorted(CHAIN_ORDER).toList(), streamOffsets, mode, result);
-    pacer.recordMerge(result.getAppliedEditCount() + result.getHeldEditCount());
+    int start = 0;
+    do {
+      int end = start + sizer.countFittingBatches(batches.subList(start, batches.size()));
+      mergeOrSplit(
+          batches.subList(start, end),
+          end == batches.size() ? streamOffsets : Map.of(),
+          isReplay,
+          result);
+      start = end;
+    } while (start < batches.size());
     return result;
   }
 
@@ -137,7 +133,7 @@ public final class Merger implements AutoCloseable {
                 .thenComparing(Batch::hash));
     heads.addAll(stores.held.listReadyBatches(schemaVersion, acceptableClock));
     List<Batch> batches = new ArrayList<>();
-    long remainingEditCount = pacer.getBudget(true).maxEditCount();
+    long remainingEditCount = getMaxEditCount();
     while (!heads.isEmpty() && batches.size() < MAX_REPLAY_BATCH_COUNT) {
       Batch batch = heads.remove();
       remainingEditCount -= batch.header().editCount();
@@ -164,15 +160,11 @@ public final class Merger implements AutoCloseable {
    * Merges {@code batches} in one transaction if it can. After a failure it bisects down to the
    * failing batch; a savepoint per batch would copy every page that the merge touches. The offsets
    * are stored with the last part.
-   *
-   * @throws YieldException only while nothing is committed
    */
   private void mergeOrSplit(
-      List<Batch> batches, Map<Long, Long> streamOffsets, Mode mode, MergeResult result) {
+      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
     try {
-      boolean canYield = mode != Mode.MERGE && batches.size() > 1 && !result.hasProgress();
-      result.addResult(
-          mergeInOneTransaction(batches, streamOffsets, mode == Mode.REPLAY, canYield));
+      result.addResult(mergeInOneTransaction(batches, streamOffsets, isReplay));
     } catch (SynclineException e) {
       if (!isCausedByBatch(e) || batches.isEmpty()) {
         throw e;
@@ -183,37 +175,34 @@ public final class Merger implements AutoCloseable {
                 transaction ->
                     transaction.holdFailedBatch(batches.get(0), String.valueOf(e.getMessage()))));
       } else {
-        mergeOrSplit(batches.subList(0, batches.size() / 2), Map.of(), mode, result);
+        mergeOrSplit(batches.subList(0, batches.size() / 2), Map.of(), isReplay, result);
         mergeOrSplit(
-            batches.subList(batches.size() / 2, batches.size()), streamOffsets, mode, result);
+            batches.subList(batches.size() / 2, batches.size()), streamOffsets, isReplay, result);
       }
     }
   }
 
   private MergeResult mergeInOneTransaction(
-      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, boolean canYield) {
-    MergeBudget budget = pacer.getBudget(isReplay);
+      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
     long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
-    boolean isYielding = canYield && editCount > 2 * pacer.getContendedBudget().maxEditCount();
     if (editCount > 0 && !stores.outbox.isEmpty()) {
       stores.unsealedRows.updateIndex(stores.schema.getCatalog()); // Before the write lock.
     }
-    long[] startNanos = new long[1];
-    Consumer<MergeTransaction> work =
-        transaction -> {
-          startNanos[0] = stores.clock.getMonotonicNanos();
-          trackSchemaVersion();
-          transaction.applyBatches(
-              isReplay
-                  ? selectStillHeld(batches)
-                  : transaction.selectApplicableBatches(batches, liveSiteIds::add),
-              () -> isYielding && handoff.getActivity().isActive());
-        };
-    stores.connection.setMapped(!budget.isContended());
+    scheduler.getWalManager().limitSize(editCount / EDITS_PER_FRAME);
     MergeResult result =
-        checkpointer.callMerge(editCount, () -> runTransaction(streamOffsets, work));
-    pacer.recordTransaction(
-        result.getAppliedEditCount(), stores.clock.getMonotonicNanos() - startNanos[0], budget);
+        runTransaction(
+            streamOffsets,
+            transaction -> {
+              trackSchemaVersion();
+              transaction.applyBatches(
+                  isReplay
+                      ? selectStillHeld(batches)
+                      : transaction.selectApplicableBatches(batches, liveSiteIds::add),
+                  () -> false);
+            });
+    if (result.getAppliedEditCount() == editCount) {
+      sizer.recordTransaction(batches, scheduler.getLastLockMillis());
+    }
     return result;
   }
 

@@ -4,9 +4,7 @@ import io.syncline.core.Text;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
-import java.sql.SQLException;
 import java.util.Map;
-import org.sqlite.SQLiteLimits;
 
 /**
  * Keeps one connection from firing any trigger except those named {@code local_*}.
@@ -17,9 +15,6 @@ import org.sqlite.SQLiteLimits;
  * probe trigger detects at both ends of every transaction.
  */
 final class TriggerFilter {
-  /** Admits SQLite's own statements for reading sqlite_schema, and almost no definition. */
-  private static final int STUB_SQL_LENGTH_LIMIT = 100;
-
   private static final String IS_REPLICATED = "name NOT LIKE 'local!_%' ESCAPE '!'";
 
   private final Database database;
@@ -42,12 +37,18 @@ final class TriggerFilter {
    * transaction. It only saves time, so it does not wait for the write lock.
    */
   void refreshSchema() {
-    if (database.readSchemaCookie() != filteredSchemaCookie && tryBeginTransaction()) {
-      try {
-        loadFilteredSchema();
-      } finally {
-        database.executeScript("ROLLBACK");
+    if (database.readSchemaCookie() == filteredSchemaCookie) {
+      return;
+    }
+    try {
+      database.executeScript("PRAGMA busy_timeout = 0");
+      database.runAndRollBack(this::loadFilteredSchema);
+    } catch (StorageException e) {
+      if (!e.isBusy()) {
+        throw e;
       }
+    } finally {
+      database.executeScript("PRAGMA busy_timeout = " + Database.BUSY_TIMEOUT_MILLIS);
     }
   }
 
@@ -65,20 +66,6 @@ final class TriggerFilter {
     }
   }
 
-  private boolean tryBeginTransaction() {
-    try {
-      database.executeScript("PRAGMA busy_timeout = 0; BEGIN IMMEDIATE");
-      return true;
-    } catch (StorageException e) {
-      if (!e.isBusy()) {
-        throw e;
-      }
-      return false;
-    } finally {
-      database.executeScript("PRAGMA busy_timeout = " + Database.BUSY_TIMEOUT_MILLIS);
-    }
-  }
-
   private boolean areTriggersActive() {
     return database.execute("UPDATE _syncline_trigger_probe SET value = 0") == 0;
   }
@@ -87,7 +74,7 @@ final class TriggerFilter {
   private void loadFilteredSchema() {
     database.executeScript("SAVEPOINT hide");
     try {
-      loadStubSchema();
+      database.loadStubSchema();
       database.executeScript(
           Text.format(
               "DELETE FROM sqlite_schema WHERE (type = 'trigger' AND %s) OR (type = 'index' AND name GLOB '_syncline_blob_guard_*')",
@@ -99,32 +86,6 @@ final class TriggerFilter {
     database.executeScript("SELECT 1 FROM _syncline_trigger_probe; ROLLBACK TO hide; RELEASE hide");
     checkTriggersHidden();
     filteredSchemaCookie = database.readSchemaCookie();
-  }
-
-  /**
-   * Makes sqlite_schema writable without parsing the triggers, which takes 25 ms for 40 tables.
-   * With writable_schema, SQLite skips each definition that fails, here for its length.
-   */
-  private void loadStubSchema() {
-    database.executeScript("PRAGMA writable_schema = RESET; PRAGMA writable_schema = ON");
-    int previousLimit = setSqlLengthLimit(STUB_SQL_LENGTH_LIMIT);
-    try {
-      database.executeScript("SELECT 1 FROM sqlite_schema LIMIT 1");
-    } finally {
-      setSqlLengthLimit(previousLimit);
-    }
-  }
-
-  /** Returns the previous limit. */
-  private int setSqlLengthLimit(int byteCount) {
-    try {
-      return database
-          .getConnection()
-          .getDatabase()
-          .limit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH.getId(), byteCount);
-    } catch (SQLException e) {
-      throw new StorageException(database.getFile(), e);
-    }
   }
 
   private void removeAutoincrement() {

@@ -13,9 +13,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteLimits;
 import org.sqlite.SQLiteOpenMode;
 
 /**
@@ -35,6 +37,12 @@ public final class Database implements AutoCloseable {
    */
   public static final String ENABLE_FULL_FSYNC_SQL = "PRAGMA fullfsync = ON";
 
+  /** Admits SQLite's own statements for reading sqlite_schema, and almost no definition. */
+  private static final int STUB_SQL_LENGTH_LIMIT = 100;
+
+  private static final Pattern WRITE_STATEMENT =
+      Pattern.compile("\\s*(INSERT|UPDATE|DELETE|REPLACE)");
+
   private final Path file;
   private final SQLiteConnection connection;
 
@@ -43,6 +51,7 @@ public final class Database implements AutoCloseable {
 
   private final Set<Statement> openStatements = new HashSet<>();
   private final @Nullable CommitObserver observer;
+  private @Nullable TransactionScheduler scheduler;
   private int transactionDepth;
   private boolean isDurable = true;
 
@@ -156,6 +165,9 @@ public final class Database implements AutoCloseable {
 
   /** Runs one statement. For an INSERT, UPDATE or DELETE, returns the number of changed rows. */
   public long execute(String sql, @Nullable Object... parameters) {
+    if (scheduler != null && !isInTransaction() && WRITE_STATEMENT.matcher(sql).lookingAt()) {
+      return callInTransaction(() -> execute(sql, parameters));
+    }
     return useStatement(sql, parameters, Statement::executeUpdate);
   }
 
@@ -194,7 +206,10 @@ public final class Database implements AutoCloseable {
 
   /** Runs {@code work} in an immediate write transaction, or in a savepoint if one is open. */
   public <T> T callInTransaction(Supplier<T> work) {
-    T result = callBetween("BEGIN IMMEDIATE", work);
+    T result =
+        scheduler != null && !isInTransaction()
+            ? callScheduled(scheduler, work)
+            : callBetween("BEGIN IMMEDIATE", work);
     if (observer != null && !isInTransaction()) {
       observer.onCommit(file, isDurable);
     }
@@ -208,6 +223,25 @@ public final class Database implements AutoCloseable {
           work.run();
           return true;
         });
+  }
+
+  /** Runs {@code work} in a write transaction, or in a savepoint if one is open, and undoes it. */
+  public void runAndRollBack(Runnable work) {
+    boolean isNested = isInTransaction();
+    execute(isNested ? "SAVEPOINT nested" : "BEGIN IMMEDIATE");
+    callAndEnd(
+        () -> {
+          work.run();
+          return true;
+        },
+        () -> executeScript(isNested ? "ROLLBACK TO nested; RELEASE nested" : "ROLLBACK"));
+  }
+
+  /**
+   * Lets {@code scheduler} begin every later write transaction, also that of a single statement.
+   */
+  public void setScheduler(TransactionScheduler scheduler) {
+    this.scheduler = scheduler;
   }
 
   /** Runs {@code work} on one read snapshot. */
@@ -259,6 +293,32 @@ public final class Database implements AutoCloseable {
     return queryLong("PRAGMA schema_version");
   }
 
+  /**
+   * Makes SQLite treat the schema as loaded without parsing the triggers, which takes 25 ms for 40
+   * tables. With writable_schema, which stays on, it skips each definition that fails, here for its
+   * length.
+   */
+  public void loadStubSchema() {
+    executeScript("PRAGMA writable_schema = RESET; PRAGMA writable_schema = ON");
+    int previousLimit = setSqlLengthLimit(STUB_SQL_LENGTH_LIMIT);
+    try {
+      executeScript("SELECT 1 FROM sqlite_schema LIMIT 1");
+    } finally {
+      setSqlLengthLimit(previousLimit);
+    }
+  }
+
+  /** Returns the previous limit. */
+  private int setSqlLengthLimit(int byteCount) {
+    try {
+      return connection
+          .getDatabase()
+          .limit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH.getId(), byteCount);
+    } catch (SQLException e) {
+      throw new StorageException(file, e);
+    }
+  }
+
   public boolean isInTransaction() {
     return transactionDepth > 0;
   }
@@ -266,10 +326,25 @@ public final class Database implements AutoCloseable {
   private <T> T callBetween(String beginSql, Supplier<T> work) {
     boolean isNested = isInTransaction();
     execute(isNested ? "SAVEPOINT nested" : beginSql);
+    return callAndEnd(work, () -> execute(isNested ? "RELEASE nested" : "COMMIT"));
+  }
+
+  private <T> T callScheduled(TransactionScheduler transactionScheduler, Supplier<T> work) {
+    transactionScheduler.beginTransaction(this);
+    try {
+      return callAndEnd(work, () -> execute("COMMIT"));
+    } finally {
+      transactionScheduler.endTransaction(this);
+    }
+  }
+
+  /** Runs {@code work} and {@code end} in the transaction or savepoint that has just begun. */
+  private <T> T callAndEnd(Supplier<T> work, Runnable end) {
+    boolean isNested = isInTransaction();
     transactionDepth++;
     try {
       T result = work.get();
-      execute(isNested ? "RELEASE nested" : "COMMIT");
+      end.run();
       return result;
     } catch (RuntimeException | Error e) {
       try {

@@ -88,17 +88,12 @@ final class MergeStepper implements AutoCloseable {
   }
 
   private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
-    BatchSelection selection = selectBatches(unapplied, replica.getMergeBudget().maxEditCount());
+    BatchSelection selection = selectBatches(unapplied, replica.getMaxMergeEditCount());
     if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
       return createStep(replica, new MergeResult(), 0, isReplayDone ? List.of() : null);
     }
-    return replica
-        .tryMerge(selection.getBatches(), selection.getEndOffsets())
-        .map(
-            merged ->
-                createStep(
-                    replica, merged, selection.getByteCount(), isReplayDone ? unapplied : null))
-        .orElseGet(() -> createStep(replica, new MergeResult(), 0, null));
+    MergeResult merged = replica.mergeBatches(selection.getBatches(), selection.getEndOffsets());
+    return createStep(replica, merged, selection.getByteCount(), isReplayDone ? unapplied : null);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.syncline.sync.runtime;
 
 import io.syncline.core.Clock;
+import io.syncline.storage.merge.StorageExecutors;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -27,5 +28,10 @@ public interface Environment {
   /** Returns a new serial executor whose results are delivered on the event loop. */
   default Worker createWorker(String name) {
     return new Worker(createSerialExecutor(name), getEventLoop());
+  }
+
+  /** Returns the threads for one replica's merges and checkpoints. */
+  default StorageExecutors createStorageExecutors() {
+    return StorageExecutors.PARALLEL.withCheckpointExecutor(createSerialExecutor("checkpoint"));
   }
 }

@@ -2,6 +2,7 @@ package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.Clock;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
+import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.sqlite.CommitObserver;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
@@ -51,5 +52,10 @@ record ProcessEnvironment(SimulatedEnvironment delegate, CommitObserver observer
   @Override
   public void onCommit(Path file, boolean isDurable) {
     observer.onCommit(file, isDurable);
+  }
+
+  @Override
+  public StorageExecutors createStorageExecutors() {
+    return StorageExecutors.DIRECT.withCheckpointExecutor(createSerialExecutor("checkpoint"));
   }
 }

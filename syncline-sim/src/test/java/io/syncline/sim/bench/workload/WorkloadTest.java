@@ -52,7 +52,7 @@ class WorkloadTest {
     ExpectedContents after = ExpectedContents.of(workload, authors);
     Path file = writeBase(workload);
 
-    new Baseline(ExpectedContents.of(workload, List.of()), 1, after, 4).applyChanges(file);
+    new Baseline(ExpectedContents.of(workload, List.of()), 1, after, 4).applyChanges(file, true);
 
     assertThat(new ContentsChecker(after, 4).findDifferences(file)).isEmpty();
   }

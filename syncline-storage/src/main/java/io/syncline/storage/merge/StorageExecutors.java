@@ -1,0 +1,49 @@
+package io.syncline.storage.merge;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The threads that a replica uses besides its caller's.
+ *
+ * @param compute runs the parallel parts of a merge, for which the caller waits
+ * @param parallelism the number of tasks that {@code compute} can run at once
+ * @param checkpoint runs checkpoints, at any later time
+ */
+public record StorageExecutors(Executor compute, int parallelism, Executor checkpoint) {
+  /** Runs everything on the calling thread. */
+  public static final StorageExecutors DIRECT =
+      new StorageExecutors(Runnable::run, 1, Runnable::run);
+
+  /** Computes on one pool for the whole process, and checkpoints on the calling thread. */
+  public static final StorageExecutors PARALLEL = createSharedPool();
+
+  /** Each worker of a merge has its own connection and buffers. */
+  private static final int MAX_THREAD_COUNT = 8;
+
+  private static final long IDLE_THREAD_SECONDS = 10;
+
+  public StorageExecutors withCheckpointExecutor(Executor executor) {
+    return new StorageExecutors(compute, parallelism, executor);
+  }
+
+  private static StorageExecutors createSharedPool() {
+    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            task -> {
+              Thread thread = new Thread(task, "syncline-merge");
+              thread.setDaemon(true);
+              return thread;
+            });
+    pool.allowCoreThreadTimeOut(true);
+    return new StorageExecutors(pool, threadCount, Runnable::run);
+  }
+}

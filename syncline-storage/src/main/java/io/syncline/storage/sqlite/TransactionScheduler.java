@@ -1,0 +1,10 @@
+package io.syncline.storage.sqlite;
+
+/** Decides when the write transactions of a {@link Database} begin. */
+public interface TransactionScheduler {
+  /** Runs BEGIN IMMEDIATE on {@code database}. If it throws, no transaction is open. */
+  void beginTransaction(Database database);
+
+  /** Called after the commit or rollback of each transaction that it began. */
+  void endTransaction(Database database);
+}

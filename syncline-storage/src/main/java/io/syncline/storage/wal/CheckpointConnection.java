@@ -1,0 +1,90 @@
+package io.syncline.storage.wal;
+
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.BusyHandler;
+
+/** A connection that runs only checkpoints. Used by one thread at a time. */
+final class CheckpointConnection implements AutoCloseable {
+  private final Database database;
+
+  /** Runs its action when SQLite first finds the write lock held, and never waits for a lock. */
+  private static final class LockedAction extends BusyHandler {
+    private final Runnable action;
+    private boolean hasRun;
+    private @Nullable RuntimeException failure;
+
+    LockedAction(Runnable action) {
+      this.action = action;
+    }
+
+    @Override
+    protected int callback(int previousCallCount) {
+      if (!hasRun) {
+        hasRun = true;
+        try {
+          action.run();
+        } catch (RuntimeException e) {
+          failure = e;
+        }
+      }
+      return 0;
+    }
+  }
+
+  CheckpointConnection(Path file) {
+    database = Database.openWithoutSchema(file, Clock.SYSTEM);
+    try {
+      database.loadStubSchema(); // PRAGMA wal_checkpoint would parse every trigger.
+      database.executeScript("PRAGMA busy_timeout = 0");
+    } catch (RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Runs {@code action} under SQLite's checkpoint lock, and then a passive checkpoint without
+   * releasing that lock. Returns false, having done neither, if another checkpoint is running.
+   *
+   * <p>Another connection of the caller must hold the write lock. A FULL checkpoint takes the
+   * checkpoint lock, calls the busy handler for the write lock, and continues as a passive
+   * checkpoint if the handler returns 0.
+   */
+  boolean tryCheckpointAfter(Runnable action) {
+    LockedAction handler = new LockedAction(action);
+    try {
+      BusyHandler.setHandler(database.getConnection(), handler);
+      try {
+        database.executeScript("PRAGMA wal_checkpoint(FULL)");
+      } finally {
+        BusyHandler.clearHandler(database.getConnection());
+      }
+    } catch (SQLException e) {
+      throw new StorageException(database.getFile(), e);
+    }
+    if (handler.failure != null) {
+      throw handler.failure;
+    }
+    return handler.hasRun;
+  }
+
+  void runPassiveCheckpoint() {
+    database.checkpointWal();
+  }
+
+  /** Copies and empties the WAL, unless another connection uses it. */
+  void runTruncatingCheckpoint() {
+    runPassiveCheckpoint(); // Copies without the write lock.
+    database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}

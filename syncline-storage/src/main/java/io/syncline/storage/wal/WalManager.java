@@ -1,0 +1,272 @@
+package io.syncline.storage.wal;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.storage.page.file.WalInspector;
+import io.syncline.storage.page.file.WalPosition;
+import io.syncline.storage.sqlite.Database;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checkpoints, limits and trims the WAL of one replica, so that no application's commit has to.
+ * Confined to the replica's thread, apart from its own checkpoint task.
+ */
+public final class WalManager implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WalManager.class);
+
+  /** SQLite's default threshold for an automatic checkpoint. */
+  private static final int MIN_CHECKPOINT_FRAME_COUNT = 1_000;
+
+  /** Between these bounds, the WAL may grow to the size of the database. */
+  private static final long MIN_LIMIT_FRAME_COUNT = 65_536;
+
+  /** Every page read searches one hash table per 4,096 frames. */
+  private static final long MAX_LIMIT_FRAME_COUNT = 360_000;
+
+  /** An application's blocking checkpoint holds the write lock while it waits for the barrier. */
+  private static final long BARRIER_TIMEOUT_MILLIS = 100;
+
+  private final Path file;
+  private final WalGuard guard;
+  private final WalInspector inspector;
+  private final CheckpointBarrier barrier;
+  private final Executor executor;
+  private @Nullable FutureTask<Boolean> checkpoint;
+  private volatile boolean isCopying;
+
+  /** The open transactions and unfinished checkpoints. Guarded by {@link #barrier}. */
+  private int barrierUserCount;
+
+  private long dataVersion;
+
+  /** Runs checkpoints on {@code executor}, or on the thread that must wait for one. */
+  public WalManager(Path file, Executor executor) {
+    this.file = file;
+    this.executor = executor;
+    guard = new WalGuard(file);
+    inspector = guard.getInspector();
+    barrier = new CheckpointBarrier(file);
+  }
+
+  public WalInspector getInspector() {
+    return inspector;
+  }
+
+  void beginTransaction(Database database) {
+    retainBarrier();
+    try {
+      guard.beginTransaction(database, () -> acquireWriteLock(database));
+    } catch (RuntimeException | Error e) {
+      releaseBarrier();
+      throw e;
+    }
+    try {
+      barrier.setBarrier();
+      dataVersion = database.queryLong("PRAGMA data_version");
+    } catch (RuntimeException | Error e) {
+      database.executeScript("ROLLBACK");
+      releaseBarrier();
+      throw e;
+    }
+  }
+
+  private void acquireWriteLock(Database database) {
+    long timeoutMillis = WriteLocks.readBusyTimeoutMillis(database);
+    if (!WriteLocks.tryBeginTransaction(
+        database, Math.min(timeoutMillis, BARRIER_TIMEOUT_MILLIS))) {
+      if (!isCopying) {
+        barrier.clearBarrier();
+      }
+      // A running checkpoint clears the barrier when it ends, unless this transaction retains it.
+      releaseBarrier();
+      try {
+        WriteLocks.beginTransaction(database, timeoutMillis - BARRIER_TIMEOUT_MILLIS);
+      } finally {
+        retainBarrier();
+      }
+    }
+  }
+
+  void endTransaction(Database database) {
+    try {
+      int frameCount = inspector.readPosition().frameCount();
+      if (database.queryLong("PRAGMA data_version") == dataVersion) {
+        inspector.trustFrames(frameCount); // No other connection has committed since the BEGIN.
+      }
+    } catch (SynclineException e) {
+      LOGGER.debug("cannot read the WAL of {}", file, e); // The next transaction reports it.
+    } finally {
+      finishWrites();
+    }
+  }
+
+  /**
+   * Runs {@code work}, which starts with a transaction and may then append frames by other means.
+   * One checkpoint follows all of its commits.
+   */
+  public <T> T callBeforeCheckpoint(Supplier<T> work) {
+    retainBarrier();
+    try {
+      return work.get();
+    } finally {
+      finishWrites();
+    }
+  }
+
+  private void finishWrites() {
+    try {
+      if (!isCheckpointPending() && isCheckpointDue()) {
+        executor.execute(createCheckpoint());
+      }
+    } catch (SynclineException | RejectedExecutionException e) {
+      LOGGER.debug("cannot start a checkpoint of {}", file, e);
+    } finally {
+      releaseBarrier();
+    }
+  }
+
+  /**
+   * Completes a checkpoint if {@code expectedFrameCount} more frames would exceed the WAL's limit,
+   * so that the next transaction restarts it. It waits for no reader and holds no lock meanwhile.
+   */
+  public void limitSize(long expectedFrameCount) {
+    WalPosition position = inspector.readPosition();
+    if (position.frameCount() > MIN_LIMIT_FRAME_COUNT
+        && position.frameCount() + expectedFrameCount
+            > Math.min(MAX_LIMIT_FRAME_COUNT, position.pageCount())) {
+      completeCheckpoint();
+    }
+  }
+
+  /**
+   * Releases the file space that merges reuse. A restart truncates the WAL under the write lock, so
+   * each one removes a bounded part.
+   */
+  void trimFile(Database database) {
+    File walFile = database.getWalFile().toFile();
+    long size = walFile.length();
+    for (long previousSize = Long.MAX_VALUE;
+        size > Database.MAX_IDLE_WAL_BYTES && size < previousSize && !isCheckpointPending();
+        size = walFile.length()) {
+      previousSize = size;
+      completeCheckpoint();
+      database.executeScript("PRAGMA journal_size_limit = " + (size - Database.MAX_IDLE_WAL_BYTES));
+      try {
+        database.runWithoutFsync(() -> database.runInTransaction(() -> {}));
+      } finally {
+        database.executeScript("PRAGMA journal_size_limit = -1");
+      }
+    }
+  }
+
+  private void completeCheckpoint() {
+    awaitCheckpoint();
+    if (inspector.readPosition().getPendingFrameCount() > 0) {
+      createCheckpoint().run();
+    }
+  }
+
+  private boolean isCheckpointPending() {
+    return checkpoint != null && !checkpoint.isDone();
+  }
+
+  private boolean isCheckpointDue() {
+    return inspector.readPosition().getPendingFrameCount() >= MIN_CHECKPOINT_FRAME_COUNT;
+  }
+
+  private Runnable createCheckpoint() {
+    retainBarrier();
+    checkpoint = new FutureTask<>(this::runCheckpoints, true);
+    return checkpoint;
+  }
+
+  /** Runs the checkpoint on this thread if the executor has not started it. */
+  private void awaitCheckpoint() {
+    if (checkpoint != null) {
+      checkpoint.run();
+      try {
+        checkpoint.get();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException e) {
+        throw new SynclineException("the checkpoint of " + file + " failed: " + e.getCause(), e);
+      }
+    }
+  }
+
+  /** A failed checkpoint loses nothing: the WAL keeps the pages. */
+  private void runCheckpoints() {
+    try (CheckpointConnection connection = new CheckpointConnection(file);
+        Database lockHolder = Database.openWithoutSchema(file, Clock.SYSTEM)) {
+      boolean hasProgress;
+      do {
+        hasProgress = copyFrames(connection, lockHolder);
+      } while (hasProgress && isCheckpointDue());
+    } catch (SynclineException e) {
+      LOGGER.warn("checkpoint failed: {}", e.getMessage());
+    } finally {
+      releaseBarrier();
+    }
+  }
+
+  /** Moves the barrier under the checkpoint lock, so that no application can copy these frames. */
+  private boolean copyFrames(CheckpointConnection connection, Database lockHolder) {
+    int previousCount = inspector.readPosition().backfillCount();
+    boolean isLocked = WriteLocks.tryBeginTransaction(lockHolder, BARRIER_TIMEOUT_MILLIS);
+    isCopying = true;
+    try {
+      Runnable advance =
+          () -> {
+            barrier.advanceBarrier();
+            if (isLocked) {
+              lockHolder.executeScript("ROLLBACK");
+            }
+          };
+      if (!isLocked || !connection.tryCheckpointAfter(advance)) {
+        advance.run();
+        connection.runPassiveCheckpoint();
+      }
+      WalPosition position = inspector.readPosition();
+      int copiedCount = position.backfillCount() - previousCount;
+      if (copiedCount >= MIN_CHECKPOINT_FRAME_COUNT && position.getPendingFrameCount() > 0) {
+        inspector
+            .syncDatabaseFile(); // SQLite leaves this fsync to the checkpoint of the last frame.
+      }
+      return copiedCount > 0;
+    } finally {
+      isCopying = false;
+    }
+  }
+
+  private void retainBarrier() {
+    synchronized (barrier) {
+      barrierUserCount++;
+    }
+  }
+
+  private void releaseBarrier() {
+    synchronized (barrier) {
+      if (--barrierUserCount == 0) {
+        barrier.clearBarrier();
+      }
+    }
+  }
+
+  /** Waits for a pending checkpoint. */
+  @Override
+  public void close() {
+    try (guard;
+        barrier) {
+      awaitCheckpoint();
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.syncline.storage.wal;
+
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Takes SQLite's write lock by polling, because its busy handler sleeps for up to 100 ms. */
+final class WriteLocks {
+  private static final long MIN_POLL_NANOS = 50_000;
+  private static final long MAX_POLL_NANOS = 10_000_000;
+
+  private WriteLocks() {}
+
+  /** Runs BEGIN IMMEDIATE, and returns false if the lock stays held for {@code timeoutMillis}. */
+  static boolean tryBeginTransaction(Database database, long timeoutMillis) {
+    try {
+      beginTransaction(database, timeoutMillis);
+      return true;
+    } catch (StorageException e) {
+      if (e.isBusy()) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Runs BEGIN IMMEDIATE, and throws SQLite's busy error after {@code timeoutMillis}. */
+  static void beginTransaction(Database database, long timeoutMillis) {
+    long previousTimeoutMillis = readBusyTimeoutMillis(database);
+    database.executeScript("PRAGMA busy_timeout = 0");
+    try {
+      for (long waitedNanos = 0; ; waitedNanos += pauseBeforeRetry(waitedNanos)) {
+        try {
+          database.execute("BEGIN IMMEDIATE");
+          return;
+        } catch (StorageException e) {
+          if (!e.isBusy() || TimeUnit.NANOSECONDS.toMillis(waitedNanos) >= timeoutMillis) {
+            throw e;
+          }
+        }
+      }
+    } finally {
+      database.executeScript("PRAGMA busy_timeout = " + previousTimeoutMillis);
+    }
+  }
+
+  static long readBusyTimeoutMillis(Database database) {
+    return database.queryLong("PRAGMA busy_timeout");
+  }
+
+  /** Sleeps for a time that grows with {@code waitedNanos}, and returns that time. */
+  static long pauseBeforeRetry(long waitedNanos) {
+    long pauseNanos = Math.min(MAX_POLL_NANOS, MIN_POLL_NANOS + waitedNanos / 128);
+    LockSupport.parkNanos(pauseNanos);
+    return pauseNanos;
+  }
+}
