@@ -1,6 +1,6 @@
 package io.syncline.core;
 
-import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /** The injected source of time. Implementations are thread-safe. */
 public interface Clock {
@@ -18,11 +18,8 @@ public interface Clock {
   /** Returns a non-decreasing time that is comparable only within one process. */
   long getMonotonicNanos();
 
-  /**
-   * Returns a monotonic time that also advances while the machine sleeps, if the platform has one.
-   * Only against such a time is a forward step of the wall clock distinguishable from a sleep.
-   */
-  default OptionalLong findUptimeNanos() {
-    return OptionalLong.empty();
+  /** Returns a monotonic time that processes on one machine can compare. */
+  default Uptime getUptime() {
+    return new Uptime(0, TimeUnit.NANOSECONDS.toMillis(getMonotonicNanos()));
   }
 }

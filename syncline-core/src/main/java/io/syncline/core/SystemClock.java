@@ -3,12 +3,16 @@ package io.syncline.core;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The operating system's clocks. Thread-safe. */
 final class SystemClock implements Clock {
   private static final long NO_OFFSET = Long.MIN_VALUE;
+
+  private final long originId = readOriginId();
 
   /** The largest observed value of the uptime minus the monotonic time. Only a sleep raises it. */
   private final AtomicLong uptimeOffsetNanos = new AtomicLong(NO_OFFSET);
@@ -23,16 +27,15 @@ final class SystemClock implements Clock {
     return System.nanoTime();
   }
 
-  /** On Windows the monotonic clock includes sleep. On Linux only CLOCK_BOOTTIME does. */
+  /**
+   * On Linux this is CLOCK_BOOTTIME. Elsewhere it is the machine-wide counter that HotSpot returns
+   * from {@link System#nanoTime}, which includes sleep on Windows.
+   */
   @Override
-  public OptionalLong findUptimeNanos() {
-    if (System.getProperty("os.name").startsWith("Windows")) {
-      return OptionalLong.of(getMonotonicNanos());
-    }
+  public Uptime getUptime() {
     long offsetNanos = uptimeOffsetNanos.accumulateAndGet(measureUptimeOffset(), Math::max);
-    return offsetNanos == NO_OFFSET
-        ? OptionalLong.empty()
-        : OptionalLong.of(getMonotonicNanos() + offsetNanos);
+    long uptimeNanos = getMonotonicNanos() + (offsetNanos == NO_OFFSET ? 0 : offsetNanos);
+    return new Uptime(originId, TimeUnit.NANOSECONDS.toMillis(uptimeNanos));
   }
 
   /** The file is read first and rounds down, so a delay can only make the result too small. */
@@ -43,6 +46,16 @@ final class SystemClock implements Clock {
       return (long) (Double.parseDouble(text.split(" ", 2)[0]) * 1e9) - monotonicNanos;
     } catch (IOException | NumberFormatException e) {
       return NO_OFFSET;
+    }
+  }
+
+  /** Only Linux identifies a boot. Elsewhere each process has its own id. */
+  private static long readOriginId() {
+    try {
+      String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+      return UUID.fromString(bootId.strip()).getLeastSignificantBits();
+    } catch (IOException | IllegalArgumentException e) {
+      return ThreadLocalRandom.current().nextLong();
     }
   }
 }

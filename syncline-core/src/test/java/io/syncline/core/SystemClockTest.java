@@ -3,19 +3,16 @@ package io.syncline.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 
 class SystemClockTest {
   @Test
-  @EnabledOnOs({OS.LINUX, OS.WINDOWS})
   void advancesUptimeAtLeastAsFarAsMonotonicTime() throws InterruptedException {
-    long startUptimeNanos = Clock.SYSTEM.findUptimeNanos().orElseThrow();
+    long startUptimeMillis = Clock.SYSTEM.getUptime().millis();
     long startNanos = Clock.SYSTEM.getMonotonicNanos();
     Thread.sleep(25);
     long elapsedNanos = Clock.SYSTEM.getMonotonicNanos() - startNanos;
 
-    assertThat(Clock.SYSTEM.findUptimeNanos().orElseThrow() - startUptimeNanos)
-        .isGreaterThanOrEqualTo(elapsedNanos);
+    assertThat(Clock.SYSTEM.getUptime().millis() - startUptimeMillis)
+        .isGreaterThanOrEqualTo(elapsedNanos / 1_000_000);
   }
 }

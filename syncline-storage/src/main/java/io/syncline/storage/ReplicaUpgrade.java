@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -39,6 +40,7 @@ final class ReplicaUpgrade {
 
   /** Tables come first, because the triggers and views refer to them. */
   private static void runSteps(Database database, int siteId, Clock clock) {
+    Outbox.upgradeClockTables(database);
     DroppedValues.upgradeTables(database);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {

@@ -1,8 +1,8 @@
 package io.syncline.cli.process;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Uptime;
 import java.time.Duration;
-import java.util.OptionalLong;
 
 /** The system clock with a constant wall-time error, for the demo and for tests. */
 public record OffsetClock(Duration offset) implements Clock {
@@ -30,7 +30,7 @@ public record OffsetClock(Duration offset) implements Clock {
   }
 
   @Override
-  public OptionalLong findUptimeNanos() {
-    return Clock.SYSTEM.findUptimeNanos();
+  public Uptime getUptime() {
+    return Clock.SYSTEM.getUptime();
   }
 }

@@ -1,24 +1,36 @@
 package io.syncline.core.clock;
 
+import java.util.OptionalLong;
+
 /**
  * One observation of a site's wall clock, positioned among its unsealed edits.
  *
  * @param sequence edits up to this outbox sequence precede the event
- * @param wallMillis the site's wall time; for a step, a time after it
- * @param amountMillis the size of a step, positive if forward; for a check, the site's clock minus
- *     the depot's; for a reading, 0, or the size of a preceding forward step that was no sleep and
- *     may have been undone while no process sampled the clock
+ * @param offsetMillis for a check, the site's clock minus the depot's; otherwise 0
  */
-public record ClockEvent(long sequence, Kind kind, long wallMillis, long amountMillis) {
+public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offsetMillis) {
   /** The sources of evidence. The names are stored. */
   public enum Kind {
-    /** The wall time alone. */
+    /** The sample alone. */
     READING,
-    /** A change of the wall clock against the monotonic clock. A forward step can be a sleep. */
-    STEP,
-    /** A failed clock check against a depot whose own clock is trusted. */
+    /** A failed clock check against a depot whose own clock is verified. */
     REFUSAL,
     /** A passed clock check. */
     ACCEPTANCE
+  }
+
+  /** Returns the offset that this check implies at {@code later}, if the uptime connects them. */
+  public OptionalLong predictOffset(ClockSample later) {
+    return sample.measureStep(later).stream().map(step -> offsetMillis + step).findFirst();
+  }
+
+  /** Returns the depot's time at a check. */
+  long getDepotMillis() {
+    return sample.wallMillis() - offsetMillis;
+  }
+
+  /** Returns the error that a check attributes to the clock. An accepted clock counts as right. */
+  long getErrorMillis() {
+    return kind == Kind.REFUSAL ? offsetMillis : 0;
   }
 }

@@ -2,7 +2,7 @@ package io.syncline.core.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import io.syncline.core.Uptime;
 import org.junit.jupiter.api.Test;
 
 class ClockSampleTest {
@@ -10,30 +10,29 @@ class ClockSampleTest {
   private static final ClockSample START = createSample(10 * HOUR, 0);
 
   @Test
-  void ignoresSchedulingNoise() {
-    assertThat(START.measureStep(createSample(11 * HOUR + 200, HOUR))).isZero();
+  void ignoresSchedulingNoiseAndDrift() {
+    assertThat(START.measureStep(createSample(11 * HOUR + 200, HOUR))).hasValue(0);
+    assertThat(START.measureStep(createSample(110 * HOUR + 20_000, 100 * HOUR))).hasValue(0);
   }
 
   @Test
-  void locatesForwardStepAtFirstGapOfItsSize() {
-    ClockSample later = createSample(13 * HOUR, HOUR);
-    assertThat(START.measureStep(later)).isEqualTo(2 * HOUR);
-    assertThat(START.countEditsBeforeStep(later, List.of(10 * HOUR + 5, 12 * HOUR + 9))).isOne();
+  void measuresStepsInBothDirections() {
+    assertThat(START.measureStep(createSample(13 * HOUR, HOUR))).hasValue(2 * HOUR);
+    assertThat(START.measureStep(createSample(9 * HOUR, HOUR))).hasValue(-2 * HOUR);
   }
 
   @Test
-  void locatesBackwardStepWhereTimesRunBackward() {
-    ClockSample later = createSample(9 * HOUR, HOUR);
-    assertThat(START.countEditsBeforeStep(later, List.of(10 * HOUR + 5, 8 * HOUR + 9))).isOne();
+  void comparesDifferentOriginsOnlyIfBothClocksAdvancedEqually() {
+    assertThat(START.measureStep(new ClockSample(13 * HOUR, new Uptime(2, HOUR)))).isEmpty();
+    assertThat(START.measureStep(new ClockSample(11 * HOUR, new Uptime(2, HOUR)))).hasValue(0);
   }
 
   @Test
-  void countsAmbiguousEditsBeforeBackwardStep() {
-    ClockSample later = createSample(18 * HOUR, 10 * HOUR);
-    assertThat(START.countEditsBeforeStep(later, List.of(11 * HOUR, 17 * HOUR))).isEqualTo(2);
+  void measuresNoStepAcrossDecreasingUptime() {
+    assertThat(createSample(HOUR, HOUR).measureStep(START)).isEmpty();
   }
 
-  private static ClockSample createSample(long wallMillis, long monotonicMillis) {
-    return new ClockSample(wallMillis, monotonicMillis * 1_000_000, false);
+  private static ClockSample createSample(long wallMillis, long uptimeMillis) {
+    return new ClockSample(wallMillis, new Uptime(1, uptimeMillis));
   }
 }

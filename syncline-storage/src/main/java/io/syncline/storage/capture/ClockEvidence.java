@@ -1,34 +1,39 @@
 package io.syncline.storage.capture;
 
-import static io.syncline.core.clock.ClockHistory.MATCH_TOLERANCE_MILLIS;
-
 import io.syncline.core.Clock;
 import io.syncline.core.Text;
+import io.syncline.core.Uptime;
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockEvent.Kind;
 import io.syncline.core.clock.ClockHistory;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.storage.sqlite.Database;
-import java.util.ArrayList;
+import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Stores what a site has observed about its wall clock, for {@link ClockHistory}. */
 final class ClockEvidence {
-  private static final String SELECT_TIMES_SQL =
-      Text.format(
-          "SELECT sequence, %s FROM %s WHERE sequence > ? AND %s ORDER BY sequence",
-          OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL);
+  private static final String SELECT_SQL =
+      "SELECT sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis"
+          + " FROM _syncline_clock_event ";
+  private static final String CREATE_EVENT_TABLE_SQL =
+      """
+      CREATE TABLE _syncline_clock_event(
+        id INTEGER PRIMARY KEY, sequence INTEGER NOT NULL, kind TEXT NOT NULL,
+        wall_millis INTEGER NOT NULL, origin_id INTEGER NOT NULL, uptime_millis INTEGER NOT NULL,
+        offset_millis INTEGER NOT NULL)""";
 
   private final Database database;
   private final Clock clock;
-  private @Nullable ClockSample lastSample;
-  private long lastSampleSequence;
 
-  /** The steps that this instance has seen since its last check. */
-  private final List<ClockEvent> observedSteps = new ArrayList<>();
+  /** This instance's previous sample. It is stored only once a step follows it. */
+  private @Nullable ClockEvent lastReading;
+
+  /** The id of the newest stored event when {@link #lastReading} was taken. */
+  private long lastEventId;
 
   ClockEvidence(Database database, Clock clock) {
     this.database = database;
@@ -36,57 +41,86 @@ final class ClockEvidence {
   }
 
   static void createTables(Database database) {
+    database.executeScript(CREATE_EVENT_TABLE_SQL);
     database.executeScript(
         """
-        CREATE TABLE _syncline_clock_event(
-          id INTEGER PRIMARY KEY, sequence INTEGER NOT NULL, kind TEXT NOT NULL,
-          wall_millis INTEGER NOT NULL, amount_millis INTEGER NOT NULL);
         CREATE TABLE _syncline_clock_refusal(
           id INTEGER PRIMARY KEY CHECK (id = 1),
           wall_millis INTEGER NOT NULL, offset_millis INTEGER NOT NULL)""");
   }
 
   /**
-   * Writes only if the wall clock stepped, or is behind an edit that this instance has not seen.
+   * Version 1 stored no uptimes, but each step with its size and a wall time after it. A step
+   * becomes two readings with one uptime; every other event gets an uptime origin of its own.
    */
-  void recordSample() {
-    long sequence = getLastSequence(); // Read first: these edits certainly precede the sample.
-    long lastEditMillis =
-        lastSample == null || sequence != lastSampleSequence ? getLastEditMillis() : 0;
-    ClockSample sample = ClockSample.read(clock);
-    ClockSample previous = lastSample;
-    if (previous != null && previous.measureStep(sample) != 0) {
-      database.runInTransaction(() -> recordStep(previous));
-      return;
-    } else if (sample.wallMillis() < lastEditMillis) {
-      insertEvent(new ClockEvent(sequence, Kind.READING, sample.wallMillis(), 0));
-    }
-    lastSample = sample;
-    lastSampleSequence = sequence;
+  static void upgradeFromVersion1(Database database) {
+    database.executeScript(
+        Text.format(
+            """
+            CREATE TEMP TABLE _syncline_old_event AS SELECT id, sequence, kind, amount_millis,
+              iif(kind = 'STEP', min(wall_millis, coalesce((SELECT %s FROM %s AS edit
+                WHERE edit.sequence > event.sequence AND %s ORDER BY edit.sequence LIMIT 1),
+                wall_millis)), wall_millis) AS wall_millis
+              FROM _syncline_clock_event AS event;
+            DROP TABLE _syncline_clock_event;
+            %s;
+            INSERT INTO _syncline_clock_event
+              SELECT 2 * id, sequence, 'READING', wall_millis - amount_millis, id, 0, 0
+                FROM _syncline_old_event WHERE kind = 'STEP'
+              UNION ALL SELECT 2 * id + 1, sequence, iif(kind = 'STEP', 'READING', kind),
+                wall_millis, id, 0, iif(kind IN ('STEP', 'READING'), 0, amount_millis)
+                FROM _syncline_old_event;
+            DROP TABLE _syncline_old_event""",
+            OutboxSql.WALL_MILLIS,
+            OutboxSql.TABLE,
+            RecordKind.IS_START_SQL,
+            CREATE_EVENT_TABLE_SQL));
   }
 
-  void recordCheck(Kind kind, long offsetMillis) {
-    recordSample();
-    // This instance has sampled ever since, so it would have seen each of its steps undone.
-    for (ClockEvent step : observedSteps) {
-      database.execute(
-          "UPDATE _syncline_clock_event SET amount_millis = 0 WHERE kind = ? AND wall_millis = ?",
-          Kind.READING.name(),
-          step.wallMillis());
+  /**
+   * Writes only if the wall clock stepped, the machine restarted, or the clock is behind an edit
+   * that this instance has not seen.
+   */
+  void recordSample() {
+    long eventId = getLastEventId();
+    long sequence = getLastSequence(); // Read first: these edits certainly precede the sample.
+    ClockEvent previous = lastReading;
+    long lastEditMillis =
+        previous == null || sequence != previous.sequence() ? getLastEditMillis() : 0;
+    ClockSample sample = ClockSample.read(clock);
+    boolean isContinuous =
+        Optional.ofNullable(previous)
+            .or(() -> findLastEvent(""))
+            .filter(event -> event.sample().isContinuedBy(sample))
+            .isPresent();
+    if (isContinuous && sample.wallMillis() >= lastEditMillis) {
+      lastReading = new ClockEvent(sequence, Kind.READING, sample, 0);
+      lastEventId = eventId;
+    } else {
+      database.runInTransaction(() -> recordEvent(Kind.READING, 0));
     }
-    observedSteps.clear();
-    long sequence = getLastSequence();
-    // Retries without an edit in between add nothing to the previous check.
-    database.execute(
-        """
-        DELETE FROM _syncline_clock_event WHERE id = (SELECT max(id) FROM _syncline_clock_event)
-          AND sequence = ? AND kind = ? AND abs(amount_millis - ?) <= ? AND wall_millis <= ?""",
-        sequence,
-        kind.name(),
-        offsetMillis,
-        MATCH_TOLERANCE_MILLIS,
-        clock.getEpochMillis());
-    insertEvent(new ClockEvent(sequence, kind, clock.getEpochMillis(), offsetMillis));
+  }
+
+  /** Stores a sample of the present time. Needs the write lock, so that every edit precedes it. */
+  void recordEvent(Kind kind, long offsetMillis) {
+    ClockEvent event =
+        new ClockEvent(getLastSequence(), kind, ClockSample.read(clock), offsetMillis);
+    // After another process has stored an event, the earlier reading would be out of order.
+    if (lastReading != null
+        && lastEventId == getLastEventId()
+        && !lastReading.sample().isContinuedBy(event.sample())) {
+      insertEvent(lastReading);
+    } else if (findLastEvent("").filter(last -> isRepetition(last, event)).isPresent()) {
+      lastEventId = getLastEventId();
+      insertEvent(event);
+      database.execute("DELETE FROM _syncline_clock_event WHERE id = ?", lastEventId);
+      return;
+    }
+    insertEvent(event);
+  }
+
+  Optional<ClockEvent> findLastCheck() {
+    return findLastEvent("WHERE kind <> 'READING'");
   }
 
   void setRefusal(long offsetMillis) {
@@ -125,8 +159,10 @@ final class ClockEvidence {
   /** Applies the stored events and the present time to the outbox. Needs a read snapshot. */
   List<ClockCorrection> computeCorrections(EditTimes editTimes) {
     editTimes.readNewTimes(database);
-    ClockHistory history = editTimes.createHistory(readEvents());
-    history.addEvent(new ClockEvent(getLastSequence(), Kind.READING, clock.getEpochMillis(), 0));
+    ClockHistory history =
+        editTimes.createHistory(
+            database.queryList(SELECT_SQL + "ORDER BY sequence, id", ClockEvidence::readEvent));
+    history.addEvent(new ClockEvent(getLastSequence(), Kind.READING, ClockSample.read(clock), 0));
     return history.computeCorrections();
   }
 
@@ -141,68 +177,47 @@ final class ClockEvidence {
             OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL));
   }
 
-  /** Samples again under the write lock, so that every edit precedes the sample. */
-  private void recordStep(ClockSample previous) {
-    ClockSample sample = ClockSample.read(clock);
-    long stepMillis = previous.measureStep(sample);
-    if (stepMillis != 0) {
-      observedSteps.add(
-          findRecordedStep(previous, sample).orElseGet(() -> insertStep(previous, sample)));
-    }
-    lastSample = sample;
-    lastSampleSequence = getLastSequence();
+  /** Returns the later of the wall times of the last edit and the last event. */
+  long getLastReadingMillis() {
+    return Math.max(
+        getLastEditMillis(),
+        findLastEvent("").map(event -> event.sample().wallMillis()).orElse(0L));
   }
 
-  private ClockEvent insertStep(ClockSample previous, ClockSample sample) {
-    List<Long> sequences = new ArrayList<>();
-    List<Long> editMillis = new ArrayList<>();
-    database.forEachRow(
-        SELECT_TIMES_SQL,
-        row -> {
-          sequences.add(row.getLong(0) - 1);
-          editMillis.add(row.getLong(1));
-        },
-        lastSampleSequence);
-    sequences.add(getLastSequence());
-    long sequence = sequences.get(previous.countEditsBeforeStep(sample, editMillis));
-    long stepMillis = previous.measureStep(sample);
-    ClockEvent step = new ClockEvent(sequence, Kind.STEP, sample.wallMillis(), stepMillis);
-    insertEvent(step);
-    if (sample.isSleepIncluded() && stepMillis > Clock.MAX_SKEW_MILLIS) {
-      insertEvent(new ClockEvent(getLastSequence(), Kind.READING, sample.wallMillis(), stepMillis));
-    }
-    return step;
+  /** A retry without an edit or a step in between adds nothing to the previous check. */
+  private static boolean isRepetition(ClockEvent previous, ClockEvent event) {
+    return previous.kind() == event.kind()
+        && previous.sequence() == event.sequence()
+        && previous.sample().isContinuedBy(event.sample());
   }
 
-  /** Every process that samples the clock sees the same step. */
-  private Optional<ClockEvent> findRecordedStep(ClockSample previous, ClockSample sample) {
-    long earliestMillis = sample.wallMillis() - previous.getElapsedMillis(sample);
-    return readEvents().stream()
-        .filter(
-            event ->
-                event.kind() == Kind.STEP
-                    && event.wallMillis() >= earliestMillis - ClockSample.MIN_STEP_MILLIS
-                    && event.wallMillis() <= sample.wallMillis()
-                    && Math.abs(event.amountMillis() - previous.measureStep(sample))
-                        < ClockSample.MIN_STEP_MILLIS)
-        .findFirst();
+  private long getLastEventId() {
+    return database.queryLong("SELECT max(id) FROM _syncline_clock_event");
   }
 
-  private List<ClockEvent> readEvents() {
-    return database.queryList(
-        "SELECT sequence, kind, wall_millis, amount_millis FROM _syncline_clock_event"
-            + " ORDER BY sequence, id",
-        row ->
-            new ClockEvent(
-                row.getLong(0), Kind.valueOf(row.getString(1)), row.getLong(2), row.getLong(3)));
+  private Optional<ClockEvent> findLastEvent(String whereClause) {
+    return database.queryFirst(
+        SELECT_SQL + whereClause + " ORDER BY id DESC LIMIT 1", ClockEvidence::readEvent);
+  }
+
+  private static ClockEvent readEvent(Statement row) {
+    return new ClockEvent(
+        row.getLong(0),
+        Kind.valueOf(row.getString(1)),
+        new ClockSample(row.getLong(2), new Uptime(row.getLong(3), row.getLong(4))),
+        row.getLong(5));
   }
 
   private void insertEvent(ClockEvent event) {
     database.execute(
-        "INSERT INTO _syncline_clock_event VALUES(NULL, ?, ?, ?, ?)",
+        "INSERT INTO _syncline_clock_event VALUES(NULL, ?, ?, ?, ?, ?, ?)",
         event.sequence(),
         event.kind().name(),
-        event.wallMillis(),
-        event.amountMillis());
+        event.sample().wallMillis(),
+        event.sample().uptime().originId(),
+        event.sample().uptime().millis(),
+        event.offsetMillis());
+    lastReading = new ClockEvent(event.sequence(), Kind.READING, event.sample(), 0);
+    lastEventId = getLastEventId();
   }
 }

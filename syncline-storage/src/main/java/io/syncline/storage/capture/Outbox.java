@@ -28,6 +28,7 @@ public final class Outbox {
   private final Clock clock;
   private final CommitPoints commitPoints;
   private final ClockEvidence clockEvidence;
+  private final RestampedRanges restampedRanges;
   private final RestampLog restampLog;
 
   /** The corrections of the latest read or revalidation, which a seal then makes final. */
@@ -39,7 +40,8 @@ public final class Outbox {
     this.clock = clock;
     commitPoints = new CommitPoints(database);
     clockEvidence = new ClockEvidence(database, clock);
-    restampLog = new RestampLog(database);
+    restampedRanges = new RestampedRanges(database);
+    restampLog = new RestampLog(database, restampedRanges);
   }
 
   public static void createTables(Database database) {
@@ -54,6 +56,13 @@ public final class Outbox {
     CommitPoints.createTable(database);
     ClockEvidence.createTables(database);
     RestampLog.createTable(database);
+    RestampedRanges.createTable(database);
+  }
+
+  /** Converts the clock evidence of a file with format version 1. */
+  public static void upgradeClockTables(Database database) {
+    ClockEvidence.upgradeFromVersion1(database);
+    RestampedRanges.createTable(database);
   }
 
   /** Returns a number that grows with every attempted local write and is never reused. O(1). */
@@ -200,14 +209,23 @@ public final class Outbox {
     new EditAppender(database, clock.getEpochMillis()).appendEdit(table, change);
   }
 
+  /**
+   * Appends an edit that was computed at {@code wallMillis}. It is dated no earlier than the stored
+   * readings of the clock, since that would be evidence of a backward step.
+   */
+  public void recordEdit(Table table, RowState change, long wallMillis) {
+    long minMillis = Math.min(clockEvidence.getLastReadingMillis(), clock.getEpochMillis());
+    new EditAppender(database, Math.max(wallMillis, minMillis)).appendEdit(table, change);
+  }
+
   /** Sets the version of later edits. Call it inside each migration transaction. */
   public void recordSchemaVersion(int schemaVersion) {
     commitPoints.recordSchemaVersion(schemaVersion);
   }
 
   /**
-   * Compares the wall clock with the monotonic clock since this instance's previous call, and
-   * stores a step if there was one. Without a step it is one point read, so call it often.
+   * Compares the wall clock with the uptime, and stores a step if there was one. Without a step it
+   * is two point reads, so call it often.
    */
   public void recordClockSample() {
     clockEvidence.recordSample();
@@ -225,7 +243,7 @@ public final class Outbox {
         () -> {
           clockEvidence.setRefusal(offsetMillis);
           if (isDepotClockTrusted) {
-            clockEvidence.recordCheck(ClockEvent.Kind.REFUSAL, offsetMillis);
+            clockEvidence.recordEvent(ClockEvent.Kind.REFUSAL, offsetMillis);
           }
         });
   }
@@ -239,9 +257,18 @@ public final class Outbox {
     database.runInTransaction(
         () -> {
           clockEvidence.clearRefusal();
-          clockEvidence.recordCheck(ClockEvent.Kind.ACCEPTANCE, offsetMillis);
+          clockEvidence.recordEvent(ClockEvent.Kind.ACCEPTANCE, offsetMillis);
           clockEvidence.removeThrough(getRemovedSequence());
         });
+  }
+
+  /** Returns the latest passed check, or refusal by a verified depot. */
+  public Optional<ClockEvent> findLastClockCheck() {
+    return clockEvidence.findLastCheck();
+  }
+
+  public RestampedRanges getRestampedRanges() {
+    return restampedRanges;
   }
 
   public Optional<ClockRefusal> findClockRefusal() {

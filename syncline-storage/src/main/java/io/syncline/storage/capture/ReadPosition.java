@@ -1,7 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.clock.ClockCorrection;
-import java.util.ArrayList;
+import io.syncline.core.clock.CorrectionList;
 import java.util.List;
 
 /**
@@ -33,18 +33,9 @@ public final class ReadPosition {
 
   /** Clips the ranges to the consumed edits, and joins adjacent ranges with the same effect. */
   private List<ClockCorrection> normalizeCorrections(List<ClockCorrection> ranges) {
-    List<ClockCorrection> normalized = new ArrayList<>();
-    long coveredSequence = firstSequence - 1;
-    for (ClockCorrection range : ranges) {
-      long lastSequence = Math.min(range.lastSequence(), sequence);
-      if (lastSequence <= coveredSequence) {
-        continue;
-      }
-      long floorMillis = range.errorMillis() == 0 ? 0 : range.floorMillis();
-      normalized.remove(new ClockCorrection(coveredSequence, range.errorMillis(), floorMillis));
-      normalized.add(new ClockCorrection(lastSequence, range.errorMillis(), floorMillis));
-      coveredSequence = lastSequence;
-    }
-    return normalized;
+    CorrectionList normalized = new CorrectionList();
+    normalized.addRange(firstSequence - 1, 0);
+    normalized.addRanges(ranges, sequence);
+    return normalized.toList();
   }
 }

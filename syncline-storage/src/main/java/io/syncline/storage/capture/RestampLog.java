@@ -6,14 +6,16 @@ import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** The most recent restampings, kept for status reports. */
+/** The most recent restampings, kept for status reports and as {@link RestampedRanges}. */
 final class RestampLog {
   private static final int MAX_ENTRY_COUNT = 100;
 
   private final Database database;
+  private final RestampedRanges ranges;
 
-  RestampLog(Database database) {
+  RestampLog(Database database, RestampedRanges ranges) {
     this.database = database;
+    this.ranges = ranges;
   }
 
   static void createTable(Database database) {
@@ -30,25 +32,26 @@ final class RestampLog {
     long maxErrorMillis = 0;
     long afterSequence = 0;
     for (ClockCorrection correction : corrections) {
-      if (correction.errorMillis() >= ClockSample.MIN_STEP_MILLIS) {
-        long rangeEditCount =
-            database.queryLong(
-                OutboxSql.COUNT_EDITS_IN_RANGE,
-                afterSequence,
-                Math.min(sealedSequence, correction.lastSequence()));
+      long lastSequence = Math.min(sealedSequence, correction.lastSequence());
+      long errorMillis = correction.errorMillis();
+      long rangeEditCount =
+          Math.abs(errorMillis) < ClockSample.MIN_STEP_MILLIS
+              ? 0
+              : database.queryLong(OutboxSql.COUNT_EDITS_IN_RANGE, afterSequence, lastSequence);
+      if (rangeEditCount > 0) {
         editCount += rangeEditCount;
         maxErrorMillis =
-            Math.max(maxErrorMillis, rangeEditCount == 0 ? 0 : correction.errorMillis());
+            Math.abs(errorMillis) > Math.abs(maxErrorMillis) ? errorMillis : maxErrorMillis;
+        ranges.recordSeal(afterSequence, lastSequence, errorMillis);
       }
-      afterSequence = correction.lastSequence();
+      afterSequence = lastSequence;
     }
     if (editCount > 0) {
       database.execute(
-          "INSERT INTO _syncline_restamping VALUES(NULL, ?, ?, nullif(?, ?))",
+          "INSERT INTO _syncline_restamping VALUES(NULL, ?, ?, ?)",
           sealMillis,
           editCount,
-          maxErrorMillis,
-          ClockCorrection.UNKNOWN_ERROR);
+          maxErrorMillis);
       database.execute(
           "DELETE FROM _syncline_restamping WHERE id <= last_insert_rowid() - ?", MAX_ENTRY_COUNT);
     }
@@ -66,5 +69,6 @@ final class RestampLog {
 
   void clear() {
     database.execute("DELETE FROM _syncline_restamping");
+    ranges.clear();
   }
 }

@@ -3,9 +3,9 @@ package io.syncline.storage.capture;
 import java.util.OptionalLong;
 
 /**
- * Edits that were sealed with timestamps earlier than their wall times.
+ * Edits that were sealed with corrected wall times.
  *
- * @param errorMillis the largest correction; empty if the error was not measured, so that edits
- *     moved back to the last verified time
+ * @param errorMillis the largest correction, negative for a slow clock; empty if an earlier release
+ *     moved the edits by an unmeasured amount
  */
 public record Restamping(long sealMillis, long editCount, OptionalLong errorMillis) {}

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RestampingTest {
@@ -35,8 +36,8 @@ class RestampingTest {
     clock = site.clock;
     restartProcess();
     outbox.recordClockAccepted(0);
-    restartProcess();
     clock.advanceTime(DAY);
+    rebootMachine();
   }
 
   @AfterEach
@@ -76,16 +77,154 @@ class RestampingTest {
   }
 
   @Test
-  void movesEditsToLastVerifiedTimeWhenErrorWasNeverMeasured() {
+  void roundsUnmeasuredErrorUpToWholeHours() {
     clock.setError(2 * HOUR);
     commitEdit();
     commitEdit();
+    clock.advanceTime(30 * MINUTE);
     clock.setError(0);
     commitEdit();
 
-    long verifiedMillis = SteppableClock.START_MILLIS;
-    assertThat(sealEdits()).containsExactly(verifiedMillis, verifiedMillis, trueMillis.get(2));
-    assertThat(outbox.listRestampings().get(0).errorMillis()).isEmpty();
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+    assertThat(outbox.listRestampings().get(0).errorMillis()).hasValue(2 * HOUR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void movesEditByAtMostTheSizeOfSmallCorrection(boolean isSampled, boolean isSameBoot) {
+    if (isSameBoot) {
+      sealEdits();
+    }
+    clock.advanceTime(3 * DAY);
+    commitEdit();
+    if (isSampled) {
+      outbox.recordClockSample();
+    } else {
+      restartProcess();
+    }
+    clock.setError(-6 * MINUTE);
+    clock.advanceTime(2_000);
+
+    assertThat(sealEdits()).containsExactly(trueMillis.get(0) - 6 * MINUTE);
+  }
+
+  @Test
+  void keepsEditThatCannotHaveBeenMadeUnderTheError() {
+    commitEdit();
+    clock.advanceTime(DAY);
+    clock.setError(30 * DAY);
+    commitEdit();
+    outbox.recordClockRefusal(30 * DAY, true);
+    rebootMachine();
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void movesEditsForwardByMeasuredSlowError(boolean isRefused, boolean isRebooted) {
+    commitEdit();
+    clock.advanceTime(DAY);
+    rebootMachine();
+    setErrorAndSample(-12 * 365 * DAY);
+    commitEdit();
+    clock.advanceTime(8 * HOUR);
+    if (isRefused) {
+      outbox.recordClockRefusal(clock.getError(), true);
+    }
+    commitEdit();
+    if (isRebooted) {
+      rebootMachine();
+    }
+    clock.setError(0);
+    commitEdit();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+    assertThat(outbox.listRestampings().get(0).errorMillis()).hasValue(-12 * 365 * DAY);
+  }
+
+  @Test
+  void movesNoEditForwardThatMayPrecedeOrFollowTheSlowPeriod() {
+    commitEdit();
+    clock.advanceTime(DAY);
+    clock.setError(-3 * HOUR);
+    outbox.recordClockRefusal(-3 * HOUR, true);
+    rebootMachine();
+    clock.setError(0);
+    commitEdit();
+    clock.advanceTime(DAY);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2 * HOUR, -2 * HOUR, 6 * MINUTE})
+  void ignoresRefusalOfClockThatPassesWithoutMoving(long offsetMillis) {
+    commitEdit();
+    outbox.recordClockRefusal(offsetMillis, true);
+    commitEdit();
+    outbox.recordClockRefusal(offsetMillis, true);
+    restartProcess();
+    clock.advanceTime(DAY);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+    assertThat(outbox.listRestampings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2 * HOUR, -2 * HOUR})
+  void ignoresRefusalDatedOutsideThePassedChecksAcrossReboot(long offsetMillis) {
+    sealEdits();
+    commitEdit();
+    outbox.recordClockRefusal(offsetMillis, true);
+    commitEdit();
+    rebootMachine();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsEditAfterPauseOfVirtualMachine(boolean isRebooted) {
+    outbox.recordClockSample();
+    clock.suspendMachine(8 * HOUR);
+    outbox.recordClockSample();
+    commitEdit();
+    restartProcess();
+    if (isRebooted) {
+      rebootMachine();
+    }
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void usesEvidenceOfFormatVersion1() {
+    commitEdit();
+    long stepSequence = outbox.getLastSequence();
+    clock.setError(2 * HOUR);
+    commitEdit();
+    site.database.executeScript(
+        Text.format(
+            """
+            DROP TABLE _syncline_restamped_range;
+            DROP TABLE _syncline_clock_event;
+            CREATE TABLE _syncline_clock_event(id INTEGER PRIMARY KEY, sequence INTEGER NOT NULL,
+              kind TEXT NOT NULL, wall_millis INTEGER NOT NULL, amount_millis INTEGER NOT NULL);
+            INSERT INTO _syncline_clock_event VALUES (1, 0, 'ACCEPTANCE', %1$d, 0),
+              (2, %2$d, 'STEP', %3$d, %4$d), (3, %5$d, 'READING', %3$d, %4$d),
+              (4, %5$d, 'REFUSAL', %3$d, %4$d)""",
+            SteppableClock.START_MILLIS,
+            stepSequence,
+            clock.getEpochMillis() + 900,
+            2 * HOUR,
+            outbox.getLastSequence()));
+    Outbox.upgradeClockTables(site.database);
+    clock.advanceTime(DAY);
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
   }
 
   @Test
@@ -114,13 +253,7 @@ class RestampingTest {
     outbox.recordClockSample();
     clock.advanceTime(DAY);
 
-    // A slow clock's edits are never moved forward, so they stay with their predecessor.
-    assertThat(sealEdits())
-        .isEqualTo(
-            errorMillis > 0
-                ? trueMillis
-                : List.of(
-                    trueMillis.get(0), trueMillis.get(0), trueMillis.get(0), trueMillis.get(3)));
+    assertThat(sealEdits()).isEqualTo(trueMillis);
   }
 
   @Test
@@ -217,7 +350,8 @@ class RestampingTest {
     clock.advanceTime(DAY);
     commitEdit();
 
-    assertThat(sealEdits()).containsExactly(SteppableClock.START_MILLIS, trueMillis.get(1));
+    // Without an uptime that includes sleep, this history reads like a smaller correction.
+    assertThat(sealEdits()).containsExactly(trueMillis.get(0) + sleepMillis, trueMillis.get(1));
   }
 
   @ParameterizedTest
@@ -271,9 +405,8 @@ class RestampingTest {
     clock.setError(0);
     commitEdit();
 
-    assertThat(sealEdits())
-        .containsExactly(trueMillis.get(0), trueMillis.get(0), trueMillis.get(2));
-    assertThat(outbox.listRestampings()).isEmpty();
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+    assertThat(outbox.listRestampings().get(0).editCount()).isOne();
   }
 
   @ParameterizedTest
@@ -480,6 +613,37 @@ class RestampingTest {
     }
   }
 
+  /** Fast and slow periods and small corrections, all between samples, with restarts. */
+  @Test
+  void stampsEveryEditAtItsTrueTimeWhenUptimeMeasuresEachStep() {
+    clock.enableUptime();
+    sealEdits();
+    for (int seed = 0; seed < 150; seed++) {
+      Random random = new Random(seed);
+      trueMillis.clear();
+      for (int step = 0; step < 12; step++) {
+        clock.advanceTime(random.nextLong(3 * HOUR));
+        outbox.recordClockSample();
+        long errorMillis = 6 * MINUTE + random.nextLong(random.nextBoolean() ? HOUR : 400 * DAY);
+        switch (random.nextInt(8)) {
+          case 0 -> setErrorAndSample(random.nextBoolean() ? errorMillis : -errorMillis);
+          case 1 -> setErrorAndSample(random.nextInt(3) * 2L * MINUTE);
+          case 2 -> restartProcess();
+          case 3 -> {
+            if (Math.abs(clock.getError()) > 5 * MINUTE) {
+              outbox.recordClockRefusal(clock.getError(), true);
+            }
+          }
+          default -> commitEdit();
+        }
+      }
+      outbox.recordClockSample();
+      clock.setError(0);
+
+      assertThat(sealEdits()).as("seed=%d", seed).isEqualTo(trueMillis);
+    }
+  }
+
   private void setErrorAndSample(long errorMillis) {
     clock.setError(errorMillis);
     outbox.recordClockSample();
@@ -492,6 +656,11 @@ class RestampingTest {
           .as("%s, index=%d", description, index)
           .isLessThanOrEqualTo(trueMillis.get(index));
     }
+  }
+
+  private void rebootMachine() {
+    clock.rebootMachine();
+    restartProcess();
   }
 
   private void restartProcess() {

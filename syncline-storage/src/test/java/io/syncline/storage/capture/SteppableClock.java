@@ -1,7 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.Clock;
-import java.util.OptionalLong;
+import io.syncline.core.Uptime;
 
 /** A clock with a true time and an adjustable wall-clock error. */
 final class SteppableClock implements Clock {
@@ -10,6 +10,7 @@ final class SteppableClock implements Clock {
   private long trueMillis = START_MILLIS;
   private long monotonicMillis;
   private long errorMillis;
+  private long bootMillis = START_MILLIS;
   private boolean hasUptime;
 
   /** Models a platform that has a monotonic time that includes sleep. */
@@ -25,6 +26,11 @@ final class SteppableClock implements Clock {
   /** Passes time while the monotonic clock stands still. */
   void suspendMachine(long millis) {
     trueMillis += millis;
+  }
+
+  void rebootMachine() {
+    bootMillis = trueMillis;
+    monotonicMillis = 0;
   }
 
   void setError(long millis) {
@@ -50,9 +56,7 @@ final class SteppableClock implements Clock {
   }
 
   @Override
-  public OptionalLong findUptimeNanos() {
-    return hasUptime
-        ? OptionalLong.of((trueMillis - START_MILLIS) * 1_000_000)
-        : OptionalLong.empty();
+  public Uptime getUptime() {
+    return new Uptime(bootMillis, hasUptime ? trueMillis - bootMillis : monotonicMillis);
   }
 }

@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -21,8 +20,8 @@ import java.util.stream.Collectors;
  * Keeps a headquarters that may have lost chain entries from publishing. Every method blocks.
  *
  * <p>Headquarters may have lost some whenever it is a new {@link Incarnation}, and whenever the
- * origin of the monotonic clock has moved: a disk image or a virtual machine cannot be rolled back
- * without a restart or a step of the wall clock. Its chain is confirmed again by one of:
+ * origin of the uptime has moved: a disk image or a virtual machine cannot be rolled back without a
+ * restart or a step of the wall clock. Its chain is confirmed again by one of:
  *
  * <ul>
  *   <li>a majority of the voters, none of which has lost records itself;
@@ -125,8 +124,7 @@ final class RollbackGuard {
 
   private GuardState.Builder resetIfStale(GuardState stored) {
     long incarnation = Incarnation.readIncarnation(store, random);
-    long originMillis =
-        clock.getEpochMillis() - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    long originMillis = clock.getEpochMillis() - clock.getUptime().millis();
     boolean isCurrent =
         stored.getIncarnation() == incarnation
             && Math.abs(originMillis - stored.getClockOriginMillis()) <= MAX_ORIGIN_DRIFT_MILLIS;

@@ -1,0 +1,54 @@
+package io.syncline.core.clock;
+
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The gaps between two consecutive clock events, whose uptimes may bound the sum of the steps. */
+final class Span {
+  final List<Gap> gaps;
+  final ClockEvent end;
+  final boolean isMeasured;
+
+  /** The total size of the steps that the readings show, before any inference. */
+  final long observedStepMillis;
+
+  /** In a measured span: how far the wall clock outran the uptime, by forward steps or pauses. */
+  private final long excessMillis;
+
+  /** Takes {@link ClockSample#measureStep} of the two events. {@code gaps} is not empty. */
+  Span(List<Gap> gaps, ClockEvent end, OptionalLong netStepMillis) {
+    this.gaps = gaps;
+    this.end = end;
+    isMeasured = netStepMillis.isPresent();
+    long regressionMillis = gaps.stream().mapToLong(gap -> gap.backwardStepMillis).sum();
+    long unexplainedMillis = isMeasured ? netStepMillis.getAsLong() + regressionMillis : 0;
+    excessMillis = Math.max(0, unexplainedMillis);
+    observedStepMillis = regressionMillis + Math.abs(unexplainedMillis);
+    if (netStepMillis.orElse(0) < 0 && unexplainedMillis < ClockSample.MIN_STEP_MILLIS) {
+      Gap stepGap = locateBackwardStep(-netStepMillis.getAsLong());
+      stepGap.backwardStepMillis += Math.max(0, -unexplainedMillis);
+      stepGap.isMeasured = true;
+    }
+  }
+
+  Gap getLastGap() {
+    return gaps.get(gaps.size() - 1);
+  }
+
+  /** Returns the part of the excess over the uptime that no forward step explains yet. */
+  long getUnassignedExcessMillis() {
+    return excessMillis == 0
+        ? 0
+        : Math.max(0, excessMillis - gaps.stream().mapToLong(gap -> gap.forwardStepMillis).sum());
+  }
+
+  /** Returns the last regression that can be the step, or else the latest possible position. */
+  private Gap locateBackwardStep(long stepMillis) {
+    // A routine adjustment does not locate a step of another magnitude.
+    long minRegressionMillis = Math.min(stepMillis / 100, StepSolver.MATCH_TOLERANCE_MILLIS);
+    return gaps.stream()
+        .filter(gap -> gap.backwardStepMillis > minRegressionMillis)
+        .reduce((earlier, later) -> later)
+        .orElse(getLastGap());
+  }
+}
