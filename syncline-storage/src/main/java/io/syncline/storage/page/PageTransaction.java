@@ -1,0 +1,215 @@
+package io.syncline.storage.page;
+
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.page.btree.PageOwners;
+import io.syncline.storage.page.btree.TaskPool;
+import io.syncline.storage.page.file.PageCommit;
+import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.page.file.WalTransaction;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Row operations on any tables that become one commit. It fires no trigger and ignores CHECK and
+ * FOREIGN KEY constraints. A {@link PageWriteAbortedException} from any method means that nothing
+ * was committed; after any exception the transaction can only be closed.
+ */
+public final class PageTransaction implements AutoCloseable {
+  private final WalTransaction store;
+  private final SchemaLayouts layouts;
+  private final Database connection;
+  private final TaskPool tasks;
+  private final Consumer<Boolean> closeListener;
+  private final PageOwners owners;
+  private final Map<String, TableWorker> workers = new ConcurrentSkipListMap<>();
+
+  /** During a rebase, planning waits until the caller has replaced the rows that became stale. */
+  private volatile boolean isRebasing;
+
+  private boolean isCommitted;
+  private boolean isClosed;
+
+  /** Plans one table's changes, in the order of their arrival and in one task at a time. */
+  private final class TableWorker {
+    private final List<RowChanges> queuedChanges = new ArrayList<>();
+    private boolean isScheduled;
+    private boolean needsPlanning;
+    private @Nullable TablePlan plan;
+
+    synchronized void addChanges(List<RowChanges> changes) {
+      queuedChanges.addAll(changes);
+      needsPlanning = true;
+    }
+
+    void schedulePlanning() {
+      synchronized (this) {
+        if (isScheduled || !needsPlanning) {
+          return;
+        }
+        isScheduled = true;
+      }
+      tasks.submitTask(this::planQueuedChanges);
+    }
+
+    private synchronized @Nullable List<RowChanges> takeChanges() {
+      List<RowChanges> changes = needsPlanning ? List.copyOf(queuedChanges) : null;
+      queuedChanges.clear();
+      isScheduled = needsPlanning;
+      needsPlanning = false;
+      return changes;
+    }
+
+    private void planQueuedChanges() {
+      for (List<RowChanges> batch = takeChanges(); batch != null; batch = takeChanges()) {
+        for (RowChanges changes : batch) {
+          TableLayout layout =
+              layouts.getLayout(changes.getTableName(), changes.getKeyColumnNames());
+          if (plan == null) {
+            plan = new TablePlan(layout, store, owners, tasks);
+          } else if (plan.layout != layout) {
+            throw new IllegalArgumentException("the key columns differ for table " + layout.name);
+          }
+          plan.addRows(changes);
+        }
+        if (plan != null) {
+          plan.planRows();
+        }
+      }
+    }
+  }
+
+  /** {@code closeListener} learns whether the transaction committed. */
+  PageTransaction(
+      WalTransaction store,
+      SchemaLayouts layouts,
+      Database connection,
+      TaskPool tasks,
+      Consumer<Boolean> closeListener) {
+    this.store = store;
+    this.layouts = layouts;
+    this.connection = connection;
+    this.tasks = tasks;
+    this.closeListener = closeListener;
+    owners = new PageOwners(store);
+    tasks.submitTask(layouts::loadSchema);
+  }
+
+  /**
+   * Starts planning {@code changes}. An operation replaces an earlier one on the same key, and sees
+   * the stored row. Thread-safe.
+   */
+  public void putRows(RowChanges changes) {
+    TableWorker worker =
+        workers.computeIfAbsent(
+            SqlText.foldCase(changes.getTableName()), unused -> new TableWorker());
+    worker.addChanges(List.of(changes));
+    if (!isRebasing) {
+      worker.schedulePlanning();
+    }
+  }
+
+  /** Opens a reader, with key columns as in {@link RowChanges#getKeyColumnNames}. Thread-safe. */
+  public RowReader openReader(
+      String tableName, List<String> keyColumnNames, List<String> columnNames) {
+    try {
+      return new RowReader(layouts.getLayout(tableName, keyColumnNames), columnNames, store);
+    } catch (RuntimeException e) {
+      throw PlanningErrors.translateError(e);
+    }
+  }
+
+  /** Waits until every row is resolved against the present snapshot. */
+  public void awaitRows() {
+    workers.values().forEach(TableWorker::schedulePlanning);
+    awaitTasks();
+  }
+
+  /**
+   * Commits durably, on top of whatever clients have committed meanwhile. After an exception other
+   * than an abort, or one from the caller's own code, the commit may or may not be stored.
+   *
+   * @param onRebase runs at least once, each time the snapshot has moved to the last commit and the
+   *     write lock is held; it may call {@link #putRows} and {@link #awaitRows}
+   */
+  public PageCommit commit(Runnable onRebase) {
+    if (isRebasing) {
+      throw new IllegalStateException("commit was already called");
+    }
+    awaitRows();
+    putSequenceRows();
+    isRebasing = true;
+    PageCommit commit =
+        store.commitPlan(
+            changedPages -> {
+              validatePlans(changedPages);
+              onRebase.run();
+              awaitRows();
+              putSequenceRows();
+            });
+    isCommitted = true;
+    return commit;
+  }
+
+  private void validatePlans(BitSet changedPages) {
+    if (changedPages.isEmpty()) {
+      return;
+    }
+    owners.discardOwners(changedPages);
+    for (TableWorker worker : workers.values()) {
+      TablePlan plan = worker.plan;
+      if (plan != null) {
+        tasks.submitTask(() -> plan.validatePlan(changedPages));
+        worker.addChanges(List.of());
+      }
+    }
+    awaitTasks();
+  }
+
+  private void putSequenceRows() {
+    Map<String, Long> maxRowidsByTable = new TreeMap<>();
+    for (TableWorker worker : workers.values()) {
+      TablePlan plan = worker.plan;
+      if (plan != null && plan.layout.isAutoincrement) {
+        plan.findMaxInsertedRowid()
+            .ifPresent(rowid -> maxRowidsByTable.put(plan.layout.name, rowid));
+      } else if (plan != null && plan.layout.name.equals(SequenceChanges.TABLE_NAME)) {
+        plan.cancelRows();
+        worker.addChanges(List.of());
+      }
+    }
+    if (!maxRowidsByTable.isEmpty()) {
+      putRows(new SequenceChanges(connection, maxRowidsByTable));
+    }
+    awaitRows();
+  }
+
+  private void awaitTasks() {
+    try {
+      tasks.awaitTasks();
+    } catch (RuntimeException e) {
+      throw PlanningErrors.translateError(e);
+    }
+  }
+
+  /** Waits for the running tasks and releases the snapshot, so that a checkpoint can pass it. */
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    tasks.cancelTasks();
+    try {
+      store.close();
+    } finally {
+      closeListener.accept(isCommitted);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.syncline.storage.page;
+
+import io.syncline.core.row.Value;
+import java.util.List;
+
+/**
+ * Operations on rows of one table, with distinct keys. Key order is fastest but not required. All
+ * methods may be called concurrently until the transaction is closed.
+ */
+public interface RowChanges {
+  String getTableName();
+
+  /** Returns the columns that {@link RowEditor}'s indexes refer to. None may be generated. */
+  List<String> getColumnNames();
+
+  /**
+   * Returns the columns of the primary key or of a unique index, the same throughout a transaction.
+   * An empty list stands for the declared primary key, or for the rowid if there is none.
+   */
+  default List<String> getKeyColumnNames() {
+    return List.of();
+  }
+
+  int getRowCount();
+
+  /** Returns the values of the key columns. */
+  List<Value> getKey(int rowIndex);
+
+  /**
+   * Chooses the operation for one row. Rows are resolved in any order, and a row is resolved again
+   * whenever its page is planned again. Only the last call counts, so it must be repeatable.
+   */
+  void resolveRow(int rowIndex, RowEditor row);
+}

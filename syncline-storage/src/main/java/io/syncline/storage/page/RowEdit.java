@@ -1,0 +1,44 @@
+package io.syncline.storage.page;
+
+import io.syncline.storage.page.btree.TreeEdit;
+import io.syncline.storage.page.btree.TreeKey;
+import org.jspecify.annotations.Nullable;
+
+/** One row of a {@link RowSource} as an edit of the table's B-tree, with its last resolution. */
+final class RowEdit extends TreeEdit {
+  final RowSource source;
+  final int rowIndex;
+
+  /** Whether the page writer chose the rowid, because the key's index has no such row. */
+  final boolean hasNewRowid;
+
+  boolean isInserted;
+
+  /** The first of the row's edits of indexes, which are linked. */
+  @Nullable IndexEdit indexEdits;
+
+  RowEdit(TreeKey key, RowSource source, int rowIndex, boolean hasNewRowid) {
+    super(key);
+    this.source = source;
+    this.rowIndex = rowIndex;
+    this.hasNewRowid = hasNewRowid;
+  }
+
+  void cancelIndexEdits() {
+    for (IndexEdit edit = indexEdits; edit != null; edit = edit.nextEdit) {
+      edit.plan.cancelEdit(edit);
+    }
+    indexEdits = null;
+  }
+
+  /** Keeps the present edits if they are the same, so that their pages stay planned. */
+  void replaceIndexEdits(@Nullable IndexEdit newEdits) {
+    if (!IndexEdit.areEquivalent(indexEdits, newEdits)) {
+      cancelIndexEdits();
+      indexEdits = newEdits;
+      for (IndexEdit edit = newEdits; edit != null; edit = edit.nextEdit) {
+        edit.plan.addEdit(edit);
+      }
+    }
+  }
+}

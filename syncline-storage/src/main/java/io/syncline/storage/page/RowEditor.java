@@ -1,0 +1,23 @@
+package io.syncline.storage.page;
+
+import io.syncline.core.row.Value;
+
+/**
+ * A stored row or its absence, valid during one call of {@link RowChanges#resolveRow}. The row
+ * stays unchanged unless a method changes it.
+ */
+public interface RowEditor {
+  boolean isStored();
+
+  /** Returns the stored value, ignoring {@link #setValue}. Requires {@link #isStored}. */
+  Value getValue(int columnIndex);
+
+  /** Updates a column. For a row that is not stored, it takes effect with {@link #insertRow}. */
+  void setValue(int columnIndex, Value value);
+
+  /** Inserts the row unless it is stored. Columns that are not set get the key or their default. */
+  void insertRow();
+
+  /** Deletes the row if it is stored. */
+  void deleteRow();
+}

@@ -1,0 +1,38 @@
+package io.syncline.storage.page;
+
+import io.syncline.core.row.Value.IntegerValue;
+import io.syncline.storage.page.btree.RecordReader;
+import io.syncline.storage.page.btree.Tree;
+import io.syncline.storage.page.btree.TreeCursor;
+import io.syncline.storage.page.btree.TreeKey;
+import io.syncline.storage.page.btree.TreeNode;
+import org.jspecify.annotations.Nullable;
+
+/** Looks rowids up in the unique index of a table's key. Not thread-safe. */
+final class RowidCursor {
+  private final IndexLayout index;
+  private final TreeCursor cursor;
+  private final RecordReader reader;
+
+  RowidCursor(IndexLayout index, Tree tree) {
+    this.index = index;
+    cursor = new TreeCursor(tree);
+    reader = new RecordReader(index.fieldSlots().length);
+  }
+
+  TreeNode seekLeaf(TreeKey key) {
+    return cursor.seekLeaf(key);
+  }
+
+  @Nullable TreeKey findRowid(TreeKey key, TreeNode leaf) {
+    byte[] entry = cursor.findRecord(key, leaf);
+    if (entry == null) {
+      return null;
+    }
+    reader.parseRecord(entry, 0, entry.length);
+    if (reader.getValue(index.fieldSlots().length - 1) instanceof IntegerValue rowid) {
+      return new TreeKey(rowid.value());
+    }
+    throw IndexPlan.createMismatchError(index);
+  }
+}

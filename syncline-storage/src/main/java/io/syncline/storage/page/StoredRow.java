@@ -1,0 +1,60 @@
+package io.syncline.storage.page;
+
+import io.syncline.core.row.Value;
+import io.syncline.core.row.Value.IntegerValue;
+import io.syncline.core.schema.Affinity;
+import io.syncline.storage.page.btree.RecordBuilder;
+import io.syncline.storage.page.btree.RecordReader;
+import org.jspecify.annotations.Nullable;
+
+/** One row at a time, as its record holds it. Not thread-safe. */
+final class StoredRow extends RowImage {
+  private final RecordReader record;
+  private final @Nullable Value[] missingValues;
+
+  StoredRow(TableLayout layout) {
+    super(layout);
+    record = new RecordReader(layout.fieldColumns.length);
+    missingValues = new Value[layout.columns.length];
+  }
+
+  void loadRecord(long newRowid, byte[] source, int offset, int size) {
+    startRow(newRowid);
+    record.parseRecord(source, offset, size);
+  }
+
+  /** Returns what a query reads. */
+  Value getVisibleValue(int columnIndex) {
+    Value value = getColumnValue(columnIndex);
+    return layout.columns[columnIndex].affinity() == Affinity.REAL
+            && value instanceof IntegerValue integer
+        ? Value.ofReal((double) integer.value())
+        : value;
+  }
+
+  @Override
+  Value getColumnValue(int columnIndex) {
+    int field = layout.slotFields[columnIndex];
+    if (columnIndex == layout.rowidSlot) {
+      return Value.ofInteger(rowid);
+    } else if (field < record.getFieldCount()) {
+      return record.getValue(field);
+    }
+    Value value = missingValues[columnIndex];
+    if (value == null) {
+      value = layout.getDefaults(columnIndex).missingValue();
+      missingValues[columnIndex] = value;
+    }
+    return value;
+  }
+
+  @Override
+  void addStoredColumn(int columnIndex, RecordBuilder builder) {
+    int field = layout.slotFields[columnIndex];
+    if (field < record.getFieldCount()) {
+      builder.copyField(record, field);
+    } else {
+      builder.addValue(getColumnValue(columnIndex));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.syncline.storage.page;
+
+import io.syncline.storage.page.btree.PageOwners;
+import io.syncline.storage.page.btree.RecordBuilder;
+import io.syncline.storage.page.btree.TaskPool;
+import io.syncline.storage.page.btree.Tree;
+import io.syncline.storage.page.btree.TreeKey;
+import io.syncline.storage.page.btree.TreePlan;
+import io.syncline.storage.page.file.PageStore;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The planned changes of one table and its indexes. Used by one thread at a time. */
+final class TablePlan {
+  final TableLayout layout;
+  private final TaskPool tasks;
+  private final List<IndexPlan> indexPlans;
+  private final TreePlan<RowEdit> rowPlan;
+  private final @Nullable RowidLocator locator;
+
+  TablePlan(TableLayout layout, PageStore store, PageOwners owners, TaskPool tasks) {
+    this.layout = layout;
+    this.tasks = tasks;
+    List<IndexPlan> plans =
+        layout.indexes.stream().map(index -> new IndexPlan(index, store, owners, tasks)).toList();
+    indexPlans = plans;
+    Tree tree = new Tree(store, layout.rootPageNumber, layout.tableOrder);
+    rowPlan = new TreePlan<>(tree, owners, tasks, () -> new RowEditResolver(layout, plans));
+    IndexLayout rowidIndex = layout.findRowidIndex();
+    locator = rowidIndex == null ? null : new RowidLocator(rowidIndex, store, rowPlan, tasks);
+  }
+
+  void addRows(RowChanges changes) {
+    RowSource source = new RowSource(changes, layout);
+    RecordBuilder builder = new RecordBuilder();
+    int rowCount = changes.getRowCount();
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      TreeKey key = layout.encodeKey(changes.getKey(rowIndex), builder);
+      if (locator != null) {
+        locator.addRow(key, source, rowIndex);
+      } else {
+        rowPlan.addEdit(new RowEdit(key, source, rowIndex, false));
+      }
+    }
+  }
+
+  /** Cancels all planned rows of a table that has no index. */
+  void cancelRows() {
+    rowPlan.getEdits().forEach(rowPlan::cancelEdit);
+  }
+
+  /** Must run for all tables before any plans again, because a page can move between tables. */
+  void validatePlan(BitSet changedPages) {
+    rowPlan.validateRewrites(changedPages);
+    indexPlans.forEach(index -> index.validatePlan(changedPages));
+    if (locator != null) {
+      locator.validateRows(changedPages);
+    }
+  }
+
+  void planRows() {
+    if (locator != null) {
+      locator.locateRows();
+    }
+    rowPlan.planEdits(this::removeReplacedRow);
+    List<IndexPlan> stalePlans = indexPlans.stream().filter(IndexPlan::needsPlanning).toList();
+    tasks.runRanges(
+        stalePlans.size(),
+        1,
+        (start, end) -> {
+          IndexPlan index = stalePlans.get(start);
+          index.planEdits(
+              layout.keyIndex == null
+                  || index.layout.rootPageNumber() != layout.keyIndex.rootPageNumber());
+        });
+  }
+
+  OptionalLong findMaxInsertedRowid() {
+    List<RowEdit> edits = rowPlan.getEdits();
+    for (int index = edits.size() - 1; index >= 0; index--) {
+      if (edits.get(index).isInserted) {
+        return OptionalLong.of(edits.get(index).getRowid());
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  private void removeReplacedRow(RowEdit edit) {
+    IndexLayout rowidIndex = layout.findRowidIndex();
+    if (rowidIndex != null) {
+      throw IndexPlan.createMismatchError(rowidIndex); // Two keys have the same rowid.
+    }
+    edit.cancelIndexEdits();
+  }
+}

@@ -1,0 +1,68 @@
+package io.syncline.storage.page.btree;
+
+import io.syncline.storage.page.btree.Rewrite.Divider;
+import io.syncline.storage.page.btree.TreeCursor.Separator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites interior pages so that they refer to the new pages of the rewrites below. */
+final class InteriorRewriter extends LevelRewriter {
+  private final List<Rewrite> childRewrites = new ArrayList<>();
+
+  InteriorRewriter(Tree tree, PageOwners owners, Runnable discardListener) {
+    super(tree, owners, discardListener, /* isLeaf= */ false, /* isExclusive= */ true);
+  }
+
+  @Override
+  void addPageCells(TreeNode node, TreePage page, Side side) {
+    if (side == Side.FIRST) {
+      childRewrites.clear();
+    }
+    for (int childIndex = 0; childIndex <= page.cellCount; childIndex++) {
+      int child = page.getChild(childIndex);
+      Rewrite childRewrite = findChildRewrite(child);
+      boolean isKept = childRewrite == null || childRewrite.getLastNode().pageNumber == child;
+      if (childRewrite != null && childRewrite.nodes[0].pageNumber == child) {
+        childRewrites.add(childRewrite);
+        hasRemovedCells |= childRewrite.dividers.size() < childRewrite.nodes.length - 1;
+      }
+      if (childRewrite != null && isKept) {
+        for (Divider divider : childRewrite.dividers) {
+          cells.addDivider(divider);
+        }
+        isAppend |= childIndex == page.cellCount && cursor.findUpperSeparator(node) == null;
+      }
+      if (childIndex == page.cellCount) {
+        cells.rightChild = child;
+      } else if (isKept) {
+        cells.addStoredCell(page, page.getCellOffset(childIndex), child);
+      }
+    }
+  }
+
+  @Override
+  void addSeparator(Separator separator, Side side) {
+    if (!isUpperSeparatorEdited()) {
+      cells.addStoredCell(separator.page(), separator.cellOffset(), cells.rightChild);
+    }
+  }
+
+  @Override
+  boolean isUpperSeparatorEdited() {
+    Rewrite childRewrite = findChildRewrite(cells.rightChild);
+    return childRewrite != null && childRewrite.getLastNode().pageNumber != cells.rightChild;
+  }
+
+  @Override
+  void linkInputs(Rewrite rewrite) {
+    for (Rewrite childRewrite : childRewrites) {
+      childRewrite.parent = rewrite;
+    }
+  }
+
+  private @Nullable Rewrite findChildRewrite(int child) {
+    Rewrite owner = owners.findOwner(child);
+    return owner != null && owner.changesParent() ? owner : null;
+  }
+}

@@ -1,0 +1,49 @@
+package io.syncline.storage.page.btree;
+
+/** SQLite's varint: up to eight big-endian groups of 7 bits, then a ninth byte of 8. */
+final class Varints {
+  static final int MAX_SIZE = 9;
+
+  private Varints() {}
+
+  static long readValue(byte[] bytes, int offset) {
+    long value = 0;
+    for (int index = offset; index < offset + MAX_SIZE - 1; index++) {
+      byte next = bytes[index];
+      value = (value << 7) | (next & 0x7F);
+      if (next >= 0) {
+        return value;
+      }
+    }
+    return (value << 8) | (bytes[offset + MAX_SIZE - 1] & 0xFF);
+  }
+
+  /** Returns the offset after the varint at {@code offset}. */
+  static int skipValue(byte[] bytes, int offset) {
+    int index = offset;
+    while (bytes[index] < 0 && index < offset + MAX_SIZE - 1) {
+      index++;
+    }
+    return index + 1;
+  }
+
+  static int getSize(long value) {
+    return Math.min(MAX_SIZE, (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7);
+  }
+
+  /** Returns the offset after the written varint. */
+  static int writeValue(byte[] bytes, int offset, long value) {
+    if (value >= 0 && value < 0x80) {
+      bytes[offset] = (byte) value;
+      return offset + 1;
+    }
+    int size = getSize(value);
+    long rest = size == MAX_SIZE ? value >>> 8 : value >>> 7;
+    bytes[offset + size - 1] = (byte) (size == MAX_SIZE ? value : value & 0x7F);
+    for (int index = offset + size - 2; index >= offset; index--) {
+      bytes[index] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    return offset + size;
+  }
+}
