@@ -45,7 +45,7 @@ final class SerialTypes {
   /** Returns an integer, or the bits of a real. */
   static long readNumber(int type, byte[] bytes, int offset) {
     if (type >= ZERO) {
-      return type - ZERO;
+      return type == ZERO ? 0 : 1;
     }
     long value = bytes[offset];
     for (int index = 1; index < NUMBER_SIZES[type]; index++) {
