@@ -9,7 +9,6 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Obstacle;
-import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
@@ -24,7 +23,7 @@ import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.merge.SealPreparer;
 import io.syncline.storage.merge.StorageExecutors;
-import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -260,17 +259,10 @@ public final class Replica implements AutoCloseable {
     database.runInTransaction(() -> new Metadata(database).addToCounter("fsync_count", 1));
   }
 
-  /**
-   * Deletes the records of batches written before {@code beforeMillis} and dropped tables' clocks.
-   */
-  public void pruneHistory(long beforeMillis) {
-    database.runInTransaction(
-        () -> {
-          appliedBatches.pruneEntries(beforeMillis);
-          schema.getCatalog().getTables().stream()
-              .filter(Table::isDropped)
-              .forEach(new RowClocks(database)::deleteClocks);
-        });
+  /** Runs one short transaction of row clock compaction, and returns false if none was due. */
+  public boolean compactRowClocks() {
+    return new RowClockStore(database).isCompactionDue(schema.getCatalog())
+        && getMerger().compactRowClocks();
   }
 
   /** Writes a snapshot, and returns false, leaving no usable file, if there are unsealed edits. */

@@ -1,8 +1,10 @@
 package io.syncline.storage;
 
 import io.syncline.core.Clock;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -42,6 +44,8 @@ final class ReplicaUpgrade {
   private static void runSteps(Database database, int siteId, Clock clock) {
     Outbox.upgradeClockTables(database);
     DroppedValues.upgradeTables(database);
+    RowClockStore.upgradeTables(database);
+    AppliedBatches.upgradeTables(database);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();

@@ -38,7 +38,7 @@ class BulkMergeTest {
   void overwritesRowsWithoutClocksInsideGroups() {
     mergeBatches(second, insertJobs(fleet.createReplica(), 1_000, "old"));
     // Adopted rows have no clock either.
-    fleet.executeSql(second, "DELETE FROM _syncline_clock");
+    fleet.executeSql(second, "DELETE FROM _syncline_clock_run");
     mergeBatches(second, insertJobs(first, 2_000, "new"));
 
     assertThat(queryRows(second, "SELECT state, count(*) FROM job GROUP BY state"))

@@ -146,24 +146,22 @@ class ReplicaTest {
   }
 
   @Test
-  void appliesSuccessorOfSkippedOrPrunedBatch() {
+  void appliesSuccessorOfSkippedBatch() {
     Batch lost = fleet.commitBatch(first, "UPDATE job SET state = 'lost'");
     mergeBatches(second, fleet.commitBatch(first, "UPDATE job SET note = 'kept'"));
     second.skipPredecessor(first.getSiteId(), lost.hash());
     second.replayBatches();
-    second.pruneHistory(fleet.getEpochMillis() + 1);
     mergeBatches(second, fleet.commitBatch(first, "INSERT INTO job(id) VALUES (2)"));
 
     assertThat(queryRows(second, SELECT_JOBS)).containsExactly("1,'new','kept'", "2,NULL,NULL");
   }
 
   @Test
-  void holdsBatchWhoseMissingPredecessorIsOlderThanPrunedEntries() {
+  void holdsBatchWhoseMissingPredecessorIsOlderThanAppliedBatches() {
     Batch missing = fleet.commitBatch(first, "UPDATE job SET state = 'missing'");
     Batch skipped = fleet.commitBatch(first, "UPDATE job SET note = 'skipped'");
     second.skipPredecessor(first.getSiteId(), skipped.hash());
     mergeBatches(second, fleet.commitBatch(first, "INSERT INTO job(id) VALUES (2)"));
-    second.pruneHistory(fleet.getEpochMillis() + 1);
 
     assertThat(mergeBatches(second, skipped).getHeldEditCount()).isEqualTo(1);
     assertThat(second.getQuarantine().listMissingPredecessors())

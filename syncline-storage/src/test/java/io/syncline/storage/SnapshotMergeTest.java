@@ -71,11 +71,13 @@ class SnapshotMergeTest {
   void keepsAnotherSitesEditsThatTheSnapshotLacks(boolean isPruned) {
     Batch shared = fleet.commitBatch(other, "UPDATE job SET note = 'shared' WHERE id = 1");
     mergeBatches(depot, shared);
-    mergeBatches(laptop, shared, fleet.commitBatch(other, "DELETE FROM job WHERE id = 2"));
-    if (isPruned) {
-      depot.pruneHistory(fleet.getEpochMillis() + 1);
-      laptop.pruneHistory(fleet.getEpochMillis() + 1);
+    mergeBatches(laptop, shared);
+    for (int index = 0; isPruned && index < 70; index++) {
+      Batch batch = fleet.commitBatch(other, "UPDATE job SET state = " + index + " WHERE id = 3");
+      mergeBatches(depot, batch);
+      mergeBatches(laptop, batch);
     }
+    mergeBatches(laptop, fleet.commitBatch(other, "DELETE FROM job WHERE id = 2"));
     fleet.executeSql(depot, "UPDATE job SET state = 'b'");
 
     loadSnapshot();

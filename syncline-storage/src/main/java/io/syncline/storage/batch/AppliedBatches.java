@@ -6,26 +6,29 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.sqlite.Database;
-import java.nio.ByteBuffer;
-import java.util.Collection;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
 
 /**
  * Records which batches were applied, to skip duplicates and to apply each chain in order. Batches
  * are identified by hash because a restored site forks its chain.
  *
- * <p>Old entries shrink to 4-byte fingerprints, packed by site and period. Those only prove a
- * predecessor: a false match must not discard a batch, and applying one again is harmless.
+ * <p>Each site has one {@link AppliedChain} of bounded size. An older batch counts as applied only
+ * as a predecessor: a false match must not discard a batch, and applying one again is harmless.
  */
 public final class AppliedBatches {
-  /** A period is the clock without these low bits: about 70 minutes. */
+  /** A period of format version 1 is the clock without these low bits: about 70 minutes. */
   private static final int PERIOD_BITS = Timestamp.COUNTER_BITS + 22;
+
+  private static final String CREATE_CHAIN_TABLE =
+      "CREATE TABLE _syncline_chain(site_id INTEGER PRIMARY KEY, record BLOB NOT NULL)";
 
   private final Database database;
 
@@ -34,77 +37,95 @@ public final class AppliedBatches {
   }
 
   public static void createTables(Database database) {
+    database.executeScript(CREATE_CHAIN_TABLE);
     database.executeScript(
         """
-        CREATE TABLE _syncline_applied(site_id INTEGER, max_clock INTEGER, hash BLOB,
-          PRIMARY KEY(site_id, max_clock, hash)) WITHOUT ROWID;
-        CREATE TABLE _syncline_pruned(site_id INTEGER, period INTEGER, fingerprints BLOB NOT NULL,
-          PRIMARY KEY(site_id, period)) WITHOUT ROWID;
         CREATE TABLE _syncline_skipped(site_id INTEGER, hash BLOB, PRIMARY KEY(site_id, hash)) WITHOUT ROWID;
         CREATE TABLE _syncline_vector(stream_id INTEGER PRIMARY KEY, end_offset INTEGER NOT NULL)""");
   }
 
-  /** Returns the greatest clock of the site's applied batches; later batches are not duplicates. */
-  public long getMaxClock(int siteId) {
-    return database.queryLong(
-        "SELECT max(max_clock) FROM _syncline_applied WHERE site_id = ?", siteId);
+  /** Converts the records of format version 1, which had one per batch. */
+  public static void upgradeTables(Database database) {
+    database.executeScript(CREATE_CHAIN_TABLE);
+    Map<Integer, AppliedChain> chains = new TreeMap<>();
+    database.forEachRow(
+        "SELECT site_id, max(period) FROM _syncline_pruned GROUP BY 1",
+        row ->
+            chains
+                .computeIfAbsent(row.getInt(0), siteId -> new AppliedChain())
+                .raiseVersion1Floor(((row.getLong(1) + 1) << PERIOD_BITS) - 1));
+    database.forEachRow(
+        "SELECT site_id, hash, max_clock FROM _syncline_applied ORDER BY site_id, max_clock",
+        row ->
+            chains
+                .computeIfAbsent(row.getInt(0), siteId -> new AppliedChain())
+                .addEntry(new ChainHead(0, row.getHash(1), row.getLong(2))));
+    chains.forEach(new AppliedBatches(database)::writeChain);
+    database.executeScript("DROP TABLE _syncline_applied; DROP TABLE _syncline_pruned");
   }
 
+  /** Returns whether {@code batch} is among its site's latest applied batches. */
   public boolean isApplied(Batch batch) {
-    return contains(batch.header().siteId(), batch.header().maxClock(), batch.hash());
+    return readChain(batch.header().siteId()).containsHash(batch.hash());
   }
 
-  /** Returns whether the predecessor is applied, pruned, skipped or does not exist. */
+  /**
+   * Returns {@code batches} without those that are applied, or precede an applied one in the list.
+   *
+   * @param batches each site's in chain order
+   */
+  public List<Batch> selectUnapplied(List<Batch> batches) {
+    Map<Integer, AppliedChain> chains = new HashMap<>();
+    Set<Hash> appliedPredecessors = new HashSet<>();
+    Deque<Batch> unapplied = new ArrayDeque<>();
+    for (int index = batches.size() - 1; index >= 0; index--) {
+      Batch batch = batches.get(index);
+      BatchHeader header = batch.header();
+      if (!appliedPredecessors.contains(batch.hash())
+          && !chains.computeIfAbsent(header.siteId(), this::readChain).containsHash(batch.hash())) {
+        unapplied.addFirst(batch);
+      } else if (index > 0
+          && batches.get(index - 1).header().siteId() == header.siteId()
+          && batches.get(index - 1).hash().equals(header.predecessor())
+          && !isSkipped(header.siteId(), header.predecessor())) {
+        appliedPredecessors.add(header.predecessor());
+      }
+    }
+    return List.copyOf(unapplied);
+  }
+
+  /** Returns whether the predecessor is applied, skipped or does not exist. */
   public boolean isPredecessorApplied(BatchHeader header) {
     return isChainApplied(header.siteId(), header.getPredecessorHead());
   }
 
-  /** Returns whether the batch at {@code head} is applied, pruned, skipped or does not exist. */
+  /** Returns whether the batch at {@code head} is applied, skipped or does not exist. */
   public boolean isChainApplied(int siteId, ChainHead head) {
     return head.sequence() == 0
-        || contains(siteId, head.maxClock(), head.hash())
-        || readFingerprints(siteId, head.maxClock() >> PERIOD_BITS)
-            .contains((int) head.hash().low())
-        || database.queryLong(
-                "SELECT 1 FROM _syncline_skipped WHERE site_id = ? AND hash = ?",
-                siteId,
-                head.hash())
-            != 0;
+        || readChain(siteId).coversHead(head)
+        || isSkipped(siteId, head.hash());
   }
 
   /** Deletes the vector and the records of applied batches. Skip records stay. */
   public void clear() {
-    database.executeScript(
-        "DELETE FROM _syncline_applied; DELETE FROM _syncline_pruned; DELETE FROM _syncline_vector");
+    database.executeScript("DELETE FROM _syncline_chain; DELETE FROM _syncline_vector");
   }
 
-  public void recordApplied(Batch batch) {
-    database.execute(
-        "INSERT OR IGNORE INTO _syncline_applied VALUES (?, ?, ?)",
-        batch.header().siteId(),
-        batch.header().maxClock(),
-        batch.hash());
+  /** Records {@code batches}, each site's in chain order, with one write per site. */
+  public void recordApplied(List<Batch> batches) {
+    Map<Integer, AppliedChain> chains = new TreeMap<>();
+    for (Batch batch : batches) {
+      chains
+          .computeIfAbsent(batch.header().siteId(), this::readChain)
+          .addEntry(batch.toChainHead());
+    }
+    chains.forEach(this::writeChain);
   }
 
   /** Returns whether the record is new. */
   public boolean recordSkipped(int siteId, Hash hash) {
     return database.execute("INSERT OR IGNORE INTO _syncline_skipped VALUES (?, ?)", siteId, hash)
         > 0;
-  }
-
-  /** Shrinks the entries of batches whose edits were all made before {@code beforeMillis}. */
-  public void pruneEntries(long beforeMillis) {
-    long clock = Timestamp.toClock(beforeMillis);
-    database.forEachRow(
-        "SELECT DISTINCT site_id, max_clock >> ? FROM _syncline_applied WHERE max_clock < ?",
-        row ->
-            addFingerprints(
-                row.getInt(0),
-                row.getLong(1),
-                computeFingerprints(row.getInt(0), row.getLong(1), clock)),
-        PERIOD_BITS,
-        clock);
-    database.execute("DELETE FROM _syncline_applied WHERE max_clock < ?", clock);
   }
 
   /** Returns, per stream, the offset up to which every batch is applied or held. */
@@ -128,17 +149,12 @@ public final class AppliedBatches {
 
   /** Adds everything that another replica's file has recorded. */
   public void copyFrom(Database source) {
-    source.forEachRow(
-        "SELECT site_id, max_clock, hash FROM _syncline_applied",
-        row ->
-            database.execute(
-                "INSERT OR IGNORE INTO _syncline_applied VALUES (?, ?, ?)",
-                row.getLong(0),
-                row.getLong(1),
-                row.getBytes(2)));
-    source.forEachRow(
-        "SELECT site_id, period, fingerprints FROM _syncline_pruned",
-        row -> addFingerprints(row.getInt(0), row.getLong(1), decodeFingerprints(row.getBytes(2))));
+    new AppliedBatches(source)
+        .forEachChain(
+            (siteId, chain) -> {
+              chain.addChain(readChain(siteId));
+              writeChain(siteId, chain);
+            });
     source.forEachRow(
         "SELECT site_id, hash FROM _syncline_skipped",
         row -> recordSkipped(row.getInt(0), row.getHash(1)));
@@ -148,89 +164,50 @@ public final class AppliedBatches {
   /** Returns the sites of which this file has applied a batch that {@code other} may lack. */
   public Set<Integer> findSitesMissingFrom(Database other) {
     AppliedBatches otherBatches = new AppliedBatches(other);
-    // A fingerprint alone can match by chance, so it only confirms what the vectors imply.
+    // A floor also covers the batches of a fork, so it only confirms what the vectors imply.
     Map<Long, Long> otherVector = otherBatches.getVector();
     boolean isCovered =
         getVector().entrySet().stream()
             .allMatch(item -> item.getValue() <= otherVector.getOrDefault(item.getKey(), 0L));
+    Set<Integer> heldSiteIds =
+        Set.copyOf(
+            other.queryList("SELECT DISTINCT site_id FROM _syncline_held", row -> row.getInt(0)));
     Set<Integer> siteIds = new HashSet<>();
-    database.forEachRow(
-        "SELECT site_id, max_clock, hash FROM _syncline_applied",
-        row -> {
-          int siteId = row.getInt(0);
-          Hash hash = row.getHash(2);
-          if (!otherBatches.contains(siteId, row.getLong(1), hash)
-              && !(isCovered
-                  && otherBatches
-                      .readFingerprints(siteId, row.getLong(1) >> PERIOD_BITS)
-                      .contains((int) hash.low()))) {
+    forEachChain(
+        (siteId, chain) -> {
+          if (!chain.isContainedIn(
+              otherBatches.readChain(siteId), isCovered && !heldSiteIds.contains(siteId))) {
             siteIds.add(siteId);
-          }
-        });
-    database.forEachRow(
-        "SELECT site_id, period, fingerprints FROM _syncline_pruned",
-        row -> {
-          if (!isCovered
-              || !otherBatches
-                  .collectFingerprints(row.getInt(0), row.getLong(1))
-                  .containsAll(decodeFingerprints(row.getBytes(2)))) {
-            siteIds.add(row.getInt(0));
           }
         });
     return siteIds;
   }
 
-  /** Returns the fingerprints of a period's batches, whether pruned or not. */
-  private Set<Integer> collectFingerprints(int siteId, long period) {
-    Set<Integer> fingerprints = new HashSet<>(readFingerprints(siteId, period));
-    fingerprints.addAll(computeFingerprints(siteId, period, Long.MAX_VALUE));
-    return fingerprints;
+  private boolean isSkipped(int siteId, Hash hash) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_skipped WHERE site_id = ? AND hash = ?", siteId, hash)
+        != 0;
   }
 
-  private List<Integer> computeFingerprints(int siteId, long period, long beforeClock) {
-    return database.queryList(
-        "SELECT hash FROM _syncline_applied WHERE site_id = ? AND max_clock >= ? AND max_clock < ?",
-        entry -> (int) entry.getHash(0).low(),
-        siteId,
-        period << PERIOD_BITS,
-        Math.min(beforeClock, (period + 1) << PERIOD_BITS));
+  private void forEachChain(BiConsumer<Integer, AppliedChain> consumer) {
+    database.forEachRow(
+        "SELECT site_id, record FROM _syncline_chain",
+        row -> consumer.accept(row.getInt(0), AppliedChain.decode(row.getBytes(1))));
   }
 
-  private void addFingerprints(int siteId, long period, Collection<Integer> fingerprints) {
-    Set<Integer> union = new TreeSet<>(fingerprints);
-    union.addAll(readFingerprints(siteId, period));
-    ByteBuffer encoded = ByteBuffer.allocate(union.size() * Integer.BYTES);
-    union.forEach(encoded::putInt);
-    database.execute(
-        "INSERT OR REPLACE INTO _syncline_pruned VALUES (?, ?, ?)",
-        siteId,
-        period,
-        encoded.array());
-  }
-
-  private List<Integer> readFingerprints(int siteId, long period) {
+  private AppliedChain readChain(int siteId) {
     return database
         .queryFirst(
-            "SELECT fingerprints FROM _syncline_pruned WHERE site_id = ? AND period = ?",
-            row -> decodeFingerprints(row.getBytes(0)),
-            siteId,
-            period)
-        .orElse(List.of());
+            "SELECT record FROM _syncline_chain WHERE site_id = ?",
+            row -> AppliedChain.decode(row.getBytes(0)),
+            siteId)
+        .orElseGet(AppliedChain::new);
   }
 
-  private static List<Integer> decodeFingerprints(byte[] encoded) {
-    ByteBuffer buffer = ByteBuffer.wrap(encoded);
-    return IntStream.range(0, encoded.length / Integer.BYTES)
-        .mapToObj(index -> buffer.getInt(index * Integer.BYTES))
-        .toList();
-  }
-
-  private boolean contains(int siteId, long maxClock, Hash hash) {
-    return database.queryLong(
-            "SELECT 1 FROM _syncline_applied WHERE site_id = ? AND max_clock = ? AND hash = ?",
-            siteId,
-            maxClock,
-            hash)
-        != 0;
+  private void writeChain(int siteId, AppliedChain chain) {
+    database.execute(
+        "INSERT INTO _syncline_chain VALUES (?1, ?2) ON CONFLICT DO UPDATE SET record = ?2",
+        siteId,
+        chain.encode());
   }
 }

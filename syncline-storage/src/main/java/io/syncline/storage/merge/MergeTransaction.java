@@ -53,15 +53,11 @@ final class MergeTransaction {
   List<Batch> selectApplicableBatches(List<Batch> batches, Consumer<Integer> blockedSiteListener) {
     List<Batch> applicable = new ArrayList<>(batches.size());
     Set<Hash> selectedHashes = new HashSet<>();
-    Map<Integer, Long> maxAppliedClocks = new HashMap<>();
+
     long acceptableClock = stores.getAcceptableClock();
-    for (Batch batch : batches) {
+    for (Batch batch : stores.applied.selectUnapplied(batches)) {
       BatchHeader header = batch.header();
-      boolean mayBeApplied =
-          header.maxClock()
-              <= maxAppliedClocks.computeIfAbsent(header.siteId(), stores.applied::getMaxClock);
-      if (selectedHashes.contains(batch.hash())
-          || (mayBeApplied && stores.applied.isApplied(batch))) {
+      if (selectedHashes.contains(batch.hash())) {
         continue;
       }
       boolean isPredecessorSelected = selectedHashes.contains(header.predecessor());
@@ -105,10 +101,11 @@ final class MergeTransaction {
     batches.forEach(batch -> checkSchemaHash(batch.header()));
     writeRows(batches, shouldYield);
     stores.missed.checkBatches(batches, stores.schema);
+    stores.applied.recordApplied(batches);
     boolean hasHeldBatches = !stores.held.isEmpty();
     long maxClock = 0;
     for (Batch batch : batches) {
-      stores.applied.recordApplied(batch);
+
       if (hasHeldBatches) {
         stores.held.releaseBatch(batch.header().siteId(), batch.hash());
       }

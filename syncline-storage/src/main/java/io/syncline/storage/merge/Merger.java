@@ -6,7 +6,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
@@ -51,7 +51,7 @@ public final class Merger implements AutoCloseable {
   public static void createTables(Database database) {
     TriggerFilter.createProbe(database);
     TableMerger.createTables(database);
-    RowClocks.createTables(database);
+    RowClockStore.createTables(database);
   }
 
   /** Returns the greatest clock that the replica in {@code database} has merged or sealed. */
@@ -79,6 +79,12 @@ public final class Merger implements AutoCloseable {
   public MergeResult replayBatches() {
     List<Batch> batches = stores.database.callInSnapshot(this::selectReplayBatches);
     return batches.isEmpty() ? new MergeResult() : mergeInOrder(batches, Map.of(), true);
+  }
+
+  public boolean compactRowClocks() {
+    return stores.connection.callInTransaction(
+        false,
+        () -> new RowClockStore(stores.database).runCompactionStep(stores.schema.getCatalog()));
   }
 
   public MergeResult mergeSnapshot(Path snapshotFile) {

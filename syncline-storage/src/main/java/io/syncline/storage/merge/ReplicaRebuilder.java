@@ -6,6 +6,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.ReplicaFormat;
@@ -69,10 +70,7 @@ final class ReplicaRebuilder {
         .getCatalog()
         .getLiveTables()
         .forEach(table -> new TableReplacer(stores.database, table).replaceRows(result));
-    stores.database.executeScript(
-        """
-        DELETE FROM main._syncline_shadowed; DELETE FROM main._syncline_clock;
-        INSERT INTO main._syncline_clock SELECT * FROM snapshot._syncline_clock""");
+    new RowClockStore(stores.database).copyClocks(stores.schema.getCatalog().getTables(), snapshot);
     MergeTransaction transaction = new MergeTransaction(stores);
     transaction.applyBatches(ownBatches, () -> false);
     result.addResult(transaction.getResult());
@@ -102,9 +100,7 @@ final class ReplicaRebuilder {
   /** Fails if the site has deleted a batch that the snapshot lacks, whose edits would be lost. */
   private List<Batch> listMissingOwnBatches() {
     List<Batch> batches =
-        sealedBatches.listBatches(0, Integer.MAX_VALUE).stream()
-            .filter(batch -> !stores.applied.isApplied(batch))
-            .toList();
+        stores.applied.selectUnapplied(sealedBatches.listBatches(0, Integer.MAX_VALUE));
     Set<Hash> hashes = new HashSet<>();
     batches.forEach(batch -> hashes.add(batch.hash()));
     Stream.concat(

@@ -93,9 +93,10 @@ final class Sealer {
       writer.flushWrites();
     }
     stores.missed.checkBatches(encoded.getBatches(), stores.schema);
+    stores.applied.recordApplied(encoded.getBatches());
     for (Batch batch : encoded.getBatches()) {
       sealedBatches.appendBatch(batch, stores.clock.getEpochMillis());
-      stores.applied.recordApplied(batch);
+
       stores.held.releaseBatch(stores.siteId, batch.hash()); // A clone may have sealed it too.
     }
   }

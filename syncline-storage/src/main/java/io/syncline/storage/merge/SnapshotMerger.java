@@ -66,11 +66,11 @@ final class SnapshotMerger {
       writer.prepareMerge();
       List<Table> copiedTables = new ArrayList<>();
       for (Table table : snapshotSchema.getCatalog().getLiveTables()) {
-        if (version == catalog.getVersion() && copier.isCopyPreferred(table)) {
+        if (version == catalog.getVersion() && copier.isCopyPreferred(table, snapshot)) {
           copiedTables.add(table);
         }
       }
-      copier.copyTables(copiedTables);
+      copier.copyTables(copiedTables, snapshot);
       copiedTables.forEach(table -> result.addReplacedTable(table.getName()));
       restoreOwnRows(copiedTables, snapshot, writer);
       stores.unsealedRows.updateIndex(catalog);

@@ -3,6 +3,7 @@ package io.syncline.storage.merge;
 import io.syncline.core.Text;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,36 +29,25 @@ final class TableCopier implements AutoCloseable {
   }
 
   /** Returns whether copying is faster than joining the edited rows, and has the same effect. */
-  boolean isCopyPreferred(Table table) {
+  boolean isCopyPreferred(Table table, Database snapshot) {
     return hasSameDefinition(table)
         && !hasLocalRules(table)
-        && database.queryLong(
-                "SELECT sum(length(block)) FROM snapshot._syncline_clock WHERE table_id = ?",
-                table.getId())
+        && new RowClockStore(snapshot).getByteCount(table)
             > MIN_CLOCK_BYTES_PER_ROW
                 * database.queryLong("SELECT count(*) FROM snapshot." + quoteName(table));
   }
 
   /** Discards this site's edits to {@code tables}; the caller merges them again. */
-  void copyTables(List<Table> tables) {
+  void copyTables(List<Table> tables, Database snapshot) {
     // Deleting reads every page, and each read searches the WAL, so it precedes the writes.
-    for (Table table : tables) {
-      database.executeScript(
-          Text.format(
-              """
-          DELETE FROM main.%1$s; DELETE FROM main._syncline_shadowed WHERE table_id = %2$d;
-          DELETE FROM main._syncline_clock WHERE table_id = %2$d""",
-              quoteName(table), table.getId()));
-    }
+    tables.forEach(table -> database.executeScript("DELETE FROM main." + quoteName(table)));
+    new RowClockStore(database).copyClocks(tables, snapshot);
     // Unlike the default conflict clause, OR FAIL needs no statement journal.
     for (Table table : tables) {
       database.executeScript(
           Text.format(
-              """
-          INSERT OR FAIL INTO main.%1$s SELECT %3$s FROM snapshot.%1$s;
-          INSERT OR FAIL INTO main._syncline_clock
-          SELECT * FROM snapshot._syncline_clock WHERE table_id = %2$d""",
-              quoteName(table), table.getId(), listWritableColumns(table)));
+              "INSERT OR FAIL INTO main.%1$s SELECT %2$s FROM snapshot.%1$s",
+              quoteName(table), listWritableColumns(table)));
     }
   }
 

@@ -3,150 +3,166 @@ package io.syncline.storage.row;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Table;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /**
- * A block of row clocks, covering the keys from {@code firstKey} to the next block's. Per entry, in
- * key order: the length of the prefix shared with the previous key, the suffix's length, the
- * suffix, the record's length and the record. Immutable.
+ * The format of the nodes of a {@link ClockRun}. Per entry, in key order: the length of the prefix
+ * shared with the previous key, the suffix's length, the suffix, the record's length and the
+ * record. The CRC-32C of the entries follows in four bytes.
  */
 final class ClockBlock {
-  /**
-   * Bounds a block and its key. A 4 KB index page then holds four without overflow: its limit is
-   * 1,002 bytes, of which the row's header and table id and the last entry's lengths take 12.
-   */
-  private static final int MAX_BYTES = 990;
+  static final int CHECKSUM_BYTES = Integer.BYTES;
 
-  /** A table's first block has the empty key. */
-  static final ClockBlock EMPTY = new ClockBlock(RowKey.MINIMUM, new byte[0]);
+  /** A block without entries, whose checksum is 0. */
+  static final byte[] EMPTY = new byte[CHECKSUM_BYTES];
 
-  final RowKey firstKey;
-  final byte[] bytes;
+  private ClockBlock() {}
 
-  ClockBlock(RowKey firstKey, byte[] bytes) {
-    this.firstKey = firstKey;
-    this.bytes = bytes;
+  static boolean isIntact(byte[] block) {
+    int length = block.length - CHECKSUM_BYTES;
+    return length >= 0 && ByteBuffer.wrap(block).getInt(length) == computeChecksum(block, length);
   }
 
-  /** A row's new clock, with its values if the table does not hold them. */
-  record Replacement(RowState row, boolean hasValues) {}
-
-  /**
-   * Returns the blocks that succeed this one after {@code replacements}, which are in key order.
-   */
-  List<ClockBlock> replaceClocks(Table table, List<Replacement> replacements) {
-    Writer writer = new Writer(firstKey, MAX_BYTES);
-    Reader reader = new Reader(this);
-    ByteWriter record = new ByteWriter();
-    for (Replacement replacement : replacements) {
-      RowKey key = replacement.row().key();
-      copyEntriesBefore(key, reader, writer);
-      if (key.equals(reader.key)) {
-        reader.advance();
-      }
-      record.clear();
-      RowClockCodec.writeRecord(table, replacement.row(), replacement.hasValues(), record);
-      writer.appendEntry(key, record.toByteArray());
-    }
-    copyEntriesBefore(null, reader, writer);
-    writer.endBlock();
-    return writer.blocks;
+  static Reader openReader(byte[] block) {
+    Reader reader = new Reader();
+    reader.openBlock(block, block.length - CHECKSUM_BYTES);
+    return reader;
   }
 
-  /** Returns a block with the entries from {@code startKey} up to {@code limit}, exclusive. */
-  ClockBlock selectRange(RowKey startKey, @Nullable RowKey limit) {
-    Reader reader = new Reader(this);
-    reader.skipEntriesBefore(startKey);
-    Writer writer = new Writer(startKey, Integer.MAX_VALUE);
-    copyEntriesBefore(limit, reader, writer);
-    writer.endBlock();
-    return writer.blocks.get(0);
+  private static int computeChecksum(byte[] block, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(block, 0, length);
+    return (int) checksum.getValue();
   }
 
-  private static void copyEntriesBefore(@Nullable RowKey limit, Reader reader, Writer writer) {
-    while (reader.key != null && (limit == null || reader.key.compareTo(limit) < 0)) {
-      writer.appendEntry(reader.key, reader.record.readBytes(reader.record.getRemaining()));
-      reader.advance();
-    }
-  }
-
-  /** Reads the entries in key order. */
+  /** Reads the entries of successive blocks in key order. Searching allocates nothing. */
   static final class Reader {
-    private final ByteReader input;
-    private @Nullable RowKey key = RowKey.MINIMUM;
-    private ByteReader record;
+    private byte[] block = EMPTY;
+    private int limit;
+    private int recordStart;
+    private int position;
+    private byte[] key = new byte[32];
+    private int keyLength;
+    private int sharedLength;
 
-    Reader(ClockBlock block) {
-      input = new ByteReader(block.bytes);
-      record = input;
-      advance();
+    /** Moves before the first of the entries, which end at {@code entriesLength}. */
+    void openBlock(byte[] newBlock, int entriesLength) {
+      block = newBlock;
+      limit = entriesLength;
+      position = 0;
+      keyLength = 0;
     }
 
-    /** Returns the next clock, or null after the last one. */
-    @Nullable RowState readClock(Table table) {
-      RowState clock = key == null ? null : RowClockCodec.readRecord(table, key, record);
-      advance();
-      return clock;
+    /** Moves to the next entry, and returns false if there is none. */
+    boolean advanceEntry() {
+      if (position == limit) {
+        return false;
+      }
+      sharedLength = readLength();
+      int suffixLength = readLength();
+      keyLength = sharedLength + suffixLength;
+      if (keyLength > key.length) {
+        key = Arrays.copyOf(key, keyLength);
+      }
+      for (int index = sharedLength; index < keyLength; index++) {
+        key[index] = block[position++];
+      }
+      int recordLength = readLength();
+      recordStart = position;
+      position += recordLength;
+      return true;
     }
 
-    /** Skips the entries before {@code target} and returns its clock, or null if it has none. */
-    @Nullable RowState seekClock(Table table, RowKey target) {
-      skipEntriesBefore(target);
-      return target.equals(key) ? readClock(table) : null;
-    }
-
-    private void skipEntriesBefore(RowKey target) {
-      while (key != null && key.compareTo(target) < 0) {
-        advance();
+    /** Moves to the first entry at or after {@code target}, and returns false if there is none. */
+    boolean seekEntry(byte[] target) {
+      int matchedLength = 0;
+      while (true) {
+        int commonLength = Math.min(keyLength, target.length);
+        while (matchedLength < commonLength && key[matchedLength] == target[matchedLength]) {
+          matchedLength++;
+        }
+        if (matchedLength < commonLength
+            ? Byte.compareUnsigned(key[matchedLength], target[matchedLength]) > 0
+            : keyLength > 0 && keyLength >= target.length) {
+          return true;
+        }
+        // An entry that shares the first differing byte precedes the target too.
+        do {
+          if (!advanceEntry()) {
+            return false;
+          }
+        } while (sharedLength > matchedLength);
+        matchedLength = sharedLength;
       }
     }
 
-    private void advance() {
-      if (key == null || !input.hasRemaining()) {
-        key = null;
-        return;
-      }
-      key = key.readSuccessor(input.readInt("sharedLength"), input.readInt("suffixLength"), input);
-      record = input.readSlice(input.readInt("recordLength"));
+    boolean hasKey(byte[] target) {
+      return Arrays.equals(key, 0, keyLength, target, 0, target.length);
+    }
+
+    int compareKeys(Reader other) {
+      return Arrays.compareUnsigned(key, 0, keyLength, other.key, 0, other.keyLength);
+    }
+
+    RowKey copyKey() {
+      return RowKey.fromBytes(Arrays.copyOf(key, keyLength));
+    }
+
+    boolean isRecordEmpty() {
+      return recordStart == position;
+    }
+
+    ByteReader openRecord() {
+      return new ByteReader(block, recordStart, position);
+    }
+
+    void copyEntry(ClockRunWriter writer) {
+      writer.appendEntry(key, keyLength, block, recordStart, position - recordStart);
+    }
+
+    /** Omits the bounds checks of {@link ByteReader}, because the block has a checksum. */
+    private int readLength() {
+      int next = block[position++];
+      return next >= 0 ? next : (next & 0x7F) | readLength() << 7;
     }
   }
 
-  private static final class Writer {
-    private final List<ClockBlock> blocks = new ArrayList<>(2);
-    private final ByteWriter output = new ByteWriter();
-    private final int maxBytes;
-    private RowKey firstKey;
-    private RowKey previousKey = RowKey.MINIMUM;
+  /** Encodes successive blocks. */
+  static final class Writer {
+    private final ByteWriter entries = new ByteWriter();
+    private byte[] lastKey = new byte[32];
+    private int lastKeyLength;
 
-    Writer(RowKey firstKey, int maxBytes) {
-      this.maxBytes = maxBytes;
-      this.firstKey = firstKey;
+    int getByteCount() {
+      return entries.getSize();
     }
 
-    void appendEntry(RowKey key, byte[] record) {
-      int entryBytes = key.getBytes().length - key.countSharedBytes(previousKey) + record.length;
-      if (output.getSize() > 0
-          && (long) firstKey.getBytes().length + output.getSize() + entryBytes > maxBytes) {
-        endBlock();
-        firstKey = key;
-      }
-      int sharedLength = key.countSharedBytes(previousKey);
-      int suffixLength = key.getBytes().length - sharedLength;
-      output.writeVarint(sharedLength);
-      output.writeVarint(suffixLength);
-      output.writeBytes(key.getBytes(), sharedLength, suffixLength);
-      output.writeSizedBytes(record);
-      previousKey = key;
+    byte[] copyLastKey() {
+      return Arrays.copyOf(lastKey, lastKeyLength);
     }
 
-    void endBlock() {
-      blocks.add(new ClockBlock(firstKey, output.toByteArray()));
-      output.clear();
-      previousKey = RowKey.MINIMUM;
+    void appendEntry(byte[] key, int keyLength, byte[] record, int recordStart, int recordLength) {
+      int sharedLength = Arrays.mismatch(key, 0, keyLength, lastKey, 0, lastKeyLength);
+      entries.writeVarint(sharedLength);
+      entries.writeVarint(keyLength - sharedLength);
+      entries.writeBytes(key, sharedLength, keyLength - sharedLength);
+      entries.writeVarint(recordLength);
+      entries.writeBytes(record, recordStart, recordLength);
+      lastKey = keyLength > lastKey.length ? new byte[keyLength] : lastKey;
+      System.arraycopy(key, 0, lastKey, 0, keyLength);
+      lastKeyLength = keyLength;
+    }
+
+    byte[] finishBlock() {
+      int length = entries.getSize();
+      entries.writeFixed(0, CHECKSUM_BYTES);
+      byte[] block = entries.toByteArray();
+      ByteBuffer.wrap(block).putInt(length, computeChecksum(block, length));
+      entries.clear();
+      lastKeyLength = 0;
+      return block;
     }
   }
 }

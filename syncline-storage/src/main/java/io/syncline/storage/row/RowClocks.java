@@ -1,76 +1,68 @@
 package io.syncline.storage.row;
 
+import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.row.ClockBlock.Replacement;
 import io.syncline.storage.sqlite.Database;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.SqlInternalRowWriter;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row clocks of all tables, for the length of one transaction.
+ * One transaction's view of the {@link RowClockStore}. Each cursor that changes clocks appends one
+ * run, so a merge writes the same pages however many clocks the replica has.
  *
- * <p>Clocks are packed into blocks of consecutive keys, so a sorted merge runs a few statements per
- * block and none per row. Changed blocks are encoded on other cores and written late, together: a
- * page that is changed again after it was spilled makes SQLite checksum the whole WAL a second
- * time.
+ * <p>Changes stay on the heap until they are flushed: a page that is changed again after it was
+ * spilled makes SQLite checksum the whole WAL a second time. Different tables may be used on
+ * different threads at once, through {@link #openCursor(Table, Database)}.
  */
 public final class RowClocks {
+  private static final long MAX_UNFLUSHED_BYTES = 16 << 20;
 
-  /** A replacement keeps its row, values included, on the heap until it is encoded. */
-  private static final long MAX_TASK_BYTES = 1 << 20;
-
-  private static final long MIN_PARALLEL_TASK_BYTES = 32 << 10;
-  private static final long MAX_PENDING_BYTES = 24 << 20;
-  private static final int ESTIMATED_RECORD_BYTES = 32;
+  /** A cursor compacts the newest runs up to this size, so small merges leave few runs. */
+  private static final long MAX_INLINE_COMPACTION_BYTES = 32 << 10;
 
   private final Database database;
-  private final List<PendingBlocks> pendingBlocks = new ArrayList<>();
-  private final Set<Integer> pendingTableIds = new HashSet<>();
-  private long pendingBytes;
-
-  private record PendingBlocks(int tableId, CompletableFuture<List<ClockBlock>> blocks) {}
-
-  private record BlockChange(ClockBlock block, List<Replacement> replacements) {}
+  private final Map<Integer, TableRuns> runsByTableId = new ConcurrentSkipListMap<>();
+  private final AtomicLong lastBlockId = new AtomicLong(-1);
 
   public RowClocks(Database database) {
     this.database = database;
   }
 
-  public static void createTables(Database database) {
-    database.executeScript(
-        """
-        CREATE TABLE _syncline_clock(table_id INTEGER, first_key BLOB, block BLOB NOT NULL,
-          PRIMARY KEY(table_id, first_key)) WITHOUT ROWID""");
-  }
-
-  /** Deletes the clocks of a dropped table. */
-  public void deleteClocks(Table table) {
-    database.execute("DELETE FROM _syncline_clock WHERE table_id = ?", table.getId());
-  }
-
-  /** Passes every stored row clock of {@code table} to {@code consumer}, in key order. */
+  /** Passes every row clock of {@code table} to {@code consumer}, in key order. */
   public void forEachClock(Table table, Consumer<RowState> consumer) {
-    database.forEachRow(
-        "SELECT first_key, block FROM _syncline_clock WHERE table_id = ? ORDER BY first_key",
-        row -> {
-          ClockBlock.Reader reader = new ClockBlock.Reader(ClockBlockScanner.readBlock(row));
-          for (RowState clock = reader.readClock(table);
-              clock != null;
-              clock = reader.readClock(table)) {
-            consumer.accept(clock);
-          }
-        },
-        table.getId());
+    forEachClock(
+        table,
+        RowKey.MINIMUM,
+        clock -> {
+          consumer.accept(clock);
+          return true;
+        });
+  }
+
+  /**
+   * Passes the clocks after {@code afterKey} in key order, until {@code visitor} returns false. No
+   * cursor of the table may be finished meanwhile.
+   */
+  public void forEachClock(Table table, RowKey afterKey, Predicate<RowState> visitor) {
+    TableRuns runs = getRuns(table.getId(), database);
+    ClockScanner scanner = new ClockScanner(runs.getRuns(), afterKey, runs::readBlock);
+    ClockBlock.Reader entry = scanner.readEntry();
+    while (entry != null
+        && (entry.isRecordEmpty()
+            || visitor.test(
+                RowClockCodec.readRecord(table, entry.copyKey(), entry.openRecord())))) {
+      entry = scanner.readEntry();
+    }
   }
 
   /** Returns the clock of one row, or null if the row was never edited. */
@@ -78,108 +70,154 @@ public final class RowClocks {
     return openCursor(table).findClock(key);
   }
 
-  /** Opens a cursor that sees the changes of all finished cursors. */
+  /** Opens a cursor that sees the changes of all finished cursors. It may flush large changes. */
   public Cursor openCursor(Table table) {
-    if (pendingTableIds.contains(table.getId())) {
-      flushBlocks();
-    }
-    return new Cursor(table);
+    return new Cursor(table, getRuns(table.getId(), database), true);
   }
 
-  /** Writes the changes of all finished cursors. Call it before the transaction ends. */
+  /**
+   * Like {@link #openCursor(Table)}, but reads through {@code reader}, which must see the same
+   * clocks as this instance's database, and never flushes.
+   */
+  public Cursor openCursor(Table table, Database reader) {
+    return new Cursor(table, getRuns(table.getId(), reader), false);
+  }
+
+  /**
+   * Writes the changes of all finished cursors. Call it before the transaction ends, and before
+   * other code changes clocks.
+   */
   public void flushBlocks() {
-    pendingBlocks.sort(Comparator.comparingInt(PendingBlocks::tableId));
-    for (PendingBlocks pending : pendingBlocks) {
-      for (ClockBlock block : pending.blocks().join()) {
-        database.execute(
-            "INSERT OR REPLACE INTO _syncline_clock VALUES (?, ?, ?)",
-            pending.tableId(),
-            block.firstKey.getBytes(),
-            block.bytes);
-      }
-    }
-    pendingBlocks.clear();
-    pendingTableIds.clear();
-    pendingBytes = 0;
+    writeBlocks();
+    runsByTableId.clear();
   }
 
-  /** Reads and replaces the clocks of one table in ascending key order. */
+  private void writeBlocks() {
+    InternalRowWriter writer = new SqlInternalRowWriter(database);
+    for (TableRuns runs : runsByTableId.values()) {
+      runs.writeChanges(writer);
+      runs.releaseWrittenBlocks();
+    }
+  }
+
+  /**
+   * Passes the changes since the previous call to {@code writer}. Later cursors see them although
+   * the database does not.
+   */
+  public void writeChanges(InternalRowWriter writer) {
+    runsByTableId.values().forEach(runs -> runs.writeChanges(writer));
+  }
+
+  TableRuns getRuns(int tableId, Database reader) {
+    TableRuns runs =
+        runsByTableId.computeIfAbsent(tableId, id -> new TableRuns(reader, id, lastBlockId));
+    runs.setDatabase(reader);
+    return runs;
+  }
+
+  /** Returns a writer whose blocks are flushed whenever they exceed the heap limit. */
+  ClockRunWriter createFlushingWriter(TableRuns runs) {
+    long otherByteCount =
+        runsByTableId.values().stream().mapToLong(TableRuns::getNewByteCount).sum();
+    if (otherByteCount > MAX_UNFLUSHED_BYTES) {
+      writeBlocks();
+    }
+    return new ClockRunWriter(
+        block -> {
+          long blockId = runs.addBlock(block);
+          if (runs.getNewByteCount() > MAX_UNFLUSHED_BYTES) {
+            writeBlocks();
+          }
+          return blockId;
+        });
+  }
+
+  /** Reads and replaces the clocks of one table. The keys of reads, and those of writes, ascend. */
   public final class Cursor {
     private final Table table;
-    private final ClockBlockScanner scanner;
-    private List<BlockChange> changes = new ArrayList<>();
-    private List<Replacement> replacements = new ArrayList<>();
-    private ClockBlock.@Nullable Reader reader;
-    private RowKey lastKey = RowKey.MINIMUM;
-    private long taskBytes;
+    private final TableRuns runs;
+    private final boolean canFlush;
+    private final List<ClockRun> visibleRuns;
 
-    private Cursor(Table table) {
+    /** Parallel to {@link #visibleRuns}; a run is opened when a search first reaches it. */
+    private final @Nullable ClockRunReader[] readers;
+
+    private final ByteWriter record = new ByteWriter();
+    private @Nullable ClockRunWriter writer;
+    private RowKey lastKey = RowKey.MINIMUM;
+    private RowKey lastWrittenKey = RowKey.MINIMUM;
+
+    private Cursor(Table table, TableRuns runs, boolean canFlush) {
       this.table = table;
-      scanner = new ClockBlockScanner(database, table.getId());
+      this.runs = runs;
+      this.canFlush = canFlush;
+      visibleRuns = List.copyOf(runs.getRuns());
+      readers = new ClockRunReader[visibleRuns.size()];
     }
 
-    /** Returns the clock of {@code key}, or null if the row was never edited. Keys must ascend. */
+    /** Returns the clock that {@code key} had before this cursor, or null if it had none. */
     public @Nullable RowState findClock(RowKey key) {
-      lastKey = key;
-      boolean isInBlock = reader != null && scanner.isInCurrentBlock(key);
-      if (reader == null || !isInBlock || taskBytes >= MAX_TASK_BYTES) {
-        ClockBlock block = isInBlock ? splitLastBlock(key) : scanner.seekBlock(key);
-        if (taskBytes >= MAX_TASK_BYTES) {
-          finish();
-        }
-        reader = new ClockBlock.Reader(block);
-        replacements = new ArrayList<>();
-        changes.add(new BlockChange(block, replacements));
-        pendingBytes += block.bytes.length;
+      if (key.compareTo(lastKey) < 0) {
+        Arrays.fill(readers, null);
       }
-      return reader.seekClock(table, key);
+      lastKey = key;
+      for (int index = 0; index < readers.length; index++) {
+        ClockRunReader reader = readers[index];
+        if (reader == null) {
+          reader = new ClockRunReader(visibleRuns.get(index), runs::readBlock);
+          readers[index] = reader;
+        }
+        if (reader.seekKey(key)) {
+          ClockBlock.Reader entry = reader.getEntry();
+          return entry.isRecordEmpty()
+              ? null
+              : RowClockCodec.readRecord(table, key, entry.openRecord());
+        }
+      }
+      return null;
     }
 
     public boolean isBefore(RowKey key) {
-      return lastKey.compareTo(key) < 0;
-    }
-
-    /** Replaces the clock last looked up. Every lookup of a cursor that is finished needs one. */
-    public void putClock(RowState row, boolean hasValues) {
-      replacements.add(new Replacement(row, hasValues));
-      long rowBytes = row.estimateHeapBytes();
-      taskBytes += rowBytes;
-      pendingBytes += hasValues ? rowBytes : ESTIMATED_RECORD_BYTES;
-    }
-
-    /** Hands the replaced clocks over for {@link #flushBlocks}. */
-    public void finish() {
-      List<BlockChange> finished = changes;
-      // A task with one huge row is not worth keeping that row queued.
-      boolean isParallel = taskBytes >= MIN_PARALLEL_TASK_BYTES && taskBytes <= MAX_TASK_BYTES * 2;
-      Executor executor = isParallel ? ForkJoinPool.commonPool() : Runnable::run;
-      pendingBlocks.add(
-          new PendingBlocks(
-              table.getId(),
-              CompletableFuture.supplyAsync(() -> encodeBlocks(finished), executor)));
-      changes = new ArrayList<>();
-      taskBytes = 0;
-      if (pendingBytes > MAX_PENDING_BYTES) {
-        flushBlocks();
-      } else {
-        pendingTableIds.add(table.getId());
-      }
-    }
-
-    private List<ClockBlock> encodeBlocks(List<BlockChange> blockChanges) {
-      List<ClockBlock> blocks = new ArrayList<>();
-      blockChanges.forEach(
-          change -> blocks.addAll(change.block().replaceClocks(table, change.replacements())));
-      return blocks;
+      return lastKey.compareTo(key) < 0 && lastWrittenKey.compareTo(key) < 0;
     }
 
     /**
-     * Ends the current block before {@code key} and returns the rest, so its rows can be released.
+     * Replaces the clock of {@code row}, which is not retained.
+     *
+     * @param hasValues whether to store the values of live columns too
      */
-    private ClockBlock splitLastBlock(RowKey key) {
-      ClockBlock block = changes.remove(changes.size() - 1).block();
-      changes.add(new BlockChange(block.selectRange(block.firstKey, key), replacements));
-      return block.selectRange(key, null);
+    public void putClock(RowState row, boolean hasValues) {
+      record.clear();
+      RowClockCodec.writeRecord(table, row, hasValues, record);
+      appendRecord(row.key());
+    }
+
+    /** Makes {@code key} a row that was never edited. */
+    public void removeClock(RowKey key) {
+      record.clear();
+      appendRecord(key);
+    }
+
+    /** Makes the replaced clocks visible to later cursors and to {@link #flushBlocks}. */
+    public void finish() {
+      if (writer != null) {
+        runsByTableId.put(table.getId(), runs); // flushBlocks may have removed them.
+        runs.addRun(writer);
+        writer = null;
+        new ClockCompactor(runs).compactNewestRuns(MAX_INLINE_COMPACTION_BYTES);
+      }
+    }
+
+    private void appendRecord(RowKey key) {
+      if (key.compareTo(lastWrittenKey) <= 0) {
+        throw new IllegalStateException("row clocks do not ascend in tableId=" + table.getId());
+      }
+      lastWrittenKey = key;
+      if (writer == null) {
+        writer = canFlush ? createFlushingWriter(runs) : new ClockRunWriter(runs::addBlock);
+      }
+      writer.appendEntry(
+          key.getBytes(), key.getBytes().length, record.toByteArray(), 0, record.getSize());
     }
   }
 }

@@ -11,9 +11,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs {@link MergeStepper}'s steps on the replica's worker whenever there may be work. */
 public final class Applier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Applier.class);
+
+  /** A step compacts several times the clocks that this many merged edits add. */
+  private static final long EDITS_PER_COMPACTION_STEP = 16_000;
+
+  private static final int MAX_FINAL_COMPACTION_STEP_COUNT = 64;
 
   private final LogService log;
   private final StorageWorker<Replica> replica;
@@ -27,6 +35,7 @@ public final class Applier {
   private long mergedEditCount;
   private boolean isRequested;
   private boolean isRunning;
+  private boolean isCompacting;
   private boolean isClosed;
 
   /** Observes the steps that changed {@code data.db}. */
@@ -119,6 +128,12 @@ public final class Applier {
   CompletableFuture<Void> close() {
     isClosed = true;
     failWaiters(StorageWorker.createStoppedError());
+    // A command that syncs once is never idle, and would accumulate runs of row clocks.
+    long stepCount =
+        Math.min(MAX_FINAL_COMPACTION_STEP_COUNT, mergedEditCount / EDITS_PER_COMPACTION_STEP);
+    for (long index = 0; index < stepCount; index++) {
+      compactRowClocks();
+    }
     return CompletableFuture.allOf(replica.close(stepper::close));
   }
 
@@ -140,6 +155,26 @@ public final class Applier {
     if (isRequested) {
       requestStep();
     }
+    if (!isCompacting && !isClosed && waiters.isEmpty()) {
+      compactRowClocks();
+    }
+  }
+
+  /** Alternates with merges on the replica's worker, until no compaction is due. */
+  private void compactRowClocks() {
+    isCompacting = true;
+    Futures.handleOutcome(
+        replica.submit(Replica::compactRowClocks),
+        hasProgress -> {
+          isCompacting = false;
+          if (hasProgress && !isClosed) {
+            compactRowClocks();
+          }
+        },
+        failure -> {
+          isCompacting = false;
+          LOGGER.warn("cannot compact row clocks: {}", failure.getMessage());
+        });
   }
 
   private void completeWaiter(Waiter waiter) {

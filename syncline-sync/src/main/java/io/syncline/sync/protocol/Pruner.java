@@ -24,8 +24,8 @@ public final class Pruner {
   }
 
   /**
-   * If it is due, deletes the old own batches that {@code replicated} covers, old records of
-   * applied batches and, on a device, old dropped values.
+   * If it is due, deletes the old own batches that {@code replicated} covers and, on a device, old
+   * dropped values.
    */
   public CompletableFuture<Boolean> pruneReplica(VersionVector replicated) {
     long nowMillis = services.getClock().getEpochMillis();
@@ -61,8 +61,6 @@ public final class Pruner {
               .getSealedBatches()
               .deleteReplicated(
                   replicated.getOffsets(), nowMillis - settings.ownBatchRetentionMillis());
-          replica.pruneHistory(
-              nowMillis - Math.max(settings.retentionMillis(), settings.ownBatchRetentionMillis()));
           if (!services.getSite().getIdentity().role().isDepot()) {
             replica.getQuarantine().purgeDroppedValues(nowMillis - DROPPED_VALUE_RETENTION_MILLIS);
           }

@@ -1,0 +1,112 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.Hash;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a replica remembers of one site's applied batches: the latest {@link #MAX_ENTRY_COUNT} by
+ * hash, and of the earlier ones only the greatest sequence and clock.
+ *
+ * <p>Layout, in varints: {@code floorSequence}, {@code floorClock}, {@code version1FloorClock};
+ * then per entry, oldest first, the sequence, the 16 bytes of the hash, and the signed difference
+ * from the previous clock.
+ */
+final class AppliedChain {
+  static final int MAX_ENTRY_COUNT = 64;
+
+  private final Map<Hash, ChainHead> entries = new LinkedHashMap<>();
+  private long floorSequence;
+  private long floorClock;
+
+  /** The floor of the entries of format version 1, whose sequence is unknown and stored as 0. */
+  private long version1FloorClock;
+
+  static AppliedChain decode(byte[] record) {
+    ByteReader reader = new ByteReader(record);
+    AppliedChain chain = new AppliedChain();
+    chain.floorSequence = reader.readVarint();
+    chain.floorClock = reader.readVarint();
+    chain.version1FloorClock = reader.readVarint();
+    for (long clock = 0; reader.hasRemaining(); ) {
+      ChainHead entry =
+          new ChainHead(reader.readVarint(), Hash.read(reader), clock + reader.readSignedVarint());
+      chain.entries.put(entry.hash(), entry);
+      clock = entry.maxClock();
+    }
+    return chain;
+  }
+
+  byte[] encode() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarint(floorSequence);
+    writer.writeVarint(floorClock);
+    writer.writeVarint(version1FloorClock);
+    long clock = 0;
+    for (ChainHead entry : entries.values()) {
+      writer.writeVarint(entry.sequence());
+      writer.writeFixed(entry.hash().high(), Long.BYTES);
+      writer.writeFixed(entry.hash().low(), Long.BYTES);
+      writer.writeSignedVarint(entry.maxClock() - clock);
+      clock = entry.maxClock();
+    }
+    return writer.toByteArray();
+  }
+
+  boolean containsHash(Hash hash) {
+    return entries.containsKey(hash);
+  }
+
+  /** Returns whether {@code head} is an entry, or follows no forgotten one in sequence or clock. */
+  boolean coversHead(ChainHead head) {
+    return containsHash(head.hash())
+        || (head.sequence() <= floorSequence && head.maxClock() <= floorClock)
+        || head.maxClock() <= version1FloorClock;
+  }
+
+  /**
+   * Returns whether {@code other} has every batch of this chain, by hash unless {@code
+   * isFloorTrusted}.
+   */
+  boolean isContainedIn(AppliedChain other, boolean isFloorTrusted) {
+    return entries.values().stream()
+            .allMatch(
+                entry ->
+                    isFloorTrusted ? other.coversHead(entry) : other.containsHash(entry.hash()))
+        && (isFloorTrusted || (floorClock == 0 && version1FloorClock == 0));
+  }
+
+  void addEntry(ChainHead entry) {
+    entries.put(entry.hash(), entry);
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      ChainHead oldest = entries.values().iterator().next();
+      entries.remove(oldest.hash());
+      if (oldest.sequence() == 0) {
+        raiseVersion1Floor(oldest.maxClock());
+      } else {
+        floorSequence = Math.max(floorSequence, oldest.sequence());
+        floorClock = Math.max(floorClock, oldest.maxClock());
+      }
+    }
+  }
+
+  void raiseVersion1Floor(long clock) {
+    version1FloorClock = Math.max(version1FloorClock, clock);
+  }
+
+  void addChain(AppliedChain other) {
+    floorSequence = Math.max(floorSequence, other.floorSequence);
+    floorClock = Math.max(floorClock, other.floorClock);
+    raiseVersion1Floor(other.version1FloorClock);
+    entries.putAll(other.entries);
+    List<ChainHead> union =
+        entries.values().stream().sorted(Comparator.comparingLong(ChainHead::maxClock)).toList();
+    entries.clear();
+    union.forEach(this::addEntry);
+  }
+}

@@ -1,0 +1,121 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.row.RowKey;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges adjacent runs of one table, a key range at a time. A run is merged with all newer ones
+ * once they reach its size, so a table has a logarithmic number of runs.
+ */
+final class ClockCompactor {
+  /** Superseded clocks add at most the inverse of this to the size of the oldest run. */
+  private static final int OLDEST_RUN_RATIO = 4;
+
+  private final TableRuns table;
+  private final List<ClockRun> runs;
+
+  ClockCompactor(TableRuns table) {
+    this.table = table;
+    runs = table.getRuns();
+  }
+
+  /** Merges the newest runs if that is due, as far as they have at most {@code maxByteCount}. */
+  void compactNewestRuns(long maxByteCount) {
+    int runCount = countDueRuns(maxByteCount);
+    if (runCount > 0) {
+      mergeRuns(0, runCount, Long.MAX_VALUE);
+    }
+  }
+
+  boolean isCompactionDue() {
+    return countDueRuns(Long.MAX_VALUE) > 0 || runs.stream().anyMatch(ClockRun::isUnfinished);
+  }
+
+  /** Continues or starts a compaction that is due, and returns the size of the blocks read. */
+  long runStep(long maxByteCount) {
+    int start = 0;
+    while (start < runs.size() && !runs.get(start).isUnfinished()) {
+      start++;
+    }
+    if (start == runs.size()) {
+      return mergeRuns(0, countDueRuns(Long.MAX_VALUE), maxByteCount);
+    }
+    int inputCount = (int) runs.stream().filter(ClockRun::isPartlyCompacted).count();
+    return mergeRuns(start, start + 1 + inputCount, maxByteCount);
+  }
+
+  private int countDueRuns(long maxByteCount) {
+    int runCount = 0;
+    long newerByteCount = 0;
+    for (int index = 0; index < runs.size(); index++) {
+      ClockRun run = runs.get(index);
+      if (run.isUnfinished() || newerByteCount + run.byteCount() > maxByteCount) {
+        break;
+      }
+      if (newerByteCount * (index == runs.size() - 1 ? OLDEST_RUN_RATIO : 1) >= run.byteCount()) {
+        runCount = index + 1;
+      }
+      newerByteCount += run.byteCount();
+    }
+    return runCount;
+  }
+
+  /**
+   * Merges the runs at indexes {@code start} to {@code end}, of which the first can be unfinished.
+   */
+  private long mergeRuns(int start, int end, long maxByteCount) {
+    List<ClockRun> selected = runs.subList(start, end);
+    List<ClockRun> inputs = selected.stream().filter(run -> !run.isUnfinished()).toList();
+    ClockRunWriter writer = openWriter(selected.get(0));
+    long[] readByteCount = {0};
+    ClockScanner scanner =
+        new ClockScanner(
+            inputs,
+            RowKey.MINIMUM,
+            blockId -> {
+              byte[] block = table.readBlock(blockId);
+              readByteCount[0] += block.length;
+              return block;
+            });
+    RowKey lastKey =
+        copyEntries(scanner, writer, end < runs.size(), () -> readByteCount[0] >= maxByteCount);
+    inputs.forEach(run -> table.deleteBlocks(run, lastKey));
+    selected.clear();
+    selected.addAll(writer.finishRun(inputs.get(0).runId() + (lastKey == null ? 0 : 1)));
+    if (lastKey != null) {
+      inputs.forEach(run -> selected.add(run.withAfterKey(lastKey)));
+    }
+    return readByteCount[0];
+  }
+
+  private ClockRunWriter openWriter(ClockRun newestRun) {
+    ClockRunWriter writer = new ClockRunWriter(table::addBlock);
+    if (newestRun.isUnfinished()) {
+      writer.continueRun(
+          newestRun, ClockBlock.openReader(table.readBlock(newestRun.rootBlockId())));
+      table.deleteBlock(newestRun.rootBlockId());
+    }
+    return writer;
+  }
+
+  /** Returns the key after which {@code isLimitReached} stopped the copy, or null at the end. */
+  private static @Nullable RowKey copyEntries(
+      ClockScanner scanner,
+      ClockRunWriter writer,
+      boolean hasOlderRun,
+      BooleanSupplier isLimitReached) {
+    for (ClockBlock.Reader entry = scanner.readEntry();
+        entry != null;
+        entry = scanner.readEntry()) {
+      if (hasOlderRun || !entry.isRecordEmpty()) {
+        entry.copyEntry(writer);
+      }
+      if (isLimitReached.getAsBoolean()) {
+        return entry.copyKey();
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,193 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.Text;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.row.RowKey;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's {@link ClockRun}s, with the changes that are not written to the database yet. Used by
+ * one thread at a time.
+ */
+final class TableRuns {
+  private static final String RUN_TABLE = "_syncline_clock_run";
+  private static final String BLOCK_TABLE = "_syncline_clock_block";
+
+  private final int tableId;
+
+  /** Shared by all tables; negative until it is read from the database. */
+  private final AtomicLong lastBlockId;
+
+  /** Passed to a writer, but perhaps not readable from the database. */
+  private final Map<Long, byte[]> writtenBlocks = new HashMap<>();
+
+  private final Map<Long, byte[]> newBlocks = new LinkedHashMap<>();
+  private final List<Long> deletedBlockIds = new ArrayList<>();
+  private final List<ClockRun> runs;
+  private List<ClockRun> storedRuns;
+  private Database database;
+  private long newByteCount;
+
+  TableRuns(Database database, int tableId, AtomicLong lastBlockId) {
+    this.database = database;
+    this.tableId = tableId;
+    this.lastBlockId = lastBlockId;
+    storedRuns =
+        database.queryList(
+            "SELECT run_id, root_block_id, height, byte_count, after_key FROM _syncline_clock_run"
+                + " WHERE table_id = ? ORDER BY run_id DESC",
+            row ->
+                new ClockRun(
+                    row.getLong(0),
+                    row.getLong(1),
+                    row.getInt(2),
+                    row.getLong(3),
+                    RowKey.fromBytes(row.getBytes(4))),
+            tableId);
+    runs = new ArrayList<>(storedRuns);
+  }
+
+  static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_clock_run(table_id INTEGER, run_id INTEGER,
+          root_block_id INTEGER NOT NULL, height INTEGER NOT NULL, byte_count INTEGER NOT NULL,
+          after_key BLOB NOT NULL, PRIMARY KEY(table_id, run_id)) WITHOUT ROWID;
+        CREATE TABLE _syncline_clock_block(block_id INTEGER PRIMARY KEY, block BLOB NOT NULL)""");
+  }
+
+  /** Sets the connection through which stored blocks are read. */
+  void setDatabase(Database reader) {
+    database = reader;
+  }
+
+  /** Returns the modifiable list of runs, newest first. */
+  List<ClockRun> getRuns() {
+    return runs;
+  }
+
+  long getNewByteCount() {
+    return newByteCount;
+  }
+
+  /** Finishes {@code writer} as the newest run. */
+  void addRun(ClockRunWriter writer) {
+    runs.addAll(0, writer.finishRun(runs.isEmpty() ? 0 : (runs.get(0).runId() | 1) + 1));
+  }
+
+  /** Returns the block without checking it; a missing one has no bytes. */
+  byte[] readUncheckedBlock(long blockId) {
+    byte[] block = newBlocks.getOrDefault(blockId, writtenBlocks.get(blockId));
+    return block != null
+        ? block
+        : database
+            .queryFirst(
+                "SELECT block FROM _syncline_clock_block WHERE block_id = ?",
+                row -> row.getBytes(0),
+                blockId)
+            .orElseGet(() -> new byte[0]);
+  }
+
+  byte[] readBlock(long blockId) {
+    byte[] block = readUncheckedBlock(blockId);
+    if (!ClockBlock.isIntact(block)) {
+      throw new MalformedDataException(
+          Text.format(
+              "row clock blockId=%d of tableId=%d is corrupt or missing", blockId, tableId));
+    }
+    return block;
+  }
+
+  byte[] readBlockOrEmpty(long blockId) {
+    byte[] block = readUncheckedBlock(blockId);
+    return ClockBlock.isIntact(block) ? block : ClockBlock.EMPTY;
+  }
+
+  long addBlock(byte[] block) {
+    if (lastBlockId.get() < 0) {
+      lastBlockId.compareAndSet(
+          -1, database.queryLong("SELECT max(block_id) FROM _syncline_clock_block"));
+    }
+    long blockId = lastBlockId.incrementAndGet();
+    newBlocks.put(blockId, block);
+    newByteCount += block.length;
+    return blockId;
+  }
+
+  void deleteBlock(long blockId) {
+    if (newBlocks.remove(blockId) == null) {
+      deletedBlockIds.add(blockId);
+    }
+  }
+
+  /**
+   * Deletes the blocks of {@code run} that have no key after {@code lastKey}; all if it is null.
+   */
+  void deleteBlocks(ClockRun run, @Nullable RowKey lastKey) {
+    deleteChildren(run.rootBlockId(), run.height(), run.afterKey(), lastKey);
+    if (lastKey == null) {
+      deleteBlock(run.rootBlockId());
+    }
+  }
+
+  private void deleteChildren(long blockId, int height, RowKey afterKey, @Nullable RowKey lastKey) {
+    if (height == 0) {
+      return;
+    }
+    for (ClockBlock.Reader children = ClockBlock.openReader(readBlockOrEmpty(blockId));
+        children.advanceEntry(); ) {
+      RowKey childLastKey = children.copyKey();
+      if (childLastKey.compareTo(afterKey) > 0) {
+        long childId = children.openRecord().readVarint();
+        deleteChildren(childId, height - 1, afterKey, lastKey);
+        if (lastKey != null && childLastKey.compareTo(lastKey) > 0) {
+          return;
+        }
+        deleteBlock(childId);
+      }
+    }
+  }
+
+  /**
+   * Passes the changes since the previous call. Deletions come first, so their pages are reused.
+   */
+  void writeChanges(InternalRowWriter writer) {
+    deletedBlockIds.forEach(blockId -> writer.deleteRow(BLOCK_TABLE, blockId));
+    newBlocks.forEach((blockId, block) -> writer.putRow(BLOCK_TABLE, blockId, block));
+    for (ClockRun stored : storedRuns) {
+      if (runs.stream().noneMatch(run -> run.runId() == stored.runId())) {
+        writer.deleteRow(RUN_TABLE, tableId, stored.runId());
+      }
+    }
+    for (ClockRun run : runs) {
+      if (!storedRuns.contains(run)) {
+        writer.putRow(
+            RUN_TABLE,
+            tableId,
+            run.runId(),
+            run.rootBlockId(),
+            run.height(),
+            run.byteCount(),
+            run.afterKey().getBytes());
+      }
+    }
+    storedRuns = List.copyOf(runs);
+    deletedBlockIds.clear();
+    writtenBlocks.putAll(newBlocks);
+    newBlocks.clear();
+    newByteCount = 0;
+  }
+
+  /** Call once the database shows what {@link #writeChanges} passed on. */
+  void releaseWrittenBlocks() {
+    writtenBlocks.clear();
+  }
+}
