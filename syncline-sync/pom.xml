@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
+      <artifactId>netty-handler-proxy</artifactId>
       <version>4.2.21.Final</version>
     </dependency>
     <dependency>

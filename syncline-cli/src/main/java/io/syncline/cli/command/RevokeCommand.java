@@ -44,7 +44,8 @@ final class RevokeCommand extends SiteCommand {
             "Revoked %s. %s confirmed it; the others receive it by gossip.",
             name, TextFormat.formatCount(depotCount, "depot")));
     if (depotCount == 0) {
-      printWarning("no depot knows of the revocation yet; run 'serve' on headquarters");
+      printWarning(
+          "only headquarters has the revocation: no other depot confirmed it. Run 'serve' on headquarters so that they receive it, and back headquarters up");
     }
     return ExitCode.DONE;
   }

@@ -1,7 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.process.ProcessContext;
-import java.util.Objects;
+import io.syncline.core.Release;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
@@ -55,8 +55,7 @@ public final class RootCommand {
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = RootCommand.class.getPackage().getImplementationVersion();
-      return new String[] {"syncline " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"syncline " + Release.NUMBER};
     }
   }
 }

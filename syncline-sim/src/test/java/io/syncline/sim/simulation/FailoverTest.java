@@ -13,6 +13,7 @@ import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -60,6 +61,87 @@ class FailoverTest extends SimulatedFleetTestBase {
     assertThat(fleet.awaitResult(round).durationMillis()).as("virtual time").isLessThan(6_000);
     syncDevice(device, headquarters);
     fleet.waitUntil("the edit is applied", () -> !readJobs(headquarters).isEmpty());
+  }
+
+  @Test
+  void reachesAHealthyDepotAfterTenSilentOnes() {
+    List<SimulatedSite> depots = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      depots.add(fleet.addSite("silent" + index, Role.DEPOT));
+    }
+    fleet.getScheduler().runFor(10_000);
+    depots.forEach(silent -> fleet.getNetwork().blockLink(silent.getName(), device.getName()));
+    depots.add(headquarters);
+
+    SyncResult result = syncDevice(device, depots.toArray(SimulatedSite[]::new));
+
+    assertThat(result.pushedEditCount()).isOne();
+    assertThat(result.durationMillis()).as("virtual time").isLessThan(2_500);
+  }
+
+  @Test
+  void leavesASilentDepotWhileWatching() {
+    fleet.awaitResult(
+        device.callDevice(
+            node -> {
+              node.watchDepots(List.of(depot.getAddress(), headquarters.getAddress()));
+              return CompletableFuture.completedFuture(true);
+            }));
+    fleet.getScheduler().runFor(10_000);
+    depot.getHost().pause();
+    device
+        .getReplica()
+        .getDatabase()
+        .runInTransaction(
+            () ->
+                device.getReplica().getDatabase().execute("INSERT INTO job VALUES ('j2', 'new')"));
+
+    fleet.getScheduler().runFor(3_500);
+
+    assertThat(readJobs(headquarters)).contains("j2=new");
+  }
+
+  @Test
+  void stopsDialingWhenItLearnsOfItsRevocation() {
+    revokeSite("device");
+    depot.getHost().pause();
+    CompletableFuture<SyncResult> round = device.sync(headquarters, depot);
+
+    fleet.getScheduler().runFor(1_000);
+
+    assertThat(round).isDone();
+    assertThatThrownBy(() -> fleet.awaitResult(round))
+        .hasMessageContainingAll("has been revoked", "unsent edits", "syncline export");
+  }
+
+  @Test
+  void leavesADepotThatWasRevokedWhileItRuns() {
+    revokeSite("depot");
+
+    assertThat(syncDevice(device, depot, headquarters).depotName())
+        .isEqualTo(headquarters.getName());
+    assertThat(readJobs(depot)).isEmpty();
+  }
+
+  @Test
+  void publishesWhileTheFirstDepotsAreDown() {
+    List<SimulatedSite> depots = new ArrayList<>(List.of(depot));
+    for (int index = 1; index < 7; index++) {
+      depots.add(fleet.addSite("depot" + index, Role.DEPOT));
+    }
+    fleet.getScheduler().runFor(30_000);
+    depots.subList(0, 3).forEach(fleet::stopSite);
+
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
+
+    assertThat(syncDevice(device, headquarters).schemaVersion()).isEqualTo(2);
+  }
+
+  private void revokeSite(String name) {
+    fleet.awaitResult(
+        headquarters.callSite(
+            (environment, site) -> new Headquarters(environment, site).revokeSite(name)));
+    fleet.getScheduler().runFor(5_000);
   }
 
   @Test

@@ -38,6 +38,7 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
   void addSites() {
     headquarters = fleet.createHeadquarters(JOB_SCHEMA);
     stolen = fleet.addSite("stolen", Role.DEPOT);
+    fleet.getNetwork().hideRevocation("stolen");
     commitSql(stolen, "INSERT INTO job VALUES ('j1', 'new'), ('j2', 'new')");
     device = addDevice("device");
   }

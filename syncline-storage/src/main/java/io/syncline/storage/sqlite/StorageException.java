@@ -21,6 +21,11 @@ public final class StorageException extends SynclineException {
     return primaryCode == SQLiteErrorCode.SQLITE_BUSY.code;
   }
 
+  public boolean isCorrupt() {
+    return primaryCode == SQLiteErrorCode.SQLITE_CORRUPT.code
+        || primaryCode == SQLiteErrorCode.SQLITE_NOTADB.code;
+  }
+
   public boolean isDiskFull() {
     return primaryCode == SQLiteErrorCode.SQLITE_FULL.code;
   }

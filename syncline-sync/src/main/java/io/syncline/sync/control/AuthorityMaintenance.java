@@ -101,6 +101,6 @@ final class AuthorityMaintenance {
         view.getDepots().stream()
             .filter(depot -> depot.identity().role() == Role.DEPOT && depot.address() != null)
             .count();
-    return view.getVoterIds().size() < Math.min(candidateCount, Quorum.MAX_VOTER_COUNT);
+    return view.getVoterIds().size() < candidateCount;
   }
 }

@@ -6,6 +6,8 @@ import io.syncline.core.schema.Migration;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.security.SiteIdentity;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +56,7 @@ public final class AuthorityOperations {
 
   /** Fetches the records of the reachable depots, which a restored headquarters may lack. */
   public CompletableFuture<Integer> exchangeRecords() {
-    return runOperation((service, incarnation) -> spreadRecords(service));
+    return runOperation((service, incarnation) -> spreadRecords(service).thenApply(Set::size));
   }
 
   /** Fails if a restore or a rollback may have lost chain entries; see {@link RollbackGuard}. */
@@ -73,7 +75,7 @@ public final class AuthorityOperations {
                 }));
   }
 
-  /** Revokes a site. Completes with the number of serving sites that have stored the record. */
+  /** Revokes a site. Completes with the number of other depots that have stored the record. */
   public CompletableFuture<Integer> revokeSite(String name, boolean isKeyDestroyed) {
     return storeAndSpread(() -> authority.revokeSite(name, isKeyDestroyed));
   }
@@ -86,15 +88,25 @@ public final class AuthorityOperations {
   private CompletableFuture<Integer> storeAndSpread(Supplier<?> task) {
     return runOperation(
         (service, incarnation) ->
-            service.submitTask(task).thenCompose(unused -> spreadRecords(service)));
+            service
+                .submitTask(task)
+                .thenCompose(unused -> spreadRecords(service))
+                .thenApply(
+                    siteIds ->
+                        (int)
+                            siteIds.stream()
+                                .filter(siteId -> siteId != SiteIdentity.HEADQUARTERS_SITE_ID)
+                                .count()));
   }
 
-  private static CompletableFuture<Integer> spreadRecords(ControlService service) {
+  private static CompletableFuture<Set<Integer>> spreadRecords(ControlService service) {
     DepotSessions sessions = new DepotSessions(service);
     return sessions
         .connectDepots(() -> !sessions.getReachableDepotIds().isEmpty())
-        .thenCompose(unused -> sessions.flushRecords(siteIds -> !siteIds.isEmpty()))
-        .thenApply(Set::size);
+        .thenCompose(
+            unused ->
+                sessions.flushRecords(
+                    siteIds -> !Collections.disjoint(siteIds, sessions.getReachableDepotIds())));
   }
 
   private CompletableFuture<Void> reserveSiteIds(

@@ -64,15 +64,10 @@ final class ChainPublisher {
   }
 
   private static CompletableFuture<Void> askDepots(ControlService service, RollbackGuard guard) {
-    return service
-        .submitTask(guard::listPendingDepotIds)
-        .thenCompose(
-            depotIds -> {
-              DepotSessions witnesses = new DepotSessions(service, depotIds);
-              return witnesses
-                  .connectDepots(witnesses::hasVoterMajority)
-                  .whenComplete((result, failure) -> witnesses.closeSessions());
-            })
+    DepotSessions witnesses = new DepotSessions(service);
+    return witnesses
+        .connectDepots(witnesses::hasVoterMajority)
+        .whenComplete((result, failure) -> witnesses.closeSessions())
         .thenCompose(
             unused ->
                 service.submitTask(
@@ -101,7 +96,7 @@ final class ChainPublisher {
         .submitTask(() -> guard.isOwnHead(store.refreshView()))
         .thenCompose(
             isOwnHead ->
-                sessions.connectDepots(() -> hasQuorum(sessions.getReachableDepotIds(), isOwnHead)))
+                sessions.connectDepots(() -> hasQuorum(sessions.getVotingDepotIds(), isOwnHead)))
         .thenCompose(unused -> draftProposal(change))
         .thenCompose(
             proposal ->
@@ -113,7 +108,7 @@ final class ChainPublisher {
   }
 
   private CompletableFuture<Optional<Proposal>> draftProposal(Change change) {
-    Set<Integer> reachableIds = sessions.getReachableDepotIds();
+    Set<Integer> reachableIds = sessions.getVotingDepotIds();
     return service.submitTask(
         () -> {
           FleetView view = store.refreshView();
@@ -229,7 +224,7 @@ final class ChainPublisher {
 
   private void checkQuorum(Quorum quorum, Set<Integer> answeringIds) {
     if (!quorum.isReachedBy(answeringIds)) {
-      throw new NoQuorumException(quorum, answeringIds, service.getView());
+      throw new NoQuorumException(quorum, answeringIds, service.getView(), sessions.getFailures());
     }
   }
 

@@ -12,7 +12,9 @@ import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.security.SiteCertificate;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -74,6 +76,10 @@ final class ControlChannel implements Connection, ConnectionHandler {
     connection = transportConnection;
   }
 
+  boolean isAuthorized() {
+    return isAuthorized;
+  }
+
   boolean isBusy() {
     return isBusy;
   }
@@ -114,7 +120,11 @@ final class ControlChannel implements Connection, ConnectionHandler {
   /** Closes because of {@code cause}, which the peer and the handler both learn. */
   void abortChannel(RuntimeException cause) {
     if (!isClosing) {
-      sendControlFrame(ControlFrame.newBuilder().setRefusal(String.valueOf(cause.getMessage())));
+      ControlFrame.Builder frame =
+          ControlFrame.newBuilder().setRefusal(String.valueOf(cause.getMessage()));
+      RevokedSiteRefusal.findRefusal(service.getStore().getView(), getPeer())
+          .ifPresent(refusal -> frame.setRevocation(refusal.revocation()));
+      sendControlFrame(frame);
 
       closeWithFailure(cause);
     }
@@ -124,8 +134,9 @@ final class ControlChannel implements Connection, ConnectionHandler {
     if (!isAuthorized || isClosing) {
       return;
     }
-    if (view.isRevoked(getPeer().siteId())) {
-      abortChannel(createRefusal(PeerAuthorizer.describeRevocation(getPeer())));
+    Optional<RevokedSiteRefusal> refusal = RevokedSiteRefusal.findRefusal(view, getPeer());
+    if (refusal.isPresent()) {
+      abortChannel(createRefusal(refusal.get().describeCause()));
       service.recordRevokedContact(getPeer().siteId());
     } else {
       exchange.forwardRecords(view);
@@ -280,17 +291,31 @@ final class ControlChannel implements Connection, ConnectionHandler {
         case VOTE -> votes.onVote(frame.getVote());
         case SNAPSHOT_REQUEST -> snapshots.onRequest(frame.getSnapshotRequest());
         case SNAPSHOT_RESPONSE -> snapshots.onResponse(frame.getSnapshotResponse());
-        case REFUSAL -> onRefusal(frame.getRefusal());
-        case KIND_NOT_SET -> throw new MalformedDataException("unknown kind of control frame");
+        case REFUSAL -> onRefusal(frame);
+        case KIND_NOT_SET -> {
+          if (!exchange.getPeerVersion().isNewer()) {
+            throw new MalformedDataException("unknown kind of control frame");
+          }
+        }
       }
     } catch (RuntimeException e) {
       abortChannel(e);
     }
   }
 
-  private void onRefusal(String reason) {
-    String printable = PeerText.sanitizeText(reason);
-    closeWithFailure(createRefusal(getRemoteAddress() + " refused the connection: " + printable));
+  private void onRefusal(ControlFrame frame) {
+    TransportException refusal =
+        createRefusal(
+            getRemoteAddress()
+                + " refused the connection: "
+                + PeerText.sanitizeText(frame.getRefusal()));
+    if (frame.hasRevocation()) {
+      awaitTask(
+          service.submitTask(() -> service.getStore().addRecords(List.of(frame.getRevocation()))),
+          unused -> closeWithFailure(refusal));
+    } else {
+      closeWithFailure(refusal);
+    }
   }
 
   void closeWithFailure(RuntimeException cause) {

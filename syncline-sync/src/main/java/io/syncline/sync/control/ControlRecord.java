@@ -37,6 +37,10 @@ record ControlRecord(Signed signed, RecordBody body, Hash hash) {
     return hash.high();
   }
 
+  boolean hasKnownKind() {
+    return body.getKindCase() != RecordBody.KindCase.KIND_NOT_SET;
+  }
+
   RecordKind getKind() {
     return switch (body.getKindCase()) {
       case CHAIN_ENTRY ->

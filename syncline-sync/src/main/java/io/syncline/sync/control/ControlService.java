@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControlService implements AutoCloseable {
   private static final long DEFAULT_POLL_INTERVAL_MILLIS = 1000;
+  private static final int POLLS_PER_VERIFICATION = 3600;
 
   private final Environment environment;
   private final ControlStore store;
@@ -47,6 +48,7 @@ public final class ControlService implements AutoCloseable {
   private @Nullable AuthorityMaintenance maintenance;
   private @Nullable AddressAnnouncer announcer;
   private @Nullable Timer pollTimer;
+  private long pollCount;
   private boolean isClosed;
 
   public ControlService(Environment environment, ControlStore store) {
@@ -84,18 +86,26 @@ public final class ControlService implements AutoCloseable {
   /** Listens. A handler is created when a peer sends its first frame that is not for control. */
   public CompletableFuture<Listener> listen(
       Address address, Supplier<ConnectionHandler> handlerFactory) {
-    return environment
-        .getTransport()
-        .listen(
-            () -> view.getCredentials(),
-            address,
-            () -> registerChannel(ControlChannel.createIncoming(this, handlerFactory)))
+    return submitTask(store::verifyFile)
+        .thenCompose(
+            verified ->
+                environment
+                    .getTransport()
+                    .listen(
+                        () -> view.getCredentials(),
+                        address,
+                        () -> registerChannel(ControlChannel.createIncoming(this, handlerFactory))))
         .thenApply(this::startServing);
   }
 
   /** Completes when this site holds every record that the peer had when they connected. */
   public CompletableFuture<Void> awaitExchange(Connection connection) {
     return ((ControlChannel) connection).getExchange().getCompletion();
+  }
+
+  /** Valid once the handler of {@code connection} has received a frame. */
+  public static PeerVersion getPeerVersion(Connection connection) {
+    return ((ControlChannel) connection).getExchange().getPeerVersion();
   }
 
   /** Tells the fleet where this depot serves. */
@@ -277,7 +287,9 @@ public final class ControlService implements AutoCloseable {
 
   private void pollStore() {
     Futures.handleOutcome(
-        refreshView().whenComplete((result, failure) -> schedulePoll()),
+        submitTask(
+                ++pollCount % POLLS_PER_VERIFICATION == 0 ? store::verifyFile : store::refreshView)
+            .whenComplete((result, failure) -> schedulePoll()),
         latest -> announceIfChanged(),
         failure -> logFailure("read the control records", failure));
   }
@@ -292,9 +304,14 @@ public final class ControlService implements AutoCloseable {
     if (isClosed || latest.getPosition().sequence() <= view.getPosition().sequence()) {
       return;
     }
+    boolean isRebuilt = latest.getPosition().firstSequence() != view.getPosition().firstSequence();
     view = latest;
     for (ControlChannel channel : List.copyOf(channels)) {
-      channel.onViewChange(latest);
+      if (isRebuilt && channel.isAuthorized()) {
+        channel.close(); // The exchange of the next connection returns the lost records.
+      } else {
+        channel.onViewChange(latest);
+      }
     }
     List.copyOf(listeners).forEach(Runnable::run);
   }

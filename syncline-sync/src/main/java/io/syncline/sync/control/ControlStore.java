@@ -9,7 +9,6 @@ import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.control.ControlProto.Records;
 import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Signer;
 import io.syncline.sync.security.SiteCertificate;
@@ -23,7 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /**
  * A site's signed records, in {@code control.db}. Thread-safe, and safe across processes. Every
@@ -33,16 +33,18 @@ public final class ControlStore implements AutoCloseable {
   /** The file beside the store by which headquarters notices that it was copied. */
   public static final String MARKER_FILE_NAME = "incarnation";
 
-  private static final int FORMAT_VERSION = 1;
-
   private final Database database;
   private final RecordTable table;
+  private final LocalStateTable localStates;
+  private final ControlFile file;
   private final CredentialsFile identityFile;
   private volatile FleetView view;
 
   private ControlStore(Database database, CredentialsFile identityFile) {
     this.database = database;
     this.table = new RecordTable(database);
+    this.localStates = new LocalStateTable(database);
+    this.file = new ControlFile(database, identityFile);
     this.identityFile = identityFile;
     this.view = new FleetView(identityFile.credentials());
   }
@@ -51,13 +53,15 @@ public final class ControlStore implements AutoCloseable {
    * Opens a store. A missing one starts with the records of the identity; peers supply the rest.
    */
   public static ControlStore open(Path file, CredentialsFile identityFile, Clock clock) {
+    ControlFile.checkNoOlderProcess(file, clock);
     Database database = Database.create(file, clock);
     try {
       ControlStore store = new ControlStore(database, identityFile);
-      if (store.readFormatVersion() == 0) {
-        database.runInTransaction(store::createTables);
-      }
-      FileFailures.checkFormatVersion(file, store.readFormatVersion(), FORMAT_VERSION);
+      store.callWithRepair(
+          () -> {
+            store.file.prepareTables(() -> RecordStates.writeOwnState(store, RecordState.CREATED));
+            return true;
+          });
       store.refreshView();
       return store;
     } catch (RuntimeException e) {
@@ -77,8 +81,28 @@ public final class ControlStore implements AutoCloseable {
 
   /** Reads what other processes have stored. Costs one lookup if there is nothing. */
   public synchronized FleetView refreshView() {
-    view = database.callInSnapshot(() -> table.advanceView(view));
+    view = callWithRepair(() -> database.callInSnapshot(() -> table.advanceView(view)));
     return view;
+  }
+
+  /**
+   * Like {@link #refreshView}, after it has checked every row and index and repaired any damage.
+   */
+  public synchronized FleetView verifyFile() {
+    if (!callWithRepair(file::isIntact)) {
+      repairFile();
+    }
+    return refreshView();
+  }
+
+  /** Fails if this site has learned of its own revocation. */
+  public void checkNotRevoked() {
+    if (view.isSelfRevoked()) {
+      throw new SynclineException(
+          Text.format(
+              "%s has been revoked, and syncs no more. Its unsent edits are still saved: 'syncline export %s FILE' writes them as SQL for another site. Then enrol it again, and join in a new directory",
+              getIdentity(), getDirectory()));
+    }
   }
 
   /** Returns the depots that the site was enrolled with, in their order of preference. */
@@ -100,18 +124,18 @@ public final class ControlStore implements AutoCloseable {
   /** Returns every enrolled site, by site id. */
   public synchronized List<EnrolledSite> listSites() {
     refreshView();
-    return table.listCertificates().stream().map(this::describeSite).toList();
+    return callWithRepair(table::listCertificates).stream().map(this::describeSite).toList();
   }
 
   public synchronized Optional<EnrolledSite> findSite(int siteId) {
     refreshView();
-    return table.findCertificate(siteId).map(this::describeSite);
+    return callWithRepair(() -> table.findCertificate(siteId)).map(this::describeSite);
   }
 
   /** Finds a site by name. A revoked site's name can be enrolled again; the new site wins. */
   public synchronized Optional<EnrolledSite> findSite(String name) {
     refreshView();
-    return table.findCertificates(name).stream()
+    return callWithRepair(() -> table.findCertificates(name)).stream()
         .map(this::describeSite)
         .min(Comparator.comparing(EnrolledSite::isRevoked));
   }
@@ -119,7 +143,7 @@ public final class ControlStore implements AutoCloseable {
   /** Returns the published migrations above {@code afterVersion}, in order. */
   public synchronized List<Migration> listMigrations(int afterVersion) {
     List<Migration> migrations = new ArrayList<>();
-    for (ControlRecord record : table.readMigrations(afterVersion)) {
+    for (ControlRecord record : callWithRepair(() -> table.readMigrations(afterVersion))) {
       migrations.add(Migration.decode(record.body().getChainEntry().getMigration().toByteArray()));
     }
     return migrations;
@@ -128,7 +152,7 @@ public final class ControlStore implements AutoCloseable {
   /** Encodes all records for {@link #importRecords}. */
   public synchronized byte[] exportRecords() {
     Records.Builder records = Records.newBuilder();
-    table.readAllRecords().forEach(record -> records.addRecords(record.signed()));
+    callWithRepair(table::readAllRecords).forEach(record -> records.addRecords(record.signed()));
     return records.build().toByteArray();
   }
 
@@ -171,13 +195,14 @@ public final class ControlStore implements AutoCloseable {
 
   /** Runs {@code work} on the latest view, excluding every other writer of any process. */
   synchronized <T> T callInTransaction(Function<FleetView, T> work) {
-    T result = database.callInTransaction(() -> work.apply(table.advanceView(view)));
+    T result =
+        callWithRepair(() -> database.callInTransaction(() -> work.apply(table.advanceView(view))));
     refreshView();
     return result;
   }
 
   synchronized <T> T callWithTable(Function<RecordTable, T> work) {
-    return work.apply(table);
+    return callWithRepair(() -> work.apply(table));
   }
 
   /** Stores a record that this site has just signed. Call it inside a transaction. */
@@ -189,13 +214,11 @@ public final class ControlStore implements AutoCloseable {
 
   /** Returns a value that is not replicated, or an empty array. */
   synchronized byte[] readLocalState(String name) {
-    return database
-        .queryFirst("SELECT value FROM local_state WHERE name = ?", row -> row.getBytes(0), name)
-        .orElse(new byte[0]);
+    return callWithRepair(() -> localStates.readValue(name));
   }
 
   synchronized void writeLocalState(String name, byte[] value) {
-    database.execute("INSERT OR REPLACE INTO local_state VALUES (?, ?)", name, value);
+    localStates.writeValue(name, value);
   }
 
   /** On a device: the depots that it has connected to, except those that a rebuild has undone. */
@@ -225,21 +248,34 @@ public final class ControlStore implements AutoCloseable {
     return authority;
   }
 
-  private int readFormatVersion() {
-    return (int) database.queryLong("PRAGMA user_version");
+  /** Runs {@code work}, and again after a repair if it meets damage outside a transaction. */
+  private <T> T callWithRepair(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (RuntimeException e) {
+      if (!ControlFile.isDamage(e) || database.isInTransaction()) {
+        throw e;
+      }
+      repairFile();
+      return work.get();
+    }
   }
 
-  private void createTables() {
-    if (readFormatVersion() == 0) { // Another process may have created them meanwhile.
-      RecordTable.createTable(database);
-      database.execute("CREATE TABLE local_state(name TEXT PRIMARY KEY, value BLOB NOT NULL)");
-      database.execute("PRAGMA user_version = " + FORMAT_VERSION);
-      RecordStates.writeOwnState(this, RecordState.CREATED);
-      Stream.concat(
-              Stream.of(identityFile.enrolmentRecord()), identityFile.revocationRecords().stream())
-          .forEach(
-              encoded -> table.appendRecord(ControlRecord.decodeRecord(encoded.toByteArray())));
-    }
+  /** Afterwards the site may lack records, as one that was restored from a backup does. */
+  private void repairFile() {
+    LoggerFactory.getLogger(ControlStore.class)
+        .error(
+            "{} is damaged; its valid records are kept, and other sites supply the rest; check the disk",
+            database.getFile());
+    List<Signed> revocations = view.listRevocations();
+    file.rebuildTables(
+        () -> {
+          markRestored();
+          Incarnation.invalidateIncarnation(this);
+        });
+    view =
+        database.callInSnapshot(() -> table.advanceView(new FleetView(identityFile.credentials())));
+    addRecords(revocations);
   }
 
   private static boolean isFromUnknownDepot(ControlRecord record, FleetView view) {

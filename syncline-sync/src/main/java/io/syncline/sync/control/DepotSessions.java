@@ -1,13 +1,16 @@
 package io.syncline.sync.control;
 
+import io.syncline.core.Release;
 import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.SiteIdentity;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,28 +18,24 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * The connections of one operation of headquarters: to the voters, a few other depots, and its own
- * server if one runs. Each has exchanged records in both directions before it is used.
+ * The connections of one operation of headquarters: to every depot, and to its own server if one
+ * runs. Each has exchanged records in both directions before it is used.
  */
 final class DepotSessions {
-  private static final int MAX_OTHER_DEPOT_COUNT = 6;
+
   private static final long GRACE_MILLIS = 1500;
 
   private final ControlService service;
   private final EventLoop eventLoop;
-  private final Set<Integer> requiredDepotIds;
+  private final Map<Address, String> failures = new HashMap<>();
   private final Map<Address, ControlChannel> channels = new LinkedHashMap<>();
   private final SortedMap<Integer, ControlChannel> readyChannels = new TreeMap<>();
 
   DepotSessions(ControlService service) {
-    this(service, Set.of());
-  }
 
-  /** Also connects to {@code requiredDepotIds}. */
-  DepotSessions(ControlService service, Set<Integer> requiredDepotIds) {
-    this.requiredDepotIds = requiredDepotIds;
     this.service = service;
     this.eventLoop = service.getEnvironment().getEventLoop();
   }
@@ -48,6 +47,30 @@ final class DepotSessions {
         siteId ->
             siteId == SiteIdentity.HEADQUARTERS_SITE_ID || service.getView().isRevoked(siteId));
     return siteIds;
+  }
+
+  /** Returns the depots that answered and can read what this release publishes. */
+  Set<Integer> getVotingDepotIds() {
+    Set<Integer> siteIds = getReachableDepotIds();
+    siteIds.removeIf(siteId -> !canVote(Objects.requireNonNull(readyChannels.get(siteId))));
+    return siteIds;
+  }
+
+  /** Returns, by address, why depots do not vote, as far as that is known. */
+  Map<Address, String> getFailures() {
+    Map<Address, String> causes = new HashMap<>(failures);
+    readyChannels.values().stream()
+        .filter(channel -> !canVote(channel))
+        .forEach(
+            channel ->
+                causes.put(
+                    channel.getRemoteAddress(),
+                    "it must be upgraded to release " + Release.NUMBER));
+    return causes;
+  }
+
+  private static boolean canVote(ControlChannel channel) {
+    return !channel.getExchange().getPeerVersion().isOlder();
   }
 
   boolean hasVoterMajority() {
@@ -88,13 +111,15 @@ final class DepotSessions {
     Map<Integer, CompletableFuture<Vote>> requests = new LinkedHashMap<>();
     for (int voterId : quorum.voterIds()) {
       ControlChannel channel = readyChannels.get(voterId);
-      if (channel != null) {
+      if (channel != null && canVote(channel)) {
         requests.put(
             voterId,
-            channel
-                .getExchange()
-                .flushRecords()
-                .thenCompose(isStored -> channel.getVotes().requestVote(ballot)));
+            recordFailure(
+                channel,
+                channel
+                    .getExchange()
+                    .flushRecords()
+                    .thenCompose(isStored -> channel.getVotes().requestVote(ballot))));
       }
     }
     return new ReplyCollector<Integer, Vote>(
@@ -109,27 +134,31 @@ final class DepotSessions {
   private CompletableFuture<Boolean> openSession(Address address) {
     ControlChannel channel = service.openChannel(address, null);
     channels.put(address, channel);
-    return channel
-        .getExchange()
-        .getCompletion()
-        .thenCompose(unused -> service.recordExchange(channel))
-        .thenApply(
-            unused -> readyChannels.putIfAbsent(channel.getPeer().siteId(), channel) == null);
+    return recordFailure(
+        channel,
+        channel
+            .getExchange()
+            .getCompletion()
+            .thenCompose(unused -> service.recordExchange(channel))
+            .thenApply(
+                unused -> readyChannels.putIfAbsent(channel.getPeer().siteId(), channel) == null));
   }
 
-  private Set<Address> selectAddresses() {
-    FleetView view = service.getView();
-    List<Integer> voterIds = view.getVoterIds();
-    Set<Address> addresses = new LinkedHashSet<>();
-    int otherCount = 0;
-    for (DepotInfo depot : view.getDepots()) {
-      if (depot.address() != null
-          && (voterIds.contains(depot.identity().siteId())
-              || requiredDepotIds.contains(depot.identity().siteId())
-              || otherCount++ < MAX_OTHER_DEPOT_COUNT)) {
-        addresses.add(depot.address());
-      }
-    }
-    return addresses;
+  private List<Address> selectAddresses() {
+    return service.getView().getDepots().stream()
+        .flatMap(depot -> Stream.ofNullable(depot.address()))
+        .toList();
+  }
+
+  private <T> CompletableFuture<T> recordFailure(
+      ControlChannel channel, CompletableFuture<T> request) {
+    return request.whenComplete(
+        (result, failure) -> {
+          if (failure != null) {
+            failures.put(
+                channel.getRemoteAddress(),
+                String.valueOf(Futures.unwrapFailure(failure).getMessage()));
+          }
+        });
   }
 }

@@ -2,6 +2,7 @@ package io.syncline.sync.control;
 
 import io.syncline.core.codec.Hash;
 import io.syncline.sync.control.ControlProto.ChainEntry;
+import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Credentials;
 import io.syncline.sync.security.SiteCertificate;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class FleetView {
   private final SortedMap<Integer, SiteCertificate> depotCertificates = new TreeMap<>();
   private final Map<Integer, ControlRecord> addressRecords = new HashMap<>();
-  private final Set<Integer> revokedSiteIds = new HashSet<>();
+  private final Map<Integer, Signed> revocations = new HashMap<>();
   private final Set<Integer> distrustedSiteIds = new HashSet<>();
   private final List<SkippedPredecessor> skippedPredecessors = new ArrayList<>();
   private final List<DepotInfo> depots = new ArrayList<>();
@@ -47,7 +48,7 @@ public final class FleetView {
     chainHash = previous.chainHash;
     depotCertificates.putAll(previous.depotCertificates);
     addressRecords.putAll(previous.addressRecords);
-    revokedSiteIds.addAll(previous.revokedSiteIds);
+    revocations.putAll(previous.revocations);
     distrustedSiteIds.addAll(previous.distrustedSiteIds);
     skippedPredecessors.addAll(previous.skippedPredecessors);
     for (ControlRecord record : records) {
@@ -74,7 +75,20 @@ public final class FleetView {
   }
 
   public boolean isRevoked(int siteId) {
-    return revokedSiteIds.contains(siteId);
+    return revocations.containsKey(siteId);
+  }
+
+  /** Returns whether the site that holds these records is revoked itself. */
+  public boolean isSelfRevoked() {
+    return isRevoked(credentials.getIdentity().siteId());
+  }
+
+  List<Signed> listRevocations() {
+    return List.copyOf(revocations.values());
+  }
+
+  Optional<Signed> findRevocation(int siteId) {
+    return Optional.ofNullable(revocations.get(siteId));
   }
 
   /**
@@ -156,7 +170,9 @@ public final class FleetView {
   }
 
   private void applyRevocation(ControlRecord record) {
-    revokedSiteIds.add(record.getSubject());
+    if (!isDistrusted(record.getSubject())) {
+      revocations.put(record.getSubject(), record.signed());
+    }
     if (!record.body().getIsKeyDestroyed()) {
       distrustedSiteIds.add(record.getSubject());
     }

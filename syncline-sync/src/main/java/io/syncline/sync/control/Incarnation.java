@@ -45,6 +45,11 @@ final class Incarnation {
         });
   }
 
+  /** Makes the next operation start a new incarnation. */
+  static void invalidateIncarnation(ControlStore store) {
+    store.writeLocalState(FINGERPRINT_STATE_NAME, new byte[0]);
+  }
+
   private static long readId(ControlStore store) {
     return ByteBuffer.wrap(store.readLocalState(ID_STATE_NAME)).getLong();
   }

@@ -2,6 +2,8 @@ package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
+import io.syncline.sync.runtime.Address;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -9,7 +11,14 @@ import java.util.stream.Collectors;
 public final class NoQuorumException extends SynclineException {
   private static final long serialVersionUID = 1;
 
+  private static final int MAX_LISTED_DEPOT_COUNT = 10;
+
   NoQuorumException(Quorum quorum, Set<Integer> answeringIds, FleetView view) {
+    this(quorum, answeringIds, view, Map.of());
+  }
+
+  NoQuorumException(
+      Quorum quorum, Set<Integer> answeringIds, FleetView view, Map<Address, String> failures) {
     super(
         Text.format(
             "cannot reserve the publication: it needs %d of the %d voting depots%s, and these did not"
@@ -22,7 +31,14 @@ public final class NoQuorumException extends SynclineException {
             view.getDepots().stream()
                 .filter(depot -> quorum.voterIds().contains(depot.identity().siteId()))
                 .filter(depot -> !answeringIds.contains(depot.identity().siteId()))
-                .map(depot -> depot.identity().name() + " at " + depot.address())
+                .limit(MAX_LISTED_DEPOT_COUNT)
+                .map(
+                    depot ->
+                        Text.format(
+                            "%s at %s (%s)",
+                            depot.identity().name(),
+                            depot.address(),
+                            failures.getOrDefault(depot.address(), "no reply")))
                 .collect(Collectors.joining(", "))));
   }
 }

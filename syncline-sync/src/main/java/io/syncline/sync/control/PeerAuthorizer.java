@@ -52,8 +52,9 @@ final class PeerAuthorizer {
       SiteCertificate certificate, ControlStore store, long nowMillis) {
     FleetView view = store.refreshView();
     SiteIdentity peer = certificate.identity();
-    if (view.isRevoked(peer.siteId())) {
-      return describeRevocation(peer);
+    Optional<RevokedSiteRefusal> revocation = RevokedSiteRefusal.findRefusal(view, peer);
+    if (revocation.isPresent()) {
+      return revocation.get().describeCause();
     }
     Optional<SiteCertificate> known =
         store.callWithTable(table -> table.findCertificate(peer.siteId()));
@@ -70,9 +71,5 @@ final class PeerAuthorizer {
           peer, Instant.ofEpochMilli(expiryMillis));
     }
     return null;
-  }
-
-  static String describeRevocation(SiteIdentity site) {
-    return site + " has been revoked; enrol it again and join with the new credentials";
   }
 }

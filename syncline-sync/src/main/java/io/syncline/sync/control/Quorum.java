@@ -1,10 +1,8 @@
 package io.syncline.sync.control;
 
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Which sets of votes decide a chain position.
@@ -17,7 +15,6 @@ import java.util.TreeSet;
  * @param voterIds the unrevoked depot voters
  */
 record Quorum(List<Integer> voterIds, boolean isOwnVoteCounted) {
-  static final int MAX_VOTER_COUNT = 4;
 
   int getRequiredDepotCount() {
     if (voterIds.isEmpty()) {
@@ -30,15 +27,11 @@ record Quorum(List<Integer> voterIds, boolean isOwnVoteCounted) {
     return voterIds.stream().filter(siteIds::contains).count() >= getRequiredDepotCount();
   }
 
-  /**
-   * Chooses the next voters: those that are reachable, then other reachable depots, then the rest
-   * of the current ones. A depot that never answered is therefore never a voter.
-   */
+  /** Adds the reachable depots to the voters. A depot that never answered is never a voter. */
   List<Integer> selectNextVoters(Collection<Integer> reachableDepotIds) {
-    Set<Integer> candidates = new LinkedHashSet<>(voterIds);
-    candidates.retainAll(reachableDepotIds);
-    candidates.addAll(new TreeSet<>(reachableDepotIds));
-    candidates.addAll(voterIds);
-    return candidates.stream().limit(MAX_VOTER_COUNT).sorted().toList();
+    return Stream.concat(voterIds.stream(), reachableDepotIds.stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 }

@@ -1,7 +1,6 @@
 package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
@@ -13,10 +12,9 @@ import io.syncline.sync.control.ControlProto.Records;
 import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.control.ControlProto.Summary;
 import io.syncline.sync.runtime.Futures;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Records that arrive later are forwarded. They leave in store order, so dependencies come first.
  */
 final class RecordExchange {
-  private static final int PROTOCOL_VERSION = 1;
+
   private static final int TARGET_FRAME_BYTES = 128 << 10;
 
   private final ControlService service;
@@ -46,6 +44,7 @@ final class RecordExchange {
 
   private Summary ownSummary = Summary.getDefaultInstance();
   private RecordState peerState = RecordState.RESTORED;
+  private PeerVersion peerVersion = PeerVersion.FIRST;
   private Phase phase = Phase.AWAITING_SUMMARY;
   private int forwardedSequence;
   private int unsentAcknowledgementRequestCount;
@@ -70,6 +69,10 @@ final class RecordExchange {
     return completion;
   }
 
+  PeerVersion getPeerVersion() {
+    return peerVersion;
+  }
+
   RecordState getPeerState() {
     return peerState;
   }
@@ -86,8 +89,7 @@ final class RecordExchange {
     FleetView view = service.getView();
     forwardedSequence = Math.toIntExact(view.getPosition().sequence());
     ownSummary =
-        depotFields.toBuilder()
-            .setProtocolVersion(PROTOCOL_VERSION)
+        PeerVersion.addOwnVersion(depotFields.toBuilder())
             .setChainLength(view.getChainLength())
             .setChainHash(ByteString.copyFrom(view.getChainHash().toBytes()))
             .setSetDigest(view.getPosition().setDigest())
@@ -97,7 +99,7 @@ final class RecordExchange {
 
   void onSummary(Summary peer) {
     checkPhase(Phase.AWAITING_SUMMARY);
-    checkProtocolVersion(peer.getProtocolVersion());
+    peerVersion = PeerVersion.fromSummary(peer);
     peerState =
         peer.getRecordState() == RecordState.UNRECOGNIZED
             ? RecordState.RESTORED
@@ -138,7 +140,7 @@ final class RecordExchange {
       return;
     }
     channel.awaitTask(
-        service.submitTask(() -> store.addRecords(records.getRecordsList()), this::markReceived),
+        service.submitTask(() -> store.addRecords(selectKnownRecords(records)), this::markReceived),
         sequences -> finishRecords(records));
   }
 
@@ -164,7 +166,7 @@ final class RecordExchange {
       return;
     }
     if (pendingSequences.isEmpty()) {
-      sendRecords(Map.of());
+      sendRecords(new RecordPage(List.of(), new BitSet()));
     } else if (channel.isWritable()) {
       isReading = true;
       BitSet sequences = (BitSet) pendingSequences.clone();
@@ -221,6 +223,13 @@ final class RecordExchange {
     sendPendingRecords();
   }
 
+  /** A later release's kind of record is received again after this site's upgrade. */
+  private List<Signed> selectKnownRecords(Records records) {
+    return records.getRecordsList().stream()
+        .filter(signed -> !peerVersion.isNewer() || ControlRecord.fromSigned(signed).hasKnownKind())
+        .toList();
+  }
+
   private void markReceived(BitSet sequences) {
     receivedSequences.or(sequences);
     pendingSequences.andNot(sequences);
@@ -246,23 +255,29 @@ final class RecordExchange {
     }
   }
 
-  private static Map<Integer, Signed> readRecords(RecordTable table, BitSet sequences) {
-    Map<Integer, Signed> records = new LinkedHashMap<>();
+  /** Leaves out the chain from its first entry that the peer cannot read. Runs on the worker. */
+  private RecordPage readRecords(RecordTable table, BitSet sequences) {
+    int maxChainPosition =
+        peerVersion.isOlder() ? table.countVersion1ChainEntries() : Integer.MAX_VALUE;
+    List<Signed> records = new ArrayList<>();
     int byteCount = 0;
     int sequence = sequences.nextSetBit(0);
     while (sequence >= 0 && byteCount < TARGET_FRAME_BYTES) {
-      Signed record = table.readRecord(sequence).signed();
-      records.put(sequence, record);
-      byteCount += record.getSerializedSize();
+      ControlRecord record = table.findRecord(sequence).orElse(null);
+      if (record != null
+          && (!record.getKind().isChainEntry() || record.getSubject() <= maxChainPosition)) {
+        records.add(record.signed());
+        byteCount += record.signed().getSerializedSize();
+      }
       sequence = sequences.nextSetBit(sequence + 1);
     }
-    return records;
+    return new RecordPage(records, sequence < 0 ? sequences : sequences.get(0, sequence));
   }
 
-  private void sendRecords(Map<Integer, Signed> recordsBySequence) {
+  private void sendRecords(RecordPage page) {
     isReading = false;
-    recordsBySequence.keySet().forEach(pendingSequences::clear);
-    Records.Builder records = Records.newBuilder().addAllRecords(recordsBySequence.values());
+    pendingSequences.andNot(page.sequences());
+    Records.Builder records = Records.newBuilder().addAllRecords(page.records());
     if (pendingSequences.isEmpty()) {
       records.setIsLast(true).setRequestsAcknowledgement(unsentAcknowledgementRequestCount > 0);
       unsentAcknowledgementRequestCount = Math.max(0, unsentAcknowledgementRequestCount - 1);
@@ -284,14 +299,8 @@ final class RecordExchange {
     }
   }
 
-  private static void checkProtocolVersion(int peerVersion) {
-    if (peerVersion != PROTOCOL_VERSION) {
-      throw new SynclineException(
-          Text.format(
-              "the sites speak control protocol versions %d and %d; upgrade the older Syncline",
-              PROTOCOL_VERSION, peerVersion));
-    }
-  }
+  /** The records to send for the store {@code sequences}. */
+  private record RecordPage(List<Signed> records, BitSet sequences) {}
 
   /** What a peer's summary shows. The digests are null if the sets are equal. */
   private record Difference(List<Long> chainSequences, @Nullable BucketDigests digests) {}

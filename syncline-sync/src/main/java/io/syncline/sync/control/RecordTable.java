@@ -2,20 +2,26 @@ package io.syncline.sync.control;
 
 import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
 import io.syncline.sync.control.ControlProto.RecordBody;
 import io.syncline.sync.security.SiteCertificate;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL of the {@code records} table. Rows are only appended, dependencies first. */
 final class RecordTable {
   private static final String IN_CHAIN = "kind IN ('MIGRATION', 'MEMBERSHIP')";
   private static final String IS_CERTIFICATE =
       "kind IN ('DEVICE_CERTIFICATE', 'DEPOT_CERTIFICATE')";
+
+  private static final int ENCODED_INDEX = 8;
+  private static final int CHECKSUM_INDEX = 9;
 
   private final Database database;
 
@@ -29,7 +35,8 @@ final class RecordTable {
         CREATE TABLE records(
           sequence INTEGER PRIMARY KEY, id INTEGER NOT NULL UNIQUE, kind TEXT NOT NULL,
           subject INTEGER NOT NULL, name TEXT, schema_version INTEGER,
-          set_digest INTEGER NOT NULL, authority_millis INTEGER NOT NULL, encoded BLOB NOT NULL);
+          set_digest INTEGER NOT NULL, authority_millis INTEGER NOT NULL, encoded BLOB NOT NULL,
+          checksum INTEGER NOT NULL);
         CREATE INDEX records_by_subject ON records(kind, subject, id);
         CREATE INDEX records_by_name ON records(name) WHERE name IS NOT NULL;
         """);
@@ -38,9 +45,12 @@ final class RecordTable {
   StorePosition readPosition() {
     return database
         .queryFirst(
-            "SELECT sequence, set_digest, authority_millis FROM records"
-                + " ORDER BY sequence DESC LIMIT 1",
-            row -> new StorePosition(row.getLong(0), row.getLong(1), row.getLong(2)))
+            "SELECT *, (SELECT min(sequence) FROM records) FROM records ORDER BY sequence DESC LIMIT 1",
+            row -> {
+              checkRow(row);
+              return new StorePosition(
+                  row.getLong(0), row.getLong(CHECKSUM_INDEX + 1), row.getLong(6), row.getLong(7));
+            })
         .orElse(StorePosition.EMPTY);
   }
 
@@ -51,20 +61,57 @@ final class RecordTable {
 
   /** Appends a record that is not stored yet, and returns its sequence. */
   long appendRecord(ControlRecord record) {
-    StorePosition position = readPosition().addRecord(record);
+    return appendRecord(record, readPosition()).sequence();
+  }
+
+  /** Appends {@code record} at the end of a table that is at {@code previous}. */
+  StorePosition appendRecord(ControlRecord record, StorePosition previous) {
+    StorePosition position = previous.addRecord(record);
     RecordBody body = record.body();
-    database.execute(
-        "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-        position.sequence(),
-        record.getId(),
-        record.getKind().name(),
-        record.getSubject(),
-        body.hasCertificate() ? body.getCertificate().getName() : null,
-        body.hasChainEntry() ? body.getChainEntry().getSchemaVersion() : null,
-        position.setDigest(),
-        position.authorityMillis(),
-        record.signed().toByteArray());
-    return position.sequence();
+    byte[] encoded = record.signed().toByteArray();
+    @Nullable Object[] columns = {
+      position.sequence(),
+      record.getId(),
+      record.getKind().name(),
+      record.getSubject(),
+      body.hasCertificate() ? body.getCertificate().getName() : null,
+      body.hasChainEntry() ? body.getChainEntry().getSchemaVersion() : null,
+      position.setDigest(),
+      position.authorityMillis(),
+      encoded,
+      null
+    };
+    columns[CHECKSUM_INDEX] =
+        RowChecksum.computeChecksum(encoded, Arrays.copyOf(columns, ENCODED_INDEX));
+    database.execute("INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", columns);
+    return position;
+  }
+
+  /** Returns whether {@code row}, which has every column of the table, matches its checksum. */
+  static boolean isIntact(Statement row) {
+    @Nullable Object[] columns = new Object[ENCODED_INDEX];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = row.isNull(index) ? null : row.getString(index);
+    }
+    return row.getLong(CHECKSUM_INDEX)
+        == RowChecksum.computeChecksum(row.getBytes(ENCODED_INDEX), columns);
+  }
+
+  private void checkRow(Statement row) {
+    if (!isIntact(row)) {
+      throw new RowChecksum.MismatchException(database.getFile());
+    }
+  }
+
+  /**
+   * Returns the length of the chain before its first migration in a later format than version 1.
+   */
+  int countVersion1ChainEntries() {
+    return readMigrations(0).stream()
+        .filter(record -> record.body().getChainEntry().getMigration().byteAt(0) != 1)
+        .mapToInt(record -> record.getSubject() - 1)
+        .findFirst()
+        .orElse(Integer.MAX_VALUE);
   }
 
   /** Returns {@code view} with all later records applied. Call it inside a transaction. */
@@ -91,8 +138,8 @@ final class RecordTable {
     return new FleetView(view, records, position);
   }
 
-  ControlRecord readRecord(long sequence) {
-    return queryRecords("sequence = ?", sequence).get(0);
+  Optional<ControlRecord> findRecord(long sequence) {
+    return queryRecords("sequence = ?", sequence).stream().findFirst();
   }
 
   List<ControlRecord> readAllRecords() {
@@ -161,8 +208,11 @@ final class RecordTable {
   /** The unary plus keeps the planner from scanning the table to avoid a sort. */
   private List<ControlRecord> queryRecords(String condition, Object... parameters) {
     return database.queryList(
-        "SELECT encoded FROM records WHERE " + condition + " ORDER BY +sequence",
-        row -> ControlRecord.decodeRecord(row.getBytes(0)),
+        "SELECT * FROM records WHERE " + condition + " ORDER BY +sequence",
+        row -> {
+          checkRow(row);
+          return ControlRecord.decodeRecord(row.getBytes(ENCODED_INDEX));
+        },
         parameters);
   }
 }

@@ -1,6 +1,5 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
@@ -53,8 +52,9 @@ final class RecordVerifier {
     }
   }
 
-  static SynclineException createForkError(int position) {
-    return new SynclineException(
+  static TransportException createForkError(int position) {
+    return new TransportException(
+        Reason.UNAUTHORIZED,
         Text.format(
             "the two sites hold different publications at or before chain position %d: a restored"
                 + " headquarters published without reaching any site that had the later ones."

@@ -6,6 +6,9 @@ import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * While a depot reaches no peer, exchanges control records with the addresses given at its
@@ -16,6 +19,7 @@ final class SeedDialer {
 
   private final NodeServices services;
   private final Runnable listener;
+  private @Nullable String lastFailure;
   private int attemptCount;
   private int tickCount;
   private boolean isDialing;
@@ -51,7 +55,14 @@ final class SeedDialer {
               .openSession(seeds.get(attemptCount++ % seeds.size()))
               .thenAccept(Connection::close),
           unused -> finishAttempt(),
-          failure -> finishAttempt());
+          failure -> {
+            if (!Objects.equals(failure.getMessage(), lastFailure)) {
+              LoggerFactory.getLogger(SeedDialer.class)
+                  .warn("cannot reach the depot named at enrolment: {}", failure.getMessage());
+            }
+            lastFailure = failure.getMessage();
+            finishAttempt();
+          });
     }
   }
 

@@ -38,6 +38,10 @@ final class DeviceScheduler {
   private @Nullable SyncRound round;
   private @Nullable CompletableFuture<Void> stopped;
   private EventLoop.@Nullable Timer reconnectTimer;
+
+  /** The depot that a live connection has just lost, which the next round tries last. */
+  private @Nullable Address lostAddress;
+
   private boolean isLive;
 
   private int failureCount;
@@ -176,6 +180,7 @@ final class DeviceScheduler {
   }
 
   private void endConnection(Failover<?> failover, @Nullable RuntimeException failure) {
+    lostAddress = isLive && failure != null ? failover.getLastAddress() : null;
     round = null;
     isLive = false;
     removeFailover(failover);
@@ -195,7 +200,11 @@ final class DeviceScheduler {
   }
 
   private <T> Failover<T> createFailover(List<Address> depots, Failover.Exchange<T> exchange) {
-    Failover<T> failover = new Failover<>(services, listAddresses(depots), exchange);
+    List<Address> addresses = new ArrayList<>(listAddresses(depots));
+    if (lostAddress != null && addresses.remove(lostAddress)) {
+      addresses.add(lostAddress);
+    }
+    Failover<T> failover = new Failover<>(services, addresses, exchange);
     failovers.add(failover);
     startTimers();
     return failover;

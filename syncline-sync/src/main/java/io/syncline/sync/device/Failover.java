@@ -1,8 +1,12 @@
 package io.syncline.sync.device;
 
+import io.syncline.core.Release;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
+import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.log.CorruptRangeException;
 import io.syncline.storage.log.RangeConflictException;
+import io.syncline.sync.control.PeerVersion;
 import io.syncline.sync.protocol.Backoff;
 import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.protocol.NodeServices;
@@ -13,6 +17,8 @@ import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +31,16 @@ import org.jspecify.annotations.Nullable;
  * addresses again, after a jittered delay, only while that can help: a depot was busy or slow, or a
  * connection broke.
  */
-final class Failover<T> {
+final class Failover<T> implements DepotDialer.Listener {
   private static final int SILENT_TICK_COUNT = 4;
+
+  /** Replaces it where leaving a slow depot loses nothing, because the exchange has succeeded. */
+  private static final int SHORT_SILENT_TICK_COUNT = 2;
+
   private static final int MAX_PASS_COUNT = 3;
 
   /** A depot whose clock is not verified may be the wrong one, so this many are asked. */
   private static final int MAX_SKEW_COUNT = 3;
-
-  /** Ends the search in a large fleet whose depots all time out. */
-  private static final int MAX_CONNECTING_TICK_COUNT = 30;
 
   private static final int MAX_BUSY_TICK_COUNT = 600;
 
@@ -42,13 +49,14 @@ final class Failover<T> {
   private final Exchange<T> exchange;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final Map<Address, RuntimeException> failures = new LinkedHashMap<>();
-  private @Nullable OutboundHandshake attempt;
-  private int addressIndex;
+  private final Deque<Address> remainingAddresses = new ArrayDeque<>();
+  private @Nullable DepotDialer dialer;
+  private DepotDialer.@Nullable Attempt attempt;
+  private @Nullable T provisionalResult;
   private int failedPassCount;
   private int tickCount;
   private int skewCount;
-  private int connectingTickCount;
-  private int attemptTickCount;
+  private int dialingTickCount;
   private long passStartProgress;
   private long busyDelayMillis;
   private boolean isRetryUseful;
@@ -60,6 +68,11 @@ final class Failover<T> {
 
     /** Takes over the link. */
     CompletableFuture<T> startSession(OutboundHandshake.Agreement agreement);
+
+    /** Returns whether {@code outcome} stands only if no other depot gives a better one. */
+    default boolean isProvisional(T outcome) {
+      return false;
+    }
 
     /** Returns a number that grows when an attempt achieves something durable. */
     default long getProgress() {
@@ -79,65 +92,131 @@ final class Failover<T> {
   }
 
   CompletableFuture<T> start() {
-    tryNextAddress();
+    startPass();
     return result;
+  }
+
+  /** Returns the address of the last depot that answered, or null. */
+  @Nullable Address getLastAddress() {
+    return attempt == null ? null : attempt.address();
   }
 
   /** Call once per heartbeat, also after the result while the link stays in use. */
   void runHeartbeat() {
     tickCount++;
-    attemptTickCount++;
-    if (attempt != null && !attempt.getLink().isClosed()) {
-      connectingTickCount += attempt.hasOpened() ? 0 : 1;
-      attempt.getLink().runHeartbeat(SILENT_TICK_COUNT << failedPassCount);
+    dialingTickCount++;
+    int maxSilentTickCount =
+        (result.isDone() && addresses.size() > 1) || provisionalResult != null
+            ? SHORT_SILENT_TICK_COUNT
+            : SILENT_TICK_COUNT << failedPassCount;
+    if (attempt != null && !attempt.handshake().getLink().isClosed()) {
+      attempt.handshake().getLink().runHeartbeat(maxSilentTickCount);
+    } else if (dialer != null) {
+      dialer.runHeartbeat(maxSilentTickCount);
     }
   }
 
-  /** Fails the result if it is not complete, and closes the link. */
+  /** Fails the result if it is not complete, and closes the links. */
   void cancel(RuntimeException cause) {
     result.completeExceptionally(cause);
+    if (dialer != null) {
+      dialer.stopDialing();
+    }
     if (attempt != null) {
-      attempt.getLink().close();
+      attempt.handshake().getLink().close();
     }
   }
 
-  private void tryNextAddress() {
-    if (result.isDone()) {
-      return;
-    }
-    if (addressIndex == addresses.size() || connectingTickCount >= MAX_CONNECTING_TICK_COUNT) {
-      finishPass();
-      return;
-    }
-    OutboundHandshake handshake =
-        new OutboundHandshake(services, addresses.get(addressIndex), exchange.prepareHello());
-    attempt = handshake;
-    attemptTickCount = 0;
+  @Override
+  public void onConnection(DepotDialer.Attempt opened) {
+    attempt = opened;
     Futures.handleOutcome(
-        handshake.getResult().thenCompose(exchange::startSession),
-        result::complete,
-        failure -> handleFailure(handshake, failure));
+        opened.handshake().getResult().thenCompose(this::startSession),
+        this::acceptOutcome,
+        failure -> handleFailure(opened, failure));
   }
 
-  private void handleFailure(OutboundHandshake handshake, RuntimeException failure) {
-    handshake.getLink().close();
+  @Override
+  public void onConnectionFailure(Address address, RuntimeException failure) {
+    recordFailure(address, failure, dialingTickCount >= SILENT_TICK_COUNT && failedPassCount == 0);
+  }
+
+  @Override
+  public void onNoAddressLeft() {
+    if (provisionalResult != null) {
+      result.complete(provisionalResult);
+    } else {
+      finishPass();
+    }
+  }
+
+  private void startPass() {
+    remainingAddresses.addAll(addresses);
+    dialNextDepot();
+  }
+
+  private void dialNextDepot() {
+    cancelIfRevoked();
     if (result.isDone()) {
       return;
     }
-    if (failure instanceof ReconnectException) {
-      tryNextAddress();
-    } else if (isSpecificToDepot(failure)) {
-      failures.put(addresses.get(addressIndex++), failure);
-      if (failure instanceof PeerBusyException busy) {
-        busyDelayMillis = Math.max(busyDelayMillis, busy.getRetryMillis());
-      }
-      isRetryUseful |=
-          isTransient(failure)
-              && (handshake.hasOpened()
-                  || (attemptTickCount >= SILENT_TICK_COUNT && failedPassCount == 0));
-      tryNextAddress();
+    if (remainingAddresses.isEmpty()) {
+      onNoAddressLeft();
+      return;
+    }
+    dialingTickCount = 0;
+    dialer = new DepotDialer(services, remainingAddresses, exchange.prepareHello(), this);
+    dialer.startDialing();
+  }
+
+  private CompletableFuture<T> startSession(OutboundHandshake.Agreement agreement) {
+    PeerVersion version = agreement.link().getPeerVersion();
+    if (version.isOlder()) {
+      throw new ProtocolException(
+          Text.format(
+              "%s runs release %s, which cannot read the edits of release %s; they are saved, so upgrade the depot and sync again",
+              agreement.link().getPeer(), version.release(), Release.NUMBER));
+    }
+    return exchange.startSession(agreement);
+  }
+
+  private void acceptOutcome(T outcome) {
+    if (exchange.isProvisional(outcome)) {
+      provisionalResult = outcome;
+      dialNextDepot();
     } else {
-      result.completeExceptionally(failure);
+      result.complete(outcome);
+    }
+  }
+
+  private void handleFailure(DepotDialer.Attempt failed, RuntimeException failure) {
+    failed.handshake().getLink().close();
+    if (failure instanceof ReconnectException) {
+      remainingAddresses.addFirst(failed.address());
+    } else {
+      recordFailure(failed.address(), failure, true);
+    }
+    dialNextDepot();
+  }
+
+  private void recordFailure(Address address, RuntimeException failure, boolean canRetryHelp) {
+    if (!isSpecificToDepot(failure)) {
+      cancel(failure);
+      return;
+    }
+    cancelIfRevoked();
+    failures.put(address, failure);
+    if (failure instanceof PeerBusyException busy) {
+      busyDelayMillis = Math.max(busyDelayMillis, busy.getRetryMillis());
+    }
+    isRetryUseful |= canRetryHelp && isTransient(failure);
+  }
+
+  private void cancelIfRevoked() {
+    try {
+      services.getSite().getControlStore().checkNotRevoked();
+    } catch (SynclineException e) {
+      cancel(e);
     }
   }
 
@@ -157,12 +236,12 @@ final class Failover<T> {
             baseMillis,
             60 * heartbeatMillis,
             services.getEnvironment().getRandom());
-    addressIndex = 0;
+
     busyDelayMillis = 0;
     isRetryUseful = false;
-    connectingTickCount = isBusy || hasProgress ? 0 : connectingTickCount;
+
     passStartProgress = exchange.getProgress();
-    services.getEnvironment().getEventLoop().schedule(delayMillis, this::tryNextAddress);
+    services.getEnvironment().getEventLoop().schedule(delayMillis, this::startPass);
   }
 
   /** Prefers a failure that says more than that a depot did not answer. */
@@ -194,6 +273,7 @@ final class Failover<T> {
         : isTransient(failure)
             || failure instanceof TransportException
             || failure instanceof ProtocolException
+            || failure instanceof MalformedDataException
             || failure instanceof RangeConflictException;
   }
 

@@ -5,6 +5,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.syncline.core.Clock;
 import io.syncline.core.Text;
+import io.syncline.sync.control.ControlService;
+import io.syncline.sync.control.PeerVersion;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.runtime.Connection;
@@ -46,7 +48,7 @@ public final class Link implements ConnectionHandler {
   private boolean isSuspended;
   private boolean canLinger;
   private boolean isLingering;
-  private boolean hasSentSinceTick;
+
   private long pendingByteCount;
   private long unsentControlByteCount;
   private long lastReceivedByteCount;
@@ -94,6 +96,16 @@ public final class Link implements ConnectionHandler {
     return getConnection().getPeer();
   }
 
+  /** Valid once a message has arrived. */
+  public PeerVersion getPeerVersion() {
+    return ControlService.getPeerVersion(getConnection());
+  }
+
+  /** Returns the highest protocol version that both ends speak. */
+  public int getProtocolVersion() {
+    return getPeerVersion().getProtocolVersion();
+  }
+
   public boolean isOpen() {
     return isOpen;
   }
@@ -124,7 +136,7 @@ public final class Link implements ConnectionHandler {
   public void sendBulkFrame(byte[] frame) {
     if (isOpen) {
       counters.sentByteCount += frame.length;
-      hasSentSinceTick = true;
+
       getConnection().send(frame);
     }
   }
@@ -166,8 +178,8 @@ public final class Link implements ConnectionHandler {
   }
 
   /**
-   * Sends a heartbeat if the link is idle, and fails it after {@code maxSilentTickCount} calls
-   * without a received byte. Counting calls keeps a pause of this process from blaming the peer.
+   * Sends a heartbeat, and fails the link after {@code maxSilentTickCount} calls without a received
+   * byte. Counting calls keeps a pause of this process from blaming the peer.
    */
   public void runHeartbeat(int maxSilentTickCount) {
     long receivedByteCount = isOpen ? getConnection().getReceivedByteCount() : 0;
@@ -178,10 +190,10 @@ public final class Link implements ConnectionHandler {
     if (silentTickCount >= maxSilentTickCount) {
       closeWithFailure(
           createUnreachableError(Text.format("no answer for %d heartbeats", silentTickCount)));
-    } else if (!hasSentSinceTick && isWritable()) {
+    } else if (isWritable()) {
       send(Message.newBuilder().setHeartbeatMillis(clock.getEpochMillis()));
     }
-    hasSentSinceTick = false;
+
     if (!isClosed) {
       runCallback(listener::onHeartbeat);
     }
@@ -289,6 +301,9 @@ public final class Link implements ConnectionHandler {
   private void receiveMessage(Message message) {
     if (unsentControlByteCount > MAX_UNSENT_CONTROL_BYTES) {
       throw createUnreachableError("the peer sends requests and does not read the replies");
+    }
+    if (message.getBodyCase() == Message.BodyCase.BODY_NOT_SET && getPeerVersion().isNewer()) {
+      return;
     }
     if (message.hasHeartbeatMillis()) {
       checkPeerClock(message.getHeartbeatMillis());

@@ -25,11 +25,11 @@ public final class OutboundHandshake implements Link.Listener {
   private final CompletableFuture<Hello.Builder> helloTemplate;
   private final Link link;
   private final CompletableFuture<Agreement> result = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> opening = new CompletableFuture<>();
   private VersionVector sentVector = new VersionVector();
   private ClockStepDetector clockSteps;
   private long sentMillis;
   private boolean isFullVector;
-  private boolean hasOpened;
 
   /**
    * A successful handshake.
@@ -60,9 +60,9 @@ public final class OutboundHandshake implements Link.Listener {
     return link;
   }
 
-  /** Returns whether the peer has authenticated, even if the link has closed since. */
-  public boolean hasOpened() {
-    return hasOpened;
+  /** Completes when the peer has authenticated, before the Hello is sent. */
+  public CompletableFuture<Boolean> getOpening() {
+    return opening;
   }
 
   /** On success, a dependent action must replace the link's listener before it returns. */
@@ -72,7 +72,7 @@ public final class OutboundHandshake implements Link.Listener {
 
   @Override
   public void onOpen() {
-    hasOpened = true;
+    opening.complete(true);
     if (!link.getPeer().role().isDepot()) {
       throw new ProtocolException(Text.format("%s is not a depot", link.getPeer()));
     }
@@ -95,6 +95,7 @@ public final class OutboundHandshake implements Link.Listener {
 
   @Override
   public void onClose(@Nullable RuntimeException failure) {
+    opening.completeExceptionally(Link.describeClose(failure));
     result.completeExceptionally(Link.describeClose(failure));
   }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 20_000;
   private static final long CLOSE_TIMEOUT_MILLIS = 10_000;
+  private static final WriteBufferWaterMark SEND_QUEUE_BYTES =
+      new WriteBufferWaterMark(32 << 10, 64 << 10);
 
   private final EventLoop eventLoop;
   private final Address remoteAddress;
@@ -57,7 +60,12 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   }
 
   void attachChannel(Channel socket, SslContext context) {
+    if (isClosed) {
+      socket.close();
+      return;
+    }
     channel = socket;
+    socket.config().setWriteBufferWaterMark(SEND_QUEUE_BYTES);
     SslHandler sslHandler = context.newHandler(socket.alloc());
     sslHandler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
     sslHandler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
@@ -201,7 +209,10 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
       return;
     }
     isClosed = true;
-    if (channel != null) {
+    if (channel != null && peerCertificate == null && handler == null && channel.isActive()) {
+      // Bypasses the TLS shutdown, which would hold an unauthenticated peer's descriptor.
+      channel.flush().pipeline().firstContext().close();
+    } else if (channel != null) {
       channel.config().setAutoRead(true);
       channel.flush().close();
     }

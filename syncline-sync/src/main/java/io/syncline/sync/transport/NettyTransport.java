@@ -1,14 +1,11 @@
 package io.syncline.sync.transport;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
@@ -16,12 +13,11 @@ import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;
 import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Transport;
 import io.syncline.sync.runtime.Worker;
 import io.syncline.sync.security.Credentials;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -29,10 +25,8 @@ import java.util.function.Supplier;
 
 /** TCP with TLS 1.3 and client certificates, on one Netty event loop. */
 final class NettyTransport implements Transport {
-  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
   private static final int ACCEPT_BACKLOG = 4096;
-  private static final WriteBufferWaterMark SEND_QUEUE_BYTES =
-      new WriteBufferWaterMark(32 << 10, 64 << 10);
 
   private final io.netty.channel.EventLoop nettyLoop;
   private final EventLoop eventLoop;
@@ -54,7 +48,10 @@ final class NettyTransport implements Transport {
   public Connection connect(Credentials credentials, Address address, ConnectionHandler handler) {
     NettyConnection connection = new NettyConnection(eventLoop, address, handler);
     setupWorker.submit(
-        () -> prepareEndpoint(address, clientContexts, credentials),
+        () ->
+            new Endpoint(
+                SocketConnector.Route.resolveRoute(address, System.getenv()),
+                clientContexts.getContext(credentials)),
         endpoint -> openSocket(endpoint, connection),
         connection::abortConnection);
     return connection;
@@ -66,50 +63,32 @@ final class NettyTransport implements Transport {
       Address address,
       Supplier<ConnectionHandler> handlerFactory) {
     CompletableFuture<Listener> result = new CompletableFuture<>();
-    ConnectionAdmission admission = new ConnectionAdmission(limits);
+    ConnectionAdmission admission = new ConnectionAdmission(limits.fitToDescriptorLimit());
     Credentials initialCredentials = credentials.get();
     Consumer<Channel> acceptor =
         socket -> acceptSocket(socket, credentials.get(), admission, handlerFactory);
     setupWorker.submit(
-        () -> prepareEndpoint(address, serverContexts, initialCredentials),
-        endpoint -> bindSocket(address, endpoint, acceptor, result),
+        () -> {
+          serverContexts.getContext(initialCredentials);
+          return SocketConnector.Route.resolveHost(address).get(0);
+        },
+        socketAddress -> bindSocket(address, socketAddress, acceptor, result),
         failure -> result.completeExceptionally(describeListenFailure(address, failure)));
     return result;
   }
 
-  private static Endpoint prepareEndpoint(
-      Address address, TlsContexts contexts, Credentials credentials) {
-    try {
-      InetAddress host = InetAddress.getByName(address.host());
-      return new Endpoint(
-          new InetSocketAddress(host, address.port()), contexts.getContext(credentials));
-    } catch (UnknownHostException e) {
-      throw new SynclineException("the host name does not resolve", e);
-    }
-  }
-
   private void openSocket(Endpoint endpoint, NettyConnection connection) {
-    if (connection.isClosed()) {
-      return;
+    if (!connection.isClosed()) {
+      Futures.handleOutcome(
+          new SocketConnector(nettyLoop, endpoint.route()).connectSocket(),
+          socket -> connection.attachChannel(socket, endpoint.context()),
+          connection::abortConnection);
     }
-    new Bootstrap()
-        .group(nettyLoop)
-        .channelFactory(NioSocketChannel::new)
-        .disableResolver()
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .handler(createInitializer(socket -> connection.attachChannel(socket, endpoint.context())))
-        .connect(endpoint.socketAddress())
-        .addListener(
-            future -> {
-              if (!future.isSuccess()) {
-                connection.abortConnection(future.cause());
-              }
-            });
   }
 
   private void bindSocket(
       Address address,
-      Endpoint endpoint,
+      InetSocketAddress socketAddress,
       Consumer<Channel> acceptor,
       CompletableFuture<Listener> result) {
     ChannelFuture binding =
@@ -118,7 +97,7 @@ final class NettyTransport implements Transport {
             .channelFactory(NioServerSocketChannel::new)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childHandler(createInitializer(acceptor))
-            .bind(endpoint.socketAddress());
+            .bind(socketAddress);
     binding.addListener(
         future -> {
           if (future.isSuccess()) {
@@ -152,7 +131,7 @@ final class NettyTransport implements Transport {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel socket) {
-        socket.config().setWriteBufferWaterMark(SEND_QUEUE_BYTES);
+
         attachment.accept(socket);
       }
     };
@@ -166,7 +145,7 @@ final class NettyTransport implements Transport {
         failure);
   }
 
-  private record Endpoint(InetSocketAddress socketAddress, SslContext context) {}
+  private record Endpoint(SocketConnector.Route route, SslContext context) {}
 
   private record BoundSocket(Address address, Channel channel) implements Listener {
     @Override

@@ -57,6 +57,12 @@ class AuthorizationTest extends ControlFleetTestBase {
   }
 
   @Test
+  void doesNotCountHeadquartersAsAConfirmingDepot() {
+    assertThat(ControlFleet.awaitResult(headquarters.getHeadquarters().revokeSite("laptop")))
+        .isZero();
+  }
+
+  @Test
   void deliversNoFrameOfRevokedSite() {
     ControlNode secondProcess = fleet.openNode(root.resolve("hq"), fleet.clock);
     new Authority(secondProcess.site.getControlStore(), fleet.clock, new SplittableRandom(1))

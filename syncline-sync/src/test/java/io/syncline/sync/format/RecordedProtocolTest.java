@@ -89,7 +89,7 @@ class RecordedProtocolTest extends FixtureTestBase {
   @Test
   void refusesNewerControlProtocol() throws Exception {
     ControlFrame.Builder summary = parseControlFrame(laptopFrames.get(0)).toBuilder();
-    summary.setSummary(summary.getSummary().toBuilder().setProtocolVersion(NEWER_VERSION));
+    summary.setSummary(summary.getSummary().toBuilder().setMinProtocolVersion(NEWER_VERSION));
     connectAsLaptop();
     sendFrame(CONTROL_FRAME_MARKER.concat(summary.build().toByteString()).toByteArray());
 

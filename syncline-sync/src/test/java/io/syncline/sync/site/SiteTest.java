@@ -79,10 +79,10 @@ class SiteTest extends ControlFleetTestBase {
   @Test
   void refusesNewerControlFormat() {
     try (Database database = Database.open(root.resolve("hq/control.db"), fleet.clock)) {
-      database.execute("PRAGMA user_version = 2");
+      database.execute("PRAGMA user_version = 99");
     }
     assertThatThrownBy(() -> Site.open(root.resolve("hq"), fleet.clock))
-        .hasMessageContainingAll("format version 2", "upgrade Syncline");
+        .hasMessageContainingAll("format version 99", "upgrade Syncline");
   }
 
   @Test

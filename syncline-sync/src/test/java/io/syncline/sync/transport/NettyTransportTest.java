@@ -1,8 +1,12 @@
 package io.syncline.sync.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslProvider;
 import io.syncline.core.Clock;
@@ -20,16 +24,25 @@ import io.syncline.sync.security.Signer;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.ControlFleet;
 import io.syncline.sync.site.RecordingHandler;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +108,79 @@ class NettyTransportTest {
     runOnLoop(client, () -> assertThat(connection.isWritable()).isFalse());
     runOnLoop(server, () -> peer.setReadPaused(false));
     ControlFleet.awaitResult(writable);
+  }
+
+  @Test
+  void connectsToTheFirstAddressOfAHostThatAnswers() throws Exception {
+    EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try (Socket unused = new Socket()) {
+      unused.bind(new InetSocketAddress(address.host(), 0));
+      InetSocketAddress listening = new InetSocketAddress(address.host(), address.port());
+      SocketConnector connector =
+          new SocketConnector(
+              group.next(),
+              new SocketConnector.Route(
+                  address,
+                  null,
+                  List.of((InetSocketAddress) unused.getLocalSocketAddress(), listening)));
+
+      assertThat(
+              new NettyEventLoop(group.next())
+                  .startOperation(connector::connectSocket)
+                  .get()
+                  .remoteAddress())
+          .isEqualTo(listening);
+    } finally {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
+    }
+  }
+
+  @Test
+  void tunnelsThroughTheConfiguredProxy() throws Exception {
+    ExecutorService executor = Executors.newCachedThreadPool();
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      System.setProperty("https.proxyHost", address.host());
+      System.setProperty("https.proxyPort", Integer.toString(proxy.getLocalPort()));
+      RecordingHandler handler = new RecordingHandler();
+      runOnLoop(
+          client,
+          () -> client.getTransport().connect(laptop, new Address("depot.invalid", 7400), handler));
+      try (Socket incoming = proxy.accept();
+          Socket outgoing = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+        List<String> request =
+            new BufferedReader(new InputStreamReader(incoming.getInputStream(), UTF_8))
+                .lines()
+                .takeWhile(line -> !line.isEmpty())
+                .toList();
+        incoming.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(UTF_8));
+        var unusedUpload =
+            executor.submit(() -> incoming.getInputStream().transferTo(outgoing.getOutputStream()));
+        var unusedDownload =
+            executor.submit(() -> outgoing.getInputStream().transferTo(incoming.getOutputStream()));
+
+        assertThat(request.get(0)).isEqualTo("CONNECT depot.invalid:7400 HTTP/1.1");
+        assertThat(handler.awaitOpen().getPeerCertificate()).isEqualTo(depot.certificate());
+      }
+    } finally {
+      System.clearProperty("https.proxyHost");
+      System.clearProperty("https.proxyPort");
+      executor.shutdown();
+    }
+  }
+
+  @Test
+  void readsProxyVariables() {
+    Map<String, String> environment =
+        Map.of(
+            "HTTPS_PROXY",
+            "http://name:p%40ss@proxy.invalid:3128/",
+            "no_proxy",
+            "a.invalid, .b.invalid");
+
+    assertThat(HttpsProxy.findProxy(new Address("depot.invalid", 7400), environment))
+        .contains(new HttpsProxy(new Address("proxy.invalid", 3128), "name:p@ss"));
+    assertThat(List.of("a.invalid", "north.b.invalid", "127.0.0.1"))
+        .allMatch(host -> HttpsProxy.findProxy(new Address(host, 7400), environment).isEmpty());
   }
 
   @Test

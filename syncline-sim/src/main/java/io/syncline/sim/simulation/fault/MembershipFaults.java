@@ -11,6 +11,7 @@ import io.syncline.sync.site.Site;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -35,6 +36,7 @@ final class MembershipFaults implements FaultGroup {
   MembershipFaults(FaultContext context) {
     this.context = context;
     fleet = context.fleet;
+    fleet.getNetwork().addObserver(this::observeFrame);
   }
 
   @Override
@@ -89,10 +91,8 @@ final class MembershipFaults implements FaultGroup {
       if (context.impersonators.contains(site) || !isRevocationEnforced(site)) {
         continue;
       }
-      if (hasStolenDepot) {
-        if (site.equals(author)) {
-          recordForgery(transaction);
-        }
+      if (hasStolenDepot && site.equals(author)) {
+        recordForgery(transaction);
       } else if (site.equals(author)) {
         revokedEditIds.or(transaction.getEditIds());
         history.unauthorizedEditIds().or(transaction.getEditIds());
@@ -110,11 +110,33 @@ final class MembershipFaults implements FaultGroup {
     if (knownDepotLossCount != context.getDepotLossCount()) {
       knownDepotLossCount = context.getDepotLossCount();
       context.recorder.getHistory().unauthorizedEditIds().andNot(revokedEditIds);
-      context.recorder.getHistory().confidentialEditIds().clear();
+
       context.recorder.getHistory().forgedEditIds().clear();
       context.recorder.getHistory().depotHosts().clear();
       enforcedSiteNames.clear();
     }
+  }
+
+  /**
+   * A revoked site may have only what a site sent it that lacked the revocation at that moment, as
+   * one that was offline or rolled back does.
+   */
+  private void observeFrame(String sourceHost, String destinationHost, byte[] frame) {
+    if (context.revokedSiteNames.isEmpty()) {
+      return;
+    }
+    Site source = findHost(sourceHost).flatMap(SimulatedSite::findSite).orElse(null);
+    SimulatedSite destination = findHost(destinationHost).orElse(null);
+    if (source == null || destination == null) {
+      return;
+    }
+    if (!hasRevocation(source, destination)) {
+      context.recorder.getHistory().confidentialEditIds().remove(destinationHost);
+    }
+  }
+
+  private Optional<SimulatedSite> findHost(String name) {
+    return fleet.getSites().stream().filter(site -> site.getName().equals(name)).findFirst();
   }
 
   private boolean isRevocationEnforced(SimulatedSite site) {
@@ -163,11 +185,17 @@ final class MembershipFaults implements FaultGroup {
     context.revokedSiteNames.add(depot.getName());
   }
 
-  /** The depot keeps running, committing and serving the devices that still connect to it. */
+  /**
+   * The depot keeps running and committing. With a thief's software it also serves the devices that
+   * still connect to it.
+   */
   private void stealDepot(SimulatedSite depot) {
     context.recordStep(depot + " is stolen");
     context.recordDepotLoss(depot);
     hasStolenDepot = true;
+    if (context.random.nextBoolean()) {
+      fleet.getNetwork().hideRevocation(depot.getName());
+    }
     revokeSite(depot);
   }
 

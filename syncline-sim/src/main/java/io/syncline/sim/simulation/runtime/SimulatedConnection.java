@@ -79,7 +79,7 @@ final class SimulatedConnection implements Connection {
     if (!isClosed) {
       sentByteCount += frame.length + FRAME_OVERHEAD_BYTES;
       isWritable &= sentByteCount - acknowledgedByteCount < network.getSettings().sendBufferBytes();
-      transmitFrame(network.copyFrame(getHostName(), frame));
+      transmitFrame(network.copyFrame(getHostName(), remoteAddress.host(), frame));
     }
   }
 

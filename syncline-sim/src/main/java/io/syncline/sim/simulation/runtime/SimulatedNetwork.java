@@ -17,6 +17,9 @@ import java.util.random.RandomGenerator;
 public final class SimulatedNetwork {
   private static final int FRAMES_PER_CORRUPTION = 6;
 
+  /** The protobuf tag of the field {@code ControlFrame.refusal}. */
+  private static final byte REFUSAL_TAG = 6 << 3 | 2;
+
   private record Link(String sourceHost, String destinationHost) {}
 
   private final Scheduler scheduler;
@@ -27,6 +30,7 @@ public final class SimulatedNetwork {
   private final List<FrameObserver> observers = new ArrayList<>();
   private final List<RuntimeException> handlerFailures = new ArrayList<>();
   private final Set<String> corruptingHosts = new HashSet<>();
+  private final Set<String> hostsIgnoringRevocation = new HashSet<>();
   private final Map<String, Credentials> substituteCredentials = new HashMap<>();
   private final Map<String, Long> bandwidthLimits = new HashMap<>();
   private NetworkSettings settings = NetworkSettings.DEFAULT;
@@ -100,12 +104,25 @@ public final class SimulatedNetwork {
     substituteCredentials.put(host, credentials);
   }
 
+  /**
+   * Makes {@code host} run as a thief's modified software would: it never learns of its revocation.
+   */
+  public void hideRevocation(String host) {
+    hostsIgnoringRevocation.add(host);
+  }
+
   Credentials resolveCredentials(String host, Credentials ownCredentials) {
     return substituteCredentials.getOrDefault(host, ownCredentials);
   }
 
   /** Returns the receiver's copy of a frame that {@code sourceHost} sends. */
-  byte[] copyFrame(String sourceHost, byte[] frame) {
+  byte[] copyFrame(String sourceHost, String destinationHost, byte[] frame) {
+    if (hostsIgnoringRevocation.contains(destinationHost)
+        && frame.length > 1
+        && frame[0] == 0
+        && frame[1] == REFUSAL_TAG) {
+      return new byte[] {0, REFUSAL_TAG, 0};
+    }
     if (!corruptingHosts.contains(sourceHost) || random.nextInt(FRAMES_PER_CORRUPTION) != 0) {
       return frame.clone();
     }
