@@ -6,7 +6,6 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.WriterSignal;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,7 +37,6 @@ final class SharedSite {
 
   private final Key key;
   private final Path directory;
-  private final WriterSignal writerSignal;
   private final AtomicLong changesSinceCommitPoint = new AtomicLong();
   private final ScheduledExecutorService sampler;
 
@@ -52,7 +50,6 @@ final class SharedSite {
   private SharedSite(Key key, Path directory) {
     this.key = key;
     this.directory = directory;
-    writerSignal = new WriterSignal(key.databaseFile, key.clock);
     replica = Replica.open(key.databaseFile, key.clock);
     sampleClock();
     sampler =
@@ -135,10 +132,6 @@ final class SharedSite {
       sync = new BackgroundSync(Site.open(directory, key.clock));
     }
     return sync;
-  }
-
-  void signalWriter() {
-    writerSignal.signalWriter();
   }
 
   void recordCommit(long changeCount) {

@@ -142,7 +142,6 @@ final class TransactionControl {
       }
       return;
     }
-    site.signalWriter();
     if (!isAutoCommit) {
       database._exec("BEGIN IMMEDIATE");
       startWriteTransaction();

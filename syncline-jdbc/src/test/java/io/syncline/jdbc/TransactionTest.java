@@ -9,7 +9,6 @@ import io.syncline.core.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.EditCursor;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.WriterSignal;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -114,8 +113,7 @@ class TransactionTest extends FleetTestBase {
   }
 
   @Test
-  void signalsAndWaitsWhileAnotherWriterHoldsLock() throws Exception {
-    WriterSignal signal = new WriterSignal(getDatabaseFile(), Clock.SYSTEM);
+  void waitsWhileAnotherWriterHoldsLock() throws Exception {
     FutureTask<List<String>> write =
         new FutureTask<>(() -> queryColumn(connection, INSERT + " RETURNING id"));
     try (Database merger = Database.open(getDatabaseFile(), Clock.SYSTEM)) {
@@ -125,7 +123,6 @@ class TransactionTest extends FleetTestBase {
       // Outlasts sqlite-jdbc's default busy timeout of three seconds.
       assertThatThrownBy(() -> write.get(3_500, TimeUnit.MILLISECONDS))
           .isInstanceOf(java.util.concurrent.TimeoutException.class);
-      assertThat(signal.getLastSignalMillis()).isPositive();
       merger.execute("COMMIT");
     }
     assertThat(write.get(1, TimeUnit.MINUTES)).hasSize(1);

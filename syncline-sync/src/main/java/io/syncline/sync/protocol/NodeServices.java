@@ -103,7 +103,10 @@ public final class NodeServices {
 
   /** Returns a further connection to the replica, for reads that must not delay merges. */
   public StorageWorker<Replica> createReplicaWorker(String name) {
-    return new StorageWorker<>(environment.createWorker(name), site::openReplica, Replica::close);
+    return new StorageWorker<>(
+        environment.createWorker(name),
+        () -> site.openReplica().setExecutors(environment.createStorageExecutors()),
+        Replica::close);
   }
 
   /** Verifies and appends a received range, and completes after the fsync. */

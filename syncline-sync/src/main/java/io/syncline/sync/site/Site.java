@@ -122,7 +122,7 @@ public final class Site implements AutoCloseable {
       replica.close();
       throw e;
     }
-    return replica.setServer(getIdentity().role().isDepot());
+    return replica;
   }
 
   /** Opens or creates the log, which the caller confines to one thread and closes. */
