@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.SynclineException;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.device.DeviceNode;
@@ -50,7 +51,14 @@ final class BackgroundSync implements AutoCloseable {
 
   /** The future completes on another thread than the event loop, so its callbacks may block. */
   synchronized CompletableFuture<SyncResult> syncOnce() {
-    return getNode().syncOnce().whenCompleteAsync((result, failure) -> {});
+    return getNode()
+        .syncOnce()
+        .whenCompleteAsync(
+            (result, failure) -> {
+              if (result != null && result.pullProblem() != null) {
+                throw new SynclineException("the sync is incomplete: " + result.pullProblem());
+              }
+            });
   }
 
   synchronized void stopNode() {

@@ -86,18 +86,22 @@ public final class Replica implements AutoCloseable {
         database ->
             database.runInTransaction(
                 () -> {
-                  Metadata.createTables(database);
+                  createInternalObjects(database);
                   ReplicaFormat.recordFormat(database);
                   new Metadata(database).setValue(SITE_ID, siteId);
-                  SealedBatches.createTables(database);
-                  AppliedBatches.createTables(database);
-                  HeldBatches.createTables(database);
-                  DroppedValues.createTables(database);
-                  Merger.createTables(database);
-                  Outbox.createTables(database);
-                  ReplicaSchema.createTables(database);
-                  StateViews.createViews(database);
                 }));
+  }
+
+  static void createInternalObjects(Database database) {
+    Metadata.createTables(database);
+    SealedBatches.createTables(database);
+    AppliedBatches.createTables(database);
+    HeldBatches.createTables(database);
+    DroppedValues.createTables(database);
+    Merger.createTables(database);
+    Outbox.createTables(database);
+    ReplicaSchema.createTables(database);
+    StateViews.createViews(database);
   }
 
   /** Turns the snapshot in {@code file} into the replica of {@code siteId}, in place. */
@@ -206,7 +210,19 @@ public final class Replica implements AutoCloseable {
    * @param clockCheck runs after the outbox was read and before the commit; throws to cancel
    */
   public List<BatchHeader> sealEdits(Runnable clockCheck) {
-    return outbox.isEmpty() ? List.of() : getMerger().sealEdits(sealPreparer, clockCheck);
+    if (outbox.isEmpty() || schema.findSealObstacle().isPresent()) {
+      return List.of();
+    }
+    return getMerger()
+        .sealEdits(
+            sealPreparer,
+            () -> {
+              clockCheck.run();
+              if (schema.findSealObstacle().isPresent()) {
+                throw new SynclineException(
+                    "cannot seal: the schema was just changed outside a migration");
+              }
+            });
   }
 
   /** Runs {@link ReplicaSchema#applyPendingMigrations}. */

@@ -6,6 +6,7 @@ import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
@@ -68,5 +69,6 @@ final class SnapshotWriter {
     new SealedBatches(copy).clear();
     outbox.clear();
     schema.clearSiteState();
+    new SyncProblem("", false).storeProblem(copy);
   }
 }

@@ -63,6 +63,7 @@ final class DepotMetrics {
     addGauge("quarantined.edits", state -> (double) state.replica().quarantinedEditCount());
     addGauge("dropped.values", state -> (double) state.replica().droppedValueCount());
     addGauge("fleet.clock.refused.sites", state -> (double) state.countClockRefusedSites());
+    addGauge("fleet.problem.sites", state -> (double) state.countSitesWithProblem());
     addGauge("fleet.stale.devices", state -> (double) state.countStaleDevices());
   }
 

@@ -41,6 +41,15 @@ record DepotObservation(
         .count();
   }
 
+  /** Counts the sites whose last report says that their sync does not do its job. */
+  long countSitesWithProblem() {
+    return members.stream()
+        .filter(member -> !member.isRevoked())
+        .map(FleetMember::lastSync)
+        .filter(sync -> sync != null && sync.problem() != null)
+        .count();
+  }
+
   long countStaleDevices() {
     return streamDevices().filter(device -> device.isUnsyncedSince(time.minus(STALE_AGE))).count();
   }

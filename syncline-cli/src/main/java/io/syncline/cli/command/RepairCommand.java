@@ -2,10 +2,13 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.SchemaRepair;
+import io.syncline.storage.ReplicaRepair;
+import io.syncline.storage.schema.ReferenceNeededException;
+import io.syncline.storage.schema.RepairReport;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -14,8 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     description = {
       "Undo schema changes made outside a migration, and keep every edit.",
-      "A table that lost its capture triggers is compared with a reference to find the writes that"
-          + " were missed."
+      "A table that lost its capture triggers is compared with a reference to find the writes that were missed. With --reference, every table is. Exits with 1 if a problem remains."
     },
     footer = {
       "%nExamples:",
@@ -42,23 +44,37 @@ final class RepairCommand extends ReplicaCommand {
 
   @Override
   int runOnReplica(Site site, Replica replica) {
-    List<String> actions = repairSchema(site, new SchemaRepair(replica.getSchema()));
+    RepairReport report = repairReplica(site, new ReplicaRepair(replica));
+    List<String> lines = new ArrayList<>(report.actions());
+    report.problems().forEach(problem -> lines.add("Not repaired: " + problem));
     reportOption.printOutcome(
         getContext(),
-        new Report().addField("actions", actions),
-        actions.isEmpty() ? "Nothing to repair." : String.join("\n", actions));
-    return ExitCode.DONE;
+        new Report().addField("actions", report.actions()).addField("problems", report.problems()),
+        lines.isEmpty() ? describeEmptyReport() : String.join("\n", lines));
+    return report.problems().isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
   }
 
-  private List<String> repairSchema(Site site, SchemaRepair repair) {
+  private String describeEmptyReport() {
+    return referenceFile != null
+        ? "Nothing to repair."
+        : "Nothing to repair. The rows were not compared; --reference compares them.";
+  }
+
+  private RepairReport repairReplica(Site site, ReplicaRepair repair) {
     if (isUsingLocalRows) {
       return repair.repairFromLocalRows();
-    } else if (referenceFile != null || repair.findTablesNeedingReference().isEmpty()) {
-      return repair.repairSchema(referenceFile);
+    } else if (referenceFile != null) {
+      return repair.repairAndCompare(referenceFile);
     }
-    Path snapshot = SnapshotCommand.downloadSnapshot(getContext(), site);
-    List<String> actions = repair.repairSchema(snapshot);
-    DurableFiles.deleteRecursively(snapshot);
-    return actions;
+    try {
+      return repair.repairReplica(null);
+    } catch (ReferenceNeededException e) {
+      Path snapshot = SnapshotCommand.downloadSnapshot(getContext(), site);
+      try {
+        return repair.repairReplica(snapshot);
+      } finally {
+        DurableFiles.deleteRecursively(snapshot);
+      }
+    }
   }
 }

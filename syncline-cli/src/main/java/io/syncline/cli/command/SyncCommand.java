@@ -68,7 +68,9 @@ final class SyncCommand extends SiteCommand {
       }
       printResult(result);
       writeback.switchToDatabase();
-      return result.isIsolated() ? ExitCode.ISOLATED : ExitCode.DONE;
+      return result.pullProblem() != null
+          ? ExitCode.FAILED
+          : result.isIsolated() ? ExitCode.ISOLATED : ExitCode.DONE;
     }
   }
 
@@ -113,7 +115,8 @@ final class SyncCommand extends SiteCommand {
 
   private static String summarizeResult(SyncResult result) {
     return Text.format(
-        "Synced with %s in %s: pushed %s, pulled %s (%s received%s). Schema version %d%s.%s",
+        "%s with %s in %s: pushed %s, pulled %s (%s received%s). Schema version %d%s.%s",
+        result.pullProblem() == null ? "Synced" : "Incomplete sync",
         result.depotName(),
         formatDuration(Duration.ofMillis(result.durationMillis())),
         formatCount(result.pushedEditCount(), "edit"),

@@ -4,10 +4,12 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.Replica;
+import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.capture.ClockRefusal;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.Restamping;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.sync.device.LastSync;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
@@ -24,6 +26,7 @@ public final class StatusReport {
     ReplicaStatus status = replica.getStatus();
     OptionalInt pin = replica.getSchema().getPin();
     Optional<LastSync> lastSync = LastSync.findLastSync(replica);
+    String problem = SyncProblem.readProblem(replica.getDatabase()).description();
     Outbox outbox = replica.getOutbox();
     return new Report()
         .addField("site", site.getIdentity().name())
@@ -40,6 +43,7 @@ public final class StatusReport {
             "last_sync",
             lastSync.map(sync -> Instant.ofEpochMilli(sync.epochMillis())).orElse(null))
         .addField("last_sync_depot", lastSync.map(LastSync::depotName).orElse(null))
+        .addField("sync_problem", problem.isEmpty() ? null : problem)
         .addField("migration_failure", replica.getSchema().getMigrationFailure().orElse(null))
         .addField(
             "clock_refusal",
@@ -47,7 +51,8 @@ public final class StatusReport {
         .addField("unreplicated_tables", status.unreplicatedTables())
         .addField(
             "schema_drift",
-            replica.getSchema().findDrift().stream().map(StatusReport::describeObstacle).toList())
+            new ReplicaRepair(replica)
+                .findObstacles().stream().map(StatusReport::describeObstacle).toList())
         .addField(
             "restampings",
             outbox.listRestampings().stream().map(StatusReport::describeRestamping).toList());

@@ -73,6 +73,9 @@ class RetentionTest extends SimulatedFleetTestBase {
 
     assertThat(result.pushedEditCount()).isEqualTo(1);
     assertThat(result.pullProblem()).contains("retention", "schema version 2", "pin");
+    assertThat(
+            queryStrings(device, "SELECT is_pin_holding_data || sync_problem FROM syncline_status"))
+        .containsExactly("1" + result.pullProblem());
     device.getReplica().getSchema().clearPin();
     settleFleet();
   }

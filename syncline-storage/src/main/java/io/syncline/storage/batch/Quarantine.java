@@ -13,6 +13,7 @@ import io.syncline.core.schema.SchemaHistory;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,14 @@ public final class Quarantine {
     this.database = database;
     this.schema = schema;
     this.clock = clock;
+  }
+
+  /** Returns the error of a batch that is held as {@code apply_error}, if there is one. */
+  public Optional<String> findApplyError() {
+    return database.queryFirst(
+        "SELECT error FROM _syncline_held WHERE NOT is_blocked AND error NOT NULL AND error_cookie = ?",
+        row -> row.getString(0),
+        database.readSchemaCookie());
   }
 
   /**

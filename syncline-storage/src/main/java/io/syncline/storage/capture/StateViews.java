@@ -29,10 +29,13 @@ public final class StateViews {
           coalesce((SELECT value FROM _syncline_meta WHERE name = 'dropped_value_count'), 0)
             AS dropped_value_count,
           EXISTS(SELECT 1 FROM _syncline_held WHERE required_version > state.pin)
+            OR EXISTS(SELECT 1 FROM _syncline_meta, _syncline_migration
+              WHERE _syncline_meta.name = 'is_snapshot_unusable' AND value AND version > state.pin)
             AS is_pin_holding_data,
           state.migration_failure,
           datetime(refusal.wall_millis / 1000, 'unixepoch') AS clock_refusal_time,
-          refusal.offset_millis AS clock_offset_millis
+          refusal.offset_millis AS clock_offset_millis,
+          (SELECT nullif(value, '') FROM _syncline_meta WHERE name = 'sync_problem') AS sync_problem
         FROM _syncline_schema_state AS state LEFT JOIN _syncline_clock_refusal AS refusal;
 
         CREATE VIEW syncline_quarantine AS SELECT

@@ -25,7 +25,16 @@ import java.util.stream.IntStream;
 public final class Violations {
   /** The rows {@code t} of a table that satisfy {@code clauses}, and the values to report. */
   private record Query(
-      Kind kind, CapturedTable table, String constraint, List<String> values, String clauses) {}
+      Kind kind,
+      String tableName,
+      List<String> key,
+      String constraint,
+      List<String> values,
+      String clauses) {
+    Query(Kind kind, CapturedTable table, String constraint, List<String> values, String clauses) {
+      this(kind, table.table().getName(), table.getKeyValues("t"), constraint, values, clauses);
+    }
+  }
 
   private record ForeignKeyColumn(int id, String parentTable, String name, String parentName) {}
 
@@ -59,7 +68,7 @@ public final class Violations {
   }
 
   private List<Violation> runQuery(Query query, int maxCount) {
-    List<String> columns = new ArrayList<>(query.table.getKeyValues("t"));
+    List<String> columns = new ArrayList<>(query.key);
     int keyCount = columns.size();
     String order = String.join(",", columns);
     if (query.kind == Kind.UNIQUE) {
@@ -72,7 +81,7 @@ public final class Violations {
         row ->
             new Violation(
                 query.kind,
-                query.table.table().getName(),
+                query.tableName,
                 query.constraint,
                 readValues(row, 0, keyCount),
                 readValues(row, keyCount, columns.size())),
@@ -85,12 +94,7 @@ public final class Violations {
       CapturedTable captured = CapturedTable.load(database, table);
       UniqueIndex.loadAll(database, captured)
           .forEach(index -> queries.add(createUniqueQuery(index)));
-      List<ForeignKeyColumn> columns = readForeignKeyColumns(table);
-      for (int id : columns.stream().mapToInt(ForeignKeyColumn::id).distinct().toArray()) {
-        queries.add(
-            createForeignKeyQuery(
-                captured, columns.stream().filter(column -> column.id == id).toList()));
-      }
+      queries.addAll(createForeignKeyQueries(table.getName(), captured.getKeyValues("t")));
       for (Constraint check : captured.definition().getConstraints(Constraint.Kind.CHECK)) {
         String expression = SqlText.getSource(captured.definition().sql(), check.operand());
         if (!expression.equals(AssignedKeys.IS_NOT_MARKER)) {
@@ -98,7 +102,38 @@ public final class Violations {
         }
       }
     }
+    // A merge runs no ON DELETE action, so it can also leave rows of the site's own tables behind.
+    for (String name : listLocalChildTables()) {
+      List<String> key =
+          database.queryList(
+              "SELECT name FROM pragma_table_info(?) WHERE pk ORDER BY pk",
+              row -> "t." + quoteIdentifier(row.getString(0)),
+              name);
+      queries.addAll(createForeignKeyQueries(name, key.isEmpty() ? List.of("t._rowid_") : key));
+    }
     return queries;
+  }
+
+  private List<String> listLocalChildTables() {
+    return database
+        .queryList(
+            "SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0 AND sql LIKE '%REFERENCES%' ORDER BY name",
+            row -> row.getString(0))
+        .stream()
+        .filter(name -> catalog.findLiveTable(name).isEmpty())
+        .toList();
+  }
+
+  private List<Query> createForeignKeyQueries(String tableName, List<String> key) {
+    List<ForeignKeyColumn> columns = readForeignKeyColumns(tableName);
+    return columns.stream()
+        .map(ForeignKeyColumn::id)
+        .distinct()
+        .map(
+            id ->
+                createForeignKeyQuery(
+                    tableName, key, columns.stream().filter(column -> column.id == id).toList()))
+        .toList();
   }
 
   /** Finds the duplicated values in one pass over the index, and then their rows. */
@@ -124,7 +159,7 @@ public final class Violations {
     return new Query(Kind.UNIQUE, index.table(), index.getDescription(), terms, clauses);
   }
 
-  private List<ForeignKeyColumn> readForeignKeyColumns(Table table) {
+  private List<ForeignKeyColumn> readForeignKeyColumns(String tableName) {
     return database.queryList(
         """
         SELECT id, "table", "from", coalesce("to", (
@@ -133,10 +168,11 @@ public final class Violations {
         row ->
             new ForeignKeyColumn(
                 row.getInt(0), row.getString(1), row.getString(2), row.getString(3)),
-        table.getName());
+        tableName);
   }
 
-  private Query createForeignKeyQuery(CapturedTable table, List<ForeignKeyColumn> columns) {
+  private Query createForeignKeyQuery(
+      String tableName, List<String> key, List<ForeignKeyColumn> columns) {
     String parentTable = columns.get(0).parentTable;
     List<String> values = new ArrayList<>();
     List<String> conditions = new ArrayList<>();
@@ -151,7 +187,11 @@ public final class Violations {
               "parent.%s = +%s COLLATE %s",
               quoteIdentifier(column.parentName), value, findParentCollation(column)));
     }
-    if (catalog.findLiveTable(parentTable).isPresent()) {
+    if (database.queryLong(
+                "SELECT count(*) FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE",
+                parentTable)
+            > 0
+        && !columns.get(0).parentName.isEmpty()) {
       conditions.add(
           Text.format(
               "NOT EXISTS(SELECT 1 FROM %s AS parent WHERE %s)",
@@ -163,8 +203,8 @@ public final class Violations {
             String.join(", ", columns.stream().map(ForeignKeyColumn::name).toList()), parentTable);
     String clauses =
         Text.format(
-            "FROM %s AS t WHERE %s", table.getQuotedName(), String.join(" AND ", conditions));
-    return new Query(Kind.FOREIGN_KEY, table, description, values, clauses);
+            "FROM %s AS t WHERE %s", quoteIdentifier(tableName), String.join(" AND ", conditions));
+    return new Query(Kind.FOREIGN_KEY, tableName, key, description, values, clauses);
   }
 
   private Collation findParentCollation(ForeignKeyColumn column) {

@@ -7,7 +7,8 @@ import io.syncline.storage.sqlite.StorageException;
 import java.util.Map;
 
 /**
- * Keeps one connection from firing any trigger except those named {@code local_*}.
+ * Keeps one connection from firing any trigger of a replicated table, except those named {@code
+ * local_*}.
  *
  * <p>SQLite's switch for triggers is not exposed by the driver, and a guard in each trigger would
  * slow every write. So the connection parses the schema while the other triggers are deleted inside
@@ -15,7 +16,9 @@ import java.util.Map;
  * probe trigger detects at both ends of every transaction.
  */
 final class TriggerFilter {
-  private static final String IS_REPLICATED = "name NOT LIKE 'local!_%' ESCAPE '!'";
+  /** A table is replicated if it has capture triggers. The probe's table counts as one. */
+  private static final String IS_REPLICATED =
+      "name NOT LIKE 'local!_%' ESCAPE '!' AND tbl_name COLLATE NOCASE IN (SELECT tbl_name FROM sqlite_schema WHERE type = 'trigger' AND name GLOB '_syncline_*')";
 
   private final Database database;
   private long filteredSchemaCookie = -1;
@@ -75,11 +78,11 @@ final class TriggerFilter {
     database.executeScript("SAVEPOINT hide");
     try {
       database.loadStubSchema();
+      removeAutoincrement();
       database.executeScript(
           Text.format(
-              "DELETE FROM sqlite_schema WHERE (type = 'trigger' AND %s) OR (type = 'index' AND name GLOB '_syncline_blob_guard_*')",
+              "DELETE FROM sqlite_schema WHERE (type = 'trigger' AND %s) OR (type = 'index' AND name GLOB '_syncline_*_guard_*')",
               IS_REPLICATED));
-      removeAutoincrement();
     } finally {
       database.executeScript("PRAGMA writable_schema = RESET");
     }

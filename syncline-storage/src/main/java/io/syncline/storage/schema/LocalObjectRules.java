@@ -25,7 +25,11 @@ final class LocalObjectRules {
         .forEach(name -> replicatedNames.add(SqlText.foldCase(name)));
     List<SchemaObject> triggers =
         objects.stream()
-            .filter(object -> object.isTrigger() && SqlText.isLocalName(object.name()))
+            .filter(
+                object ->
+                    object.isTrigger()
+                        && (SqlText.isLocalName(object.name())
+                            || !replicatedNames.contains(SqlText.foldCase(object.tableName()))))
             .toList();
     Map<SchemaObject, Obstacle> obstacles = new LinkedHashMap<>();
     for (SchemaObject object : objects) {
@@ -59,7 +63,7 @@ final class LocalObjectRules {
         .orElse("");
   }
 
-  /** Returns what {@code trigger} writes, directly or through other local triggers. */
+  /** Returns what {@code trigger} writes, directly or through other triggers that merges fire. */
   private static List<String> findWrittenTables(SchemaObject trigger, List<SchemaObject> triggers) {
     List<SchemaObject> firedTriggers = new ArrayList<>(List.of(trigger));
     List<String> names = new ArrayList<>();

@@ -1,18 +1,26 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Another replica of the fleet, or a snapshot, from which a repair reads the replicated values. */
 final class ReferenceReplica implements AutoCloseable {
   private final Database database;
   private final Catalog catalog;
+  private final Map<Integer, TableRows> rowsByTable = new HashMap<>();
 
   private ReferenceReplica(Database database, Catalog catalog) {
     this.database = database;
@@ -56,8 +64,26 @@ final class ReferenceReplica implements AutoCloseable {
     return catalog.findTable(tableId);
   }
 
+  boolean isEmpty() {
+    return catalog.getVersion() == 0;
+  }
+
+  /** Returns the row's timestamps and values, unless the reference has no such live table. */
+  Optional<RowState> findRow(int tableId, RowKey key) {
+    return Optional.ofNullable(findTable(tableId))
+        .filter(table -> !table.isDropped())
+        .map(
+            table -> getRows(table).loadValues(key, new RowClocks(database).findClock(table, key)));
+  }
+
+  /** Takes a result of {@link #findTable}. */
+  TableRows getRows(Table table) {
+    return rowsByTable.computeIfAbsent(table.getId(), id -> new TableRows(database, table));
+  }
+
   @Override
   public void close() {
+    rowsByTable.values().forEach(TableRows::close);
     database.close();
   }
 }

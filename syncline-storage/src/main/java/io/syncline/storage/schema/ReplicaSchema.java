@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The schema state of one replica: its migrations, version, pin and drift. All state is in the
@@ -22,12 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaSchema implements SchemaHistory {
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSchema.class);
+
   private final Database database;
   private final int siteId;
   private final Clock clock;
   private final MigrationStore store;
   private final MigrationRunner runner;
   private final PendingMigrations pendingMigrations;
+  private final SealObstacles sealObstacles = new SealObstacles(this);
   private @Nullable SchemaInspection inspection;
   private long inspectedSchemaCookie;
 
@@ -98,9 +103,16 @@ public final class ReplicaSchema implements SchemaHistory {
    */
   public int applyPendingMigrations() {
     int startVersion = getVersion();
+    if (isCaptureIncomplete()) {
+      database.runInTransaction(this::restoreCaptureObjects);
+    }
+    if (!inspectSchema().getUnreplicatedObjects().isEmpty() && isMigrationDue()) {
+      dropCollidingIndexes();
+    }
     pendingMigrations.applyAll();
-    if (needsTriggerReordering()) {
-      database.runInTransaction(this::reorderTriggers);
+    if (getVersion() > startVersion && startVersion > 0) {
+      findBrokenLocalObjects()
+          .forEach(obstacle -> LOGGER.warn("after the migration, {}", obstacle));
     }
     KeyCounters.resetExhaustedCounters(database, this::getCatalog);
     return getVersion() - startVersion;
@@ -156,6 +168,21 @@ public final class ReplicaSchema implements SchemaHistory {
     return inspectSchema().getUnreplicatedTables();
   }
 
+  /** Returns the objects of this site that a merge or a query cannot evaluate. */
+  public List<Obstacle> findBrokenLocalObjects() {
+    return new BrokenLocalObjects(this).findObstacles();
+  }
+
+  /** Returns the names of this site's triggers on replicated tables. */
+  public List<String> listMergeTriggerNames() {
+    return new BrokenLocalObjects(this).listMergeTriggerNames();
+  }
+
+  /** Returns why drift makes the outbox unfit for sealing until a repair, if it does. */
+  public Optional<String> findSealObstacle() {
+    return sealObstacles.findObstacle();
+  }
+
   /** Regenerates capture for this site id, for example in a file copied from a snapshot. */
   public void reinstallCapture() {
     database.runInTransaction(() -> runner.reinstallCapture(getCatalog()));
@@ -163,6 +190,7 @@ public final class ReplicaSchema implements SchemaHistory {
 
   /** Removes what must not pass to another site: pin, failure and what publishing has staged. */
   public void clearSiteState() {
+    inspectSchema().getUnreplicatedObjects().forEach(object -> object.drop(database));
     database.execute("UPDATE _syncline_schema_state SET pin = NULL, migration_failure = NULL");
     store.clearStagedStatements();
     new DropArchive(this).cancelArchive();
@@ -210,15 +238,32 @@ public final class ReplicaSchema implements SchemaHistory {
     inspection = null;
   }
 
-  private boolean needsTriggerReordering() {
-    SchemaInspection current = inspectSchema();
-    return current.hasTriggerAheadOfCapture() && current.getDrift().isEmpty();
-  }
-
-  private void reorderTriggers() {
-    if (needsTriggerReordering()) {
+  /** Restores the guard indexes and the order of the triggers, and returns whether it had to. */
+  boolean restoreCaptureObjects() {
+    boolean isIncomplete = isCaptureIncomplete();
+    if (isIncomplete) {
       runner.reconcileOutbox(getCatalog());
       runner.reinstallCapture(getCatalog());
+    }
+    return isIncomplete;
+  }
+
+  private boolean isCaptureIncomplete() {
+    SchemaInspection current = inspectSchema();
+    return (current.hasTriggerAheadOfCapture() || current.isGuardMissing())
+        && current.getDrift().isEmpty();
+  }
+
+  /** An index holds no data, so a published object takes over the name of one of this site. */
+  private void dropCollidingIndexes() {
+    int targetVersion = Math.min(getLatestVersion(), getPin().orElse(Integer.MAX_VALUE));
+    try (Database target =
+        MigrationPlanner.createEmptyCopy(getMigrations().subList(0, targetVersion))) {
+      inspectSchema().getUnreplicatedObjects().stream()
+          .filter(
+              object ->
+                  object.isIndex() && SchemaObject.find(target, "index", object.name()).isPresent())
+          .forEach(index -> index.drop(database));
     }
   }
 }

@@ -29,7 +29,9 @@ final class SchemaBaseline {
 
   static boolean isCaptureObject(String key) {
     String name = key.substring(key.indexOf(' ') + 1);
-    return name.startsWith("_syncline_capture_") || name.startsWith("_syncline_blob_guard_");
+    return name.startsWith("_syncline_capture_")
+        || name.startsWith("_syncline_blob_guard_")
+        || name.startsWith("_syncline_unique_guard_");
   }
 
   /** Returns the expected objects by {@link SchemaObject#getKey}. */

@@ -23,6 +23,8 @@ final class SchemaInspection {
   private final List<String> unreplicatedTables = new ArrayList<>();
   private final Set<Obstacle> drift = new LinkedHashSet<>();
   private final Map<Integer, String> newestTriggerKeys = new LinkedHashMap<>();
+  private final List<SchemaObject> unreplicatedObjects = new ArrayList<>();
+  private final List<String> missingGuardKeys = new ArrayList<>();
   private final Catalog catalog;
 
   SchemaInspection(Database database, Catalog catalog) {
@@ -44,7 +46,7 @@ final class SchemaInspection {
     List<SchemaObject> otherObjects =
         objects.stream().filter(object -> !expectedEntries.containsKey(object.getKey())).toList();
     otherObjects.forEach(this::checkOtherObject);
-    LocalObjectRules.findHarmfulObjects(otherObjects, catalog)
+    LocalObjectRules.findHarmfulObjects(objects, catalog)
         .forEach(
             (object, obstacle) -> {
               unexpectedObjects.add(object);
@@ -60,6 +62,21 @@ final class SchemaInspection {
     return List.copyOf(unreplicatedTables);
   }
 
+  /** Returns the views, and the plain indexes on replicated tables, that only this site has. */
+  List<SchemaObject> getUnreplicatedObjects() {
+    return unreplicatedObjects;
+  }
+
+  /** Returns whether a guard index was dropped. It holds no data, so it is simply created again. */
+  boolean isGuardMissing() {
+    return !missingGuardKeys.isEmpty();
+  }
+
+  /** Returns whether the table and its capture triggers are as Syncline left them. */
+  boolean isIntact(Table table) {
+    return isUnchanged("table " + table.getName()) && !hasChangedCapture(table.getName());
+  }
+
   /** Returns the indexes, views and triggers that must be removed to end the drift. */
   List<SchemaObject> getUnexpectedObjects() {
     return unexpectedObjects;
@@ -69,7 +86,7 @@ final class SchemaInspection {
   boolean isUnchanged(String key) {
     SchemaObject object = objectsByKey.get(key);
     SchemaBaseline.Entry entry = expectedEntries.get(key);
-    return object != null && entry != null && entry.matches(object);
+    return expectedEntries.isEmpty() || (object != null && entry != null && entry.matches(object));
   }
 
   /**
@@ -127,6 +144,12 @@ final class SchemaInspection {
     if (isUnchanged(key)) {
       return;
     }
+    if (key.startsWith("index ")
+        && SchemaBaseline.isCaptureObject(key)
+        && !objectsByKey.containsKey(key)) {
+      missingGuardKeys.add(key);
+      return;
+    }
     String change = objectsByKey.containsKey(key) ? "changed" : "dropped or renamed";
     if (SchemaBaseline.isCaptureObject(key)) {
       drift.add(
@@ -140,20 +163,28 @@ final class SchemaInspection {
   }
 
   private void checkOtherObject(SchemaObject object) {
-    if (object.isLocal() || SqlText.isReservedName(object.name())) {
+    boolean isOnInternalTable = SqlText.isReservedName(object.tableName());
+    if ((object.isLocal() && !isOnInternalTable) || SqlText.isReservedName(object.name())) {
       return;
     }
+    boolean isAttached = isOnInternalTable || catalog.findLiveTable(object.tableName()).isPresent();
     if (object.isTable()) {
       unreplicatedTables.add(object.name());
     } else if (object.isView()
-        || catalog.findLiveTable(object.tableName()).isPresent()
-        || expectedEntries.containsKey("view " + object.tableName())) {
+        || (isAttached
+            && object.isIndex()
+            && !object.parseSql().containsSequence("CREATE", "UNIQUE"))) {
+      unreplicatedObjects.add(object);
+    } else if (isAttached || expectedEntries.containsKey("view " + object.tableName())) {
       unexpectedObjects.add(object);
       drift.add(
           new Obstacle(
               object.getKey(),
               "it was created outside a migration",
-              Text.format("drop it and create it as local_%s, or %s", object.name(), REPAIR_FIX)));
+              object.isTrigger() && !isOnInternalTable
+                  ? Text.format(
+                      "drop it and create it as local_%s, or %s", object.name(), REPAIR_FIX)
+                  : "drop it, or " + REPAIR_FIX));
     }
   }
 }

@@ -8,47 +8,63 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.capture.Capture;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.OutboxEditor;
+import io.syncline.storage.row.UnsealedRows;
+import io.syncline.storage.schema.TableRestoration.Loss;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ends schema drift in one transaction. It restores the published objects and capture, keeps added
- * data in local_* tables, and records the writes that capture missed as edits. Each method returns
- * one line per action. An instance performs one repair.
+ * data in local_* tables, and records the writes that capture missed as edits. An instance performs
+ * one repair.
  */
 public final class SchemaRepair {
+  /**
+   * The triggers do not count small cells, so a captured edit can exceed the limit by this much.
+   */
+  private static final int MAX_UNCOUNTED_BYTES = 2 << 20;
+
   private final ReplicaSchema schema;
   private final Database database;
-  private final List<String> report = new ArrayList<>();
+  private final Outbox outbox;
+  private final RepairReport report = new RepairReport();
 
   public SchemaRepair(ReplicaSchema schema) {
     this.schema = schema;
     this.database = schema.getDatabase();
+    outbox = new Outbox(database, schema.getSiteId(), schema.getClock());
   }
 
-  /** Returns the tables that lost capture, whose repair needs a reference. */
-  public List<String> findTablesNeedingReference() {
-    return schema.getCatalog().getLiveTables().stream()
-        .map(Table::getName)
-        .filter(schema.inspectSchema()::hasCaptureGap)
-        .toList();
+  public RepairReport getReport() {
+    return report;
   }
 
   /**
-   * Repairs the replica.
+   * Repairs the replica, and returns the report's actions.
    *
    * @param referenceFile an uncompressed snapshot or another site's data.db, at best one that has
-   *     everything this site has; may be null if {@link #findTablesNeedingReference} is empty
+   *     everything this site has; or null
+   * @throws ReferenceNeededException if {@code referenceFile} is null and rows must be compared
    */
   public List<String> repairSchema(@Nullable Path referenceFile) {
     try (ReferenceReplica reference =
         referenceFile == null
             ? ReferenceReplica.createEmpty()
             : ReferenceReplica.open(referenceFile, schema)) {
-      return runRepair(reference, referenceFile != null);
+      runRepair(reference, referenceFile != null);
+      return report.actions();
     }
   }
 
@@ -56,65 +72,202 @@ public final class SchemaRepair {
    * Repairs a replica for which no reference exists: every row of a table that lost capture is
    * recorded as an edit, and so overrides the edits of other sites that have not arrived yet.
    */
-  public List<String> repairFromLocalRows() {
+  public void repairFromLocalRows() {
     try (ReferenceReplica reference = ReferenceReplica.createEmpty()) {
-      return runRepair(reference, true);
+      runRepair(reference, true);
     }
   }
 
-  private List<String> runRepair(ReferenceReplica reference, boolean canRecoverRows) {
+  /**
+   * Records the writes that left no trace in the schema, such as those of a connection with
+   * triggers disabled. It takes the write lock only for the rows that differ from the reference.
+   */
+  public void compareTables(Path referenceFile) {
+    try (ReferenceReplica reference = ReferenceReplica.open(referenceFile, schema)) {
+      DifferingRows differingRows = new DifferingRows(database, reference);
+      Catalog catalog = schema.getCatalog();
+      List<Table> tables =
+          catalog.getLiveTables().stream().filter(differingRows::collectRows).toList();
+      if (tables.isEmpty()) {
+        return;
+      }
+      runInTransaction(
+          () -> {
+            if (!schema.findDrift().isEmpty() || schema.getVersion() != catalog.getVersion()) {
+              throw new SynclineException("the schema changed during the comparison; repair again");
+            }
+            outbox.reconcileRows(catalog);
+            RowRecovery.Context context =
+                createContext(reference, new RemovedWrites(database, catalog));
+            List<SchemaObject> triggers = dropTriggers(catalog);
+            tables.forEach(
+                table ->
+                    new RowRecovery(context, table, Loss.NONE)
+                        .recoverRows(consumer -> differingRows.forEachKey(table, consumer)));
+            triggers.forEach(trigger -> database.executeScript(trigger.sql()));
+            schema.getRunner().reinstallCapture(catalog);
+          });
+    }
+  }
+
+  private void runRepair(ReferenceReplica reference, boolean canRecoverRows) {
     try (Database emptyCopy =
         MigrationPlanner.createEmptyCopy(schema.getMigrations().subList(0, schema.getVersion()))) {
-      schema
-          .getRunner()
-          .runInTransaction(
-              false,
-              () -> {
-                List<String> gapTables = findTablesNeedingReference();
-                if (!gapTables.isEmpty() && !canRecoverRows) {
-                  throw new SynclineException(
-                      Text.format(
-                          "writes to %s may not have been captured; sync, then pass another site's data.db with --reference",
-                          String.join(", ", gapTables)));
-                }
-                if (!schema.findDrift().isEmpty()) {
-                  repairObjects(emptyCopy, gapTables, reference);
-                }
-              });
-      return List.copyOf(report);
+      runInTransaction(
+          () -> {
+            Set<String> gapTables = removeOversizedEdits();
+            if (!gapTables.isEmpty() || !schema.findDrift().isEmpty()) {
+              repairObjects(emptyCopy, gapTables, reference, canRecoverRows);
+            } else if (schema.restoreCaptureObjects()) {
+              report.actions().add("reinstalled capture");
+            }
+            dropBrokenIndexes();
+          });
+    }
+  }
+
+  private void runInTransaction(Runnable work) {
+    UnsealedRows.createTemporaryTable(database);
+    try {
+      schema.getRunner().runInTransaction(false, work);
     } finally {
       schema.discardInspection();
     }
   }
 
+  /** The repair of an earlier release could record an edit that no batch can hold. */
+  private Set<String> removeOversizedEdits() {
+    OutboxEditor editor = new OutboxEditor(database, schema.getCatalog());
+    Map<Long, Long> lastSequencesByStart = new TreeMap<>();
+    Set<String> tableNames = new TreeSet<>();
+    editor.forEachWrite(
+        0,
+        Long.MAX_VALUE,
+        write -> {
+          if (RowRecovery.countBytes(write.values().values())
+              > Capture.MAX_EDIT_BYTES + MAX_UNCOUNTED_BYTES) {
+            lastSequencesByStart.put(write.afterSequence(), write.lastSequence());
+            tableNames.add(write.table().getName());
+          }
+        });
+    lastSequencesByStart.forEach(editor::removeWrites);
+    return tableNames;
+  }
+
+  /** Adds the tables whose writes capture may have missed to {@code gapTables}. */
   private void repairObjects(
-      Database emptyCopy, List<String> gapTables, ReferenceReplica reference) {
+      Database emptyCopy,
+      Set<String> gapTables,
+      ReferenceReplica reference,
+      boolean canRecoverRows) {
     Catalog catalog = schema.getCatalog();
     database.executeScript("PRAGMA ignore_check_constraints = ON");
+    catalog.getLiveTables().stream()
+        .map(Table::getName)
+        .filter(schema.inspectSchema()::hasCaptureGap)
+        .forEach(gapTables::add);
+    dropBrokenIndexes();
     undoRenames(emptyCopy, catalog, gapTables);
-    SchemaInspection inspection = new SchemaInspection(database, catalog);
+    SchemaInspection inspection = schema.inspectSchema();
+    Map<Table, TableRestoration> restorations = new LinkedHashMap<>();
+    for (Table table : catalog.getLiveTables()) {
+      if (!inspection.isUnchanged("table " + table.getName())) {
+        TableRestoration restoration =
+            new TableRestoration(database, emptyCopy, table, report.actions());
+        restorations.put(table, restoration);
+        if (!restoration.hasOnlyAddedColumns()) {
+          gapTables.add(table.getName());
+        }
+      }
+    }
+    RemovedWrites removedWrites = removeCascades(reference, canRecoverRows);
+    if (!gapTables.isEmpty() && !canRecoverRows) {
+      throw new ReferenceNeededException(
+          String.join(", ", gapTables), "writes may not have been captured");
+    }
     List<SchemaObject> publishedObjects = SchemaObject.readApplicationObjects(emptyCopy);
     inspection.getUnexpectedObjects().forEach(this::removeUnexpectedObject);
     List<SchemaObject> localObjects = detachObjects(inspection, catalog, publishedObjects);
-    for (Table table : catalog.getLiveTables()) {
-      TableRestoration.Loss loss =
-          inspection.isUnchanged("table " + table.getName())
-              ? TableRestoration.Loss.NONE
-              : new TableRestoration(database, emptyCopy, table, report).rebuildTable();
-      if (gapTables.contains(table.getName()) || !loss.equals(TableRestoration.Loss.NONE)) {
-        report.addAll(new RowRecovery(schema, table, loss, reference).recoverRows());
-      }
-    }
-    publishedObjects.forEach(object -> restoreObject(object, inspection));
+    Map<Table, Loss> losses = new HashMap<>();
+    restorations.forEach((table, restoration) -> losses.put(table, restoration.rebuildTable()));
+    restorations.keySet().stream()
+        .filter(table -> !Loss.NONE.equals(losses.get(table)))
+        .forEach(new OutboxEditor(database, catalog)::convertValues);
+    RowRecovery.Context context = createContext(reference, removedWrites);
+    catalog.getLiveTables().stream()
+        .filter(table -> gapTables.contains(table.getName()))
+        .forEach(
+            table ->
+                new RowRecovery(context, table, losses.getOrDefault(table, Loss.NONE))
+                    .recoverAllRows());
+    publishedObjects.stream()
+        .filter(object -> !object.isTrigger())
+        .forEach(object -> restoreObject(object, inspection));
+    // The local triggers saw the removed writes, so they must see their reversal.
     localObjects.forEach(object -> database.executeScript(object.sql()));
+    catalog.getLiveTables().stream()
+        .filter(table -> removedWrites.containsTable(table) && !gapTables.contains(table.getName()))
+        .forEach(
+            table ->
+                new RowRecovery(context, table, Loss.NONE)
+                    .recoverRows(consumer -> removedWrites.forEachKey(table, consumer)));
+    List<SchemaObject> localTriggers = dropTriggers(catalog);
+    publishedObjects.forEach(object -> restoreObject(object, inspection));
+    localTriggers.forEach(trigger -> database.executeScript(trigger.sql()));
     schema.getRunner().installCapture(catalog);
-    schema.getRunner().checkLocalTriggers(catalog);
     recordBaseline(publishedObjects);
-    report.add("reinstalled capture");
+    gapTables.forEach(name -> new BrokenLocalObjects(schema).rebuildSearchIndexes(name, report));
+    report.actions().add("reinstalled capture");
+  }
+
+  /** A repair from the local rows takes them as they are, and so keeps the cascades. */
+  private RemovedWrites removeCascades(ReferenceReplica reference, boolean canRecoverRows) {
+    RemovedWrites removedWrites = new RemovedWrites(database, schema.getCatalog());
+    for (DropCascades.Cascade cascade : new DropCascades(schema, reference).findCascades()) {
+      if (!canRecoverRows) {
+        throw new ReferenceNeededException(
+            cascade.foreignKey().child().getName(), cascade.toString());
+      } else if (!reference.isEmpty()) {
+        removedWrites.removeWrites(cascade.afterSequence(), cascade.lastSequence());
+      }
+      report
+          .actions()
+          .add(cascade + (reference.isEmpty() ? "; that replicates" : "; restored them"));
+    }
+    removedWrites.removeWrites(0, 0); // Makes a running sync examine the outbox again.
+    return removedWrites;
+  }
+
+  private RowRecovery.Context createContext(
+      ReferenceReplica reference, RemovedWrites removedWrites) {
+    UnsealedRows unsealedRows = new UnsealedRows(database, outbox);
+    unsealedRows.updateIndex(schema.getCatalog());
+    return new RowRecovery.Context(
+        database, outbox, unsealedRows, removedWrites, reference, report);
+  }
+
+  private void dropBrokenIndexes() {
+    new BrokenLocalObjects(schema)
+        .findBrokenIndexes()
+        .keySet()
+        .forEach(this::removeUnexpectedObject);
+  }
+
+  /** Drops every trigger on replicated tables, and returns those of the application. */
+  private List<SchemaObject> dropTriggers(Catalog catalog) {
+    Capture.removeTriggers(database);
+    List<SchemaObject> triggers =
+        SchemaObject.readApplicationObjects(database).stream()
+            .filter(
+                object ->
+                    object.isTrigger() && catalog.findLiveTable(object.tableName()).isPresent())
+            .toList();
+    triggers.forEach(trigger -> trigger.drop(database));
+    return triggers;
   }
 
   /** Uses ALTER TABLE, so that local objects follow the names back. */
-  private void undoRenames(Database emptyCopy, Catalog catalog, List<String> gapTables) {
+  private void undoRenames(Database emptyCopy, Catalog catalog, Set<String> gapTables) {
     SchemaInspection inspection = schema.inspectSchema();
     List<Table> renamedTables = new ArrayList<>();
     List<Table> tables =
@@ -129,20 +282,44 @@ public final class SchemaRepair {
     }
     for (Table table : renamedTables) {
       renameTable("_syncline_" + table.getId(), table.getName());
-      report.add(
-          Text.format(
-              "renamed table %s back to %s",
-              inspection.findPresentName(table.getName()), table.getName()));
+      report
+          .actions()
+          .add(
+              Text.format(
+                  "renamed table %s back to %s",
+                  inspection.findPresentName(table.getName()), table.getName()));
     }
     tables.stream()
         .filter(table -> inspection.hasChangedCapture(table.getName()))
-        .forEach(
-            table -> new TableRestoration(database, emptyCopy, table, report).undoColumnRenames());
+        .filter(table -> !tryUndoColumnRenames(emptyCopy, table))
+        .forEach(table -> gapTables.add(table.getName()));
+    schema.discardInspection();
+  }
+
+  /** ALTER TABLE also rewrites the capture triggers, so a correct reversal restores their text. */
+  private boolean tryUndoColumnRenames(Database emptyCopy, Table table) {
+    List<String> actions = new ArrayList<>();
+    database.executeScript("SAVEPOINT rename_columns");
+    boolean isRestored;
+    try {
+      new TableRestoration(database, emptyCopy, table, actions).undoColumnRenames();
+      isRestored =
+          !new SchemaInspection(database, schema.getCatalog()).hasChangedCapture(table.getName());
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      isRestored = false; // A trigger names a column that the table no longer has.
+    }
+    database.executeScript(
+        (isRestored ? "" : "ROLLBACK TO rename_columns; ") + "RELEASE rename_columns");
+    report.actions().addAll(isRestored ? actions : List.of());
+    return isRestored;
   }
 
   private void removeUnexpectedObject(SchemaObject object) {
     object.drop(database);
-    report.add(Text.format("dropped %s, which was: %s", object.getKey(), object.sql()));
+    report.actions().add(Text.format("dropped %s, which was: %s", object.getKey(), object.sql()));
   }
 
   /**
@@ -165,7 +342,7 @@ public final class SchemaRepair {
               && (object.isTrigger() || !inspection.isUnchanged("table " + object.tableName()));
       if (!object.isTable() && (isChanged || isObstructing)) {
         object.drop(database);
-        if (SqlText.isLocalName(object.name())) {
+        if (!publishedKeys.contains(object.getKey()) && !SqlText.isReservedName(object.name())) {
           localObjects.add(object);
         }
       }
@@ -177,7 +354,7 @@ public final class SchemaRepair {
     if (SchemaObject.find(database, object.type(), object.name()).isEmpty()) {
       database.executeScript(object.sql());
       if (!inspection.isUnchanged(object.getKey())) {
-        report.add("restored " + object.getKey());
+        report.actions().add("restored " + object.getKey());
       }
     }
   }

@@ -5,14 +5,20 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.schema.TableInfo.ColumnInfo;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Gives a replicated table its published name and definition again, keeping its rows. */
 final class TableRestoration {
@@ -22,9 +28,15 @@ final class TableRestoration {
   private final TableInfo expected;
   private final List<String> report;
 
-  /** Replicated data that DDL removed and that only a reference can supply. */
-  record Loss(boolean isWholeTable, List<Column> columns) {
-    static final Loss NONE = new Loss(false, List.of());
+  /**
+   * Replicated data that DDL removed and that only a reference can supply.
+   *
+   * @param affinitiesByColumn the columns whose values were converted to another affinity
+   */
+  record Loss(
+      boolean isWholeTable, List<Column> columns, Map<Column, Affinity> affinitiesByColumn) {
+    static final Loss NONE = new Loss(false, List.of(), Map.of());
+    static final Loss WHOLE_TABLE = new Loss(true, List.of(), Map.of());
   }
 
   TableRestoration(Database database, Database emptyCopy, Table table, List<String> report) {
@@ -57,13 +69,31 @@ final class TableRestoration {
     }
   }
 
+  /**
+   * Returns whether ALTER TABLE ADD COLUMN explains the present definition. Any other one comes
+   * from a rebuild, which copies the rows without capture.
+   */
+  boolean hasOnlyAddedColumns() {
+    String publishedSql = definition.sql().replace("\"", "");
+    String sql =
+        SchemaObject.find(database, "table", table.getName())
+            .map(SchemaObject::sql)
+            .orElse("")
+            .replace("\"", "");
+    List<ColumnInfo> columns = TableInfo.readTable(database, table.getName()).columns();
+    int insertionIndex = Arrays.mismatch(sql.toCharArray(), publishedSql.toCharArray());
+    return columns.size() > expected.columns().size()
+        && columns.subList(0, expected.columns().size()).equals(expected.columns())
+        && sql.endsWith(publishedSql.substring(insertionIndex));
+  }
+
   /** Recreates the table. It must have no trigger, and no index other than automatic ones. */
   Loss rebuildTable() {
     TableInfo present = TableInfo.readTable(database, table.getName());
     if (present.columns().isEmpty()) {
       database.executeScript(definition.sql());
       report.add("restored table " + table.getName() + " from the reference");
-      return new Loss(true, List.of());
+      return Loss.WHOLE_TABLE;
     }
     String copyName = SchemaObject.findUnusedName(database, "local_recovered_" + table.getName());
     // The legacy rename leaves other tables' foreign keys pointing at the original name.
@@ -72,8 +102,15 @@ final class TableRestoration {
             "PRAGMA legacy_alter_table = ON; ALTER TABLE %s RENAME TO %s; PRAGMA legacy_alter_table = OFF",
             quoteIdentifier(table.getName()), quoteIdentifier(copyName)));
     database.executeScript(definition.sql());
-    List<Column> lostColumns = findLostColumns(present);
-    copyRows(copyName, lostColumns);
+    Loss loss = findLoss(present);
+    if (loss.isWholeTable()) {
+      report.add(
+          Text.format(
+              "restored table %s from the reference, because its key had changed; %s keeps the rows that it had",
+              table.getName(), copyName));
+      return loss;
+    }
+    copyRows(copyName, loss.columns(), findRowidName(copyName, present));
     boolean hasExtraColumns =
         present.getStoredColumns().stream()
             .anyMatch(column -> expected.findColumn(column.name()).isEmpty());
@@ -84,26 +121,52 @@ final class TableRestoration {
         "restored the definition of table "
             + table.getName()
             + (hasExtraColumns ? "; " + copyName + " keeps its added columns" : ""));
-    return new Loss(false, lostColumns);
+    return loss;
   }
 
-  private List<Column> findLostColumns(TableInfo present) {
-    List<Column> lostColumns =
-        table.getColumns().stream()
-            .filter(column -> !column.isDropped() && present.findColumn(column.name()).isEmpty())
-            .toList();
-    if (table.getKeyColumns().stream().anyMatch(lostColumns::contains)) {
-      throw new SynclineException(
-          Text.format(
-              "cannot repair table %s: a key column is missing; give it its published name again",
-              table.getName()));
+  private Loss findLoss(TableInfo present) {
+    List<Column> lostColumns = new ArrayList<>();
+    Map<Column, Affinity> affinities = new HashMap<>();
+    for (Column column : table.getColumns()) {
+      ColumnInfo found =
+          present.findColumn(column.name()).filter(info -> !info.isGenerated()).orElse(null);
+      if (column.isDropped() || (found != null && found.getAffinity() == column.affinity())) {
+        continue;
+      }
+      if (table.getKeyColumns().contains(column)) {
+        return Loss.WHOLE_TABLE;
+      } else if (found == null) {
+        lostColumns.add(column);
+      } else {
+        affinities.put(column, found.getAffinity());
+      }
     }
-    return lostColumns;
+    return new Loss(false, lostColumns, affinities);
   }
 
-  private void copyRows(String copyName, List<Column> lostColumns) {
-    List<String> names = new ArrayList<>();
-    List<String> sources = new ArrayList<>();
+  /**
+   * Returns a name of the hidden rowid, to which local tables can refer, if both tables have one.
+   */
+  private Optional<String> findRowidName(String copyName, TableInfo present) {
+    boolean hasHiddenRowid =
+        !expected.hasRowidAlias()
+            && database.queryLong(
+                    "SELECT max(wr) FROM pragma_table_list WHERE name IN (?, ?)",
+                    copyName,
+                    table.getName())
+                == 0;
+    return Stream.of("rowid", "_rowid_", "oid")
+        .filter(
+            name ->
+                hasHiddenRowid
+                    && expected.findColumn(name).isEmpty()
+                    && present.findColumn(name).isEmpty())
+        .findFirst();
+  }
+
+  private void copyRows(String copyName, List<Column> lostColumns, Optional<String> rowidName) {
+    List<String> names = new ArrayList<>(rowidName.stream().toList());
+    List<String> sources = new ArrayList<>(names);
     for (Column column : table.getColumns()) {
       boolean isLost = lostColumns.contains(column);
       if (!column.isDropped()

@@ -113,8 +113,8 @@ class SchemaRepairTest {
           DROP INDEX by_state => index by_state
           DROP INDEX by_state; CREATE UNIQUE INDEX by_state ON job(id) => index by_state
           DROP VIEW open_job; DROP TRIGGER check_state => trigger check_state
-          CREATE INDEX extra ON job(hours) => index extra
-          CREATE VIEW extra AS SELECT 1 => view extra
+          CREATE UNIQUE INDEX extra ON job(hours) => index extra
+          CREATE TRIGGER local_t AFTER INSERT ON _syncline_meta BEGIN SELECT 1; END => trigger local_t
           CREATE TRIGGER extra AFTER DELETE ON job BEGIN SELECT 1; END => trigger extra
           CREATE UNIQUE INDEX local_one ON job(hours) => index local_one
           CREATE TRIGGER local_t BEFORE UPDATE ON job BEGIN SELECT RAISE(IGNORE); END => trigger local_t
@@ -140,6 +140,7 @@ class SchemaRepairTest {
   @ValueSource(
       strings = {
         "VACUUM; ANALYZE",
+        "CREATE INDEX extra ON job(hours); CREATE VIEW other AS SELECT 1",
         "CREATE TABLE notes(a); CREATE INDEX notes_a ON notes(a)",
         "CREATE TABLE local_x(a UNIQUE); CREATE INDEX x_a ON local_x(a)",
         "CREATE VIRTUAL TABLE local_search USING fts5(a); CREATE INDEX local_i ON job(hours)",

@@ -2,6 +2,7 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.log.Interval;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.LogService;
@@ -270,6 +271,14 @@ final class Depot implements Gossip.Host, LogService.Listener {
   }
 
   private CompletableFuture<Void> publishOwnStatus(Optional<Status> status) {
+    status
+        .map(due -> new SyncProblem(due.getProblem(), false))
+        .ifPresent(
+            problem ->
+                runInBackground(
+                    services
+                        .getReplica()
+                        .submit(replica -> problem.storeProblem(replica.getDatabase()))));
     return status.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : gossip.publishSiteRecord(

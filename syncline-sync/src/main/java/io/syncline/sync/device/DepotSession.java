@@ -312,6 +312,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
           unused -> roundEnd.completeExceptionally(new Failover.ReconnectException()));
       return;
     }
+    reporter.recordUnusableSnapshot();
     pullProblem =
         Text.format(
             "cannot pull: this site is behind the depot's retention and needs its snapshot, which has"

@@ -1,5 +1,6 @@
 package io.syncline.sync.device;
 
+import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.Link;
@@ -39,6 +40,7 @@ final class StatusReporter {
   private final StatusSchedule schedule;
   private final Deque<CompletableFuture<ReportReply>> pendingReplies = new ArrayDeque<>();
   private long durationMillis;
+  private boolean isSnapshotUnusable;
 
   StatusReporter(NodeServices services, Link link) {
     this.services = services;
@@ -64,6 +66,10 @@ final class StatusReporter {
     link.continueWith(
         schedule.pollStatus(),
         due -> due.ifPresent(status -> link.continueWith(sendReport(status, false), unused -> {})));
+  }
+
+  void recordUnusableSnapshot() {
+    isSnapshotUnusable = true;
   }
 
   boolean isAwaitingReply() {
@@ -95,8 +101,24 @@ final class StatusReporter {
             replicated ->
                 CompletableFuture.allOf(
                     status.getProblem().isEmpty() ? storeLastSync() : reply,
+                    storeProblem(status, isRoundEnd),
                     deleteReplicatedData(replicated)))
         .thenApply(unused -> status);
+  }
+
+  /** A round reports its own problem; one that arises later under a live connection is logged. */
+  private CompletableFuture<Boolean> storeProblem(Status status, boolean isRoundEnd) {
+    SyncProblem problem = new SyncProblem(status.getProblem(), isSnapshotUnusable);
+    return services
+        .getReplica()
+        .execute(
+            replica -> {
+              if (problem.storeProblem(replica.getDatabase())
+                  && !isRoundEnd
+                  && !status.getProblem().isEmpty()) {
+                LOGGER.warn("{}", status.getProblem());
+              }
+            });
   }
 
   private CompletableFuture<Boolean> storeLastSync() {

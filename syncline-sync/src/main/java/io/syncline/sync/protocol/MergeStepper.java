@@ -3,6 +3,7 @@ package io.syncline.sync.protocol;
 import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.LoggedBatch;
@@ -156,16 +157,22 @@ final class MergeStepper implements AutoCloseable {
         applied,
         unapplied,
         replica.getSchema().getVersion(),
-        findProblem(replica.getSchema()));
+        findProblem(replica));
   }
 
-  private @Nullable String findProblem(ReplicaSchema schema) {
+  private @Nullable String findProblem(Replica replica) {
+    ReplicaSchema schema = replica.getSchema();
     if (!schema.findDrift().isEmpty()) {
       return "nothing is merged, because the schema was changed outside a migration: "
-          + schema.findDrift().get(0);
+          + schema.findDrift().get(0)
+          + schema
+              .findSealObstacle()
+              .map(cause -> " Until then no edit is sent, because " + cause + ".")
+              .orElse("");
     }
     return schema
         .getMigrationFailure()
+        .or(new ReplicaRepair(replica)::findApplyFailure)
         .or(() -> blockedStreams.values().stream().findFirst().map(UnreadableBatch::problem))
         .orElse(null);
   }

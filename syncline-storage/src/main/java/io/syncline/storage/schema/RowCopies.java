@@ -6,20 +6,19 @@ import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
-import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** A local copy of the rows in which a repair cannot tell a missed edit from an outdated value. */
-final class SupersededRows {
+/** A local_* table that keeps the rows whose values a repair cannot record as edits. */
+final class RowCopies {
   private final Database database;
   private final Table table;
   private final String copyName;
   private long rowCount;
 
-  SupersededRows(Database database, Table table) {
+  RowCopies(Database database, Table table, String namePrefix) {
     this.database = database;
     this.table = table;
-    copyName = SchemaObject.findUnusedName(database, "local_superseded_" + table.getName());
+    copyName = SchemaObject.findUnusedName(database, namePrefix + table.getName());
   }
 
   void keepRow(RowKey key) {
@@ -38,12 +37,11 @@ final class SupersededRows {
         key.getValues().toArray());
   }
 
-  Optional<String> describeRows() {
-    return rowCount == 0
-        ? Optional.empty()
-        : Optional.of(
-            Text.format(
-                "%,d rows of %s have later writes from other sites, which win; %s keeps this site's values",
-                rowCount, table.getName(), copyName));
+  String getName() {
+    return copyName;
+  }
+
+  long getRowCount() {
+    return rowCount;
   }
 }

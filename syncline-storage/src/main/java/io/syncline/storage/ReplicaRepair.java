@@ -1,0 +1,124 @@
+package io.syncline.storage;
+
+import io.syncline.core.Text;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.schema.RepairReport;
+import io.syncline.storage.schema.SchemaRepair;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds and repairs everything in a replica's schema that Syncline needs or that can stop it. */
+public final class ReplicaRepair {
+  private final Replica replica;
+  private final Database database;
+
+  private record InternalObject(String type, String name, String sql) {
+    boolean isTable() {
+      return type.equals("table");
+    }
+  }
+
+  public ReplicaRepair(Replica replica) {
+    this.replica = replica;
+    database = replica.getDatabase();
+  }
+
+  /** Returns the missing objects of Syncline, and then the drift or the broken local objects. */
+  public List<Obstacle> findObstacles() {
+    List<Obstacle> obstacles = new ArrayList<>();
+    for (InternalObject object : findMissingObjects()) {
+      String fix =
+          object.isTable()
+              ? "restore the site from a backup, or join it again"
+              : "run `syncline repair`";
+      obstacles.add(
+          new Obstacle(
+              object.type + " " + object.name, "Syncline needs it, and it was dropped", fix));
+    }
+    List<Obstacle> drift = replica.getSchema().findDrift();
+    obstacles.addAll(drift.isEmpty() ? replica.getSchema().findBrokenLocalObjects() : drift);
+    return obstacles;
+  }
+
+  /** Returns why received edits failed to apply, with the objects that can be the cause. */
+  public Optional<String> findApplyFailure() {
+    return replica
+        .getQuarantine()
+        .findApplyError()
+        .map(
+            error ->
+                Text.format(
+                    "received edits are held, because they cannot be applied (%s). %s",
+                    error, describeCause()));
+  }
+
+  /** See {@link SchemaRepair#repairSchema}. */
+  public RepairReport repairReplica(@Nullable Path referenceFile) {
+    return runRepair(repair -> repair.repairSchema(referenceFile));
+  }
+
+  /** Also compares the tables that show no drift. See {@link SchemaRepair#compareTables}. */
+  public RepairReport repairAndCompare(Path referenceFile) {
+    return runRepair(
+        repair -> {
+          repair.repairSchema(referenceFile);
+          repair.compareTables(referenceFile);
+        });
+  }
+
+  /** See {@link SchemaRepair#repairFromLocalRows}. */
+  public RepairReport repairFromLocalRows() {
+    return runRepair(SchemaRepair::repairFromLocalRows);
+  }
+
+  private RepairReport runRepair(Consumer<SchemaRepair> steps) {
+    SchemaRepair repair = new SchemaRepair(replica.getSchema());
+    RepairReport report = repair.getReport();
+    List<InternalObject> missingObjects = findMissingObjects();
+    if (missingObjects.stream().noneMatch(InternalObject::isTable)) {
+      for (InternalObject object : missingObjects) {
+        database.executeScript(object.sql);
+        report.actions().add("restored " + object.type + " " + object.name);
+      }
+      steps.accept(repair);
+      while (replica.replayBatches().hasProgress()) {
+        // A batch that failed is tried again once the schema has changed.
+      }
+      findApplyFailure().ifPresent(report.problems()::add);
+    }
+    findObstacles().forEach(obstacle -> report.problems().add(obstacle.toString()));
+    return report;
+  }
+
+  private String describeCause() {
+    List<Obstacle> obstacles = replica.getSchema().findBrokenLocalObjects();
+    List<String> triggerNames = replica.getSchema().listMergeTriggerNames();
+    if (!obstacles.isEmpty()) {
+      return obstacles.get(0).toString();
+    }
+    return triggerNames.isEmpty()
+        ? "`syncline quarantine` lists them"
+        : "Correct or drop the trigger that fails; merges fire " + String.join(", ", triggerNames);
+  }
+
+  private List<InternalObject> findMissingObjects() {
+    Set<String> names =
+        Set.copyOf(database.queryList("SELECT name FROM sqlite_schema", row -> row.getString(0)));
+    try (Database expected = Database.createInMemory()) {
+      Replica.createInternalObjects(expected);
+      return expected
+          .queryList(
+              "SELECT type, name, sql FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid",
+              row -> new InternalObject(row.getString(0), row.getString(1), row.getString(2)))
+          .stream()
+          .filter(object -> !names.contains(object.name))
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.Text;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.Token;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the objects of one site that SQLite cannot evaluate: those that need an application's
+ * collation or function, which a merge lacks, and those that name something that no longer exists.
+ * Unlike drift, they stop only the merges of their own table.
+ */
+final class BrokenLocalObjects {
+  private final Database database;
+  private final Catalog catalog;
+  private final List<SchemaObject> objects;
+
+  BrokenLocalObjects(ReplicaSchema schema) {
+    database = schema.getDatabase();
+    catalog = schema.getCatalog();
+    Map<String, SchemaBaseline.Entry> published = new SchemaBaseline(database).readEntries();
+    objects =
+        SchemaObject.readApplicationObjects(database).stream()
+            .filter(object -> !published.containsKey(object.getKey()))
+            .toList();
+  }
+
+  List<Obstacle> findObstacles() {
+    List<Obstacle> obstacles = new ArrayList<>(findBrokenIndexes().values());
+    if (obstacles.isEmpty()) { // A broken index also fails the statements that test the triggers.
+      List<SchemaObject> triggers =
+          objects.stream()
+              .filter(SchemaObject::isTrigger)
+              .filter(this::isOnReplicatedTable)
+              .toList();
+      for (Obstacle broken : ReferenceRules.findBrokenObjects(database, triggers)) {
+        obstacles.add(
+            new Obstacle(
+                broken.object(),
+                "a merge cannot run it, because " + broken.problem(),
+                "correct or drop it"));
+      }
+    }
+    for (SchemaObject object : objects) {
+      if (object.isView() || findContentTableName(object).isPresent()) {
+        findMissingName(object)
+            .map(
+                error ->
+                    new Obstacle(
+                        object.getKey(),
+                        "it cannot be read (" + error + ")",
+                        "drop it and create it with the present names"))
+            .ifPresent(obstacles::add);
+      }
+    }
+    return obstacles;
+  }
+
+  /** Returns the indexes on replicated tables that a merge cannot update. */
+  Map<SchemaObject, Obstacle> findBrokenIndexes() {
+    Map<SchemaObject, Obstacle> obstacles = new LinkedHashMap<>();
+    for (SchemaObject index : objects) {
+      if (index.isIndex() && isOnReplicatedTable(index)) {
+        String definition =
+            index.sql().substring(index.parseSql().skipObjectName().readToken().start());
+        ReferenceRules.findCompileError(database, "CREATE INDEX _syncline_probe " + definition)
+            .map(
+                error ->
+                    Text.format(
+                        "a merge cannot update it (%s), so edits of %s are held",
+                        error, index.tableName()))
+            .ifPresent(
+                problem ->
+                    obstacles.put(
+                        index,
+                        new Obstacle(
+                            index.getKey(), problem, "drop it, or run `syncline repair`")));
+      }
+    }
+    return obstacles;
+  }
+
+  /** Returns the names of the site's own triggers on replicated tables, which fire on merges. */
+  List<String> listMergeTriggerNames() {
+    return objects.stream()
+        .filter(SchemaObject::isTrigger)
+        .filter(this::isOnReplicatedTable)
+        .map(SchemaObject::name)
+        .toList();
+  }
+
+  /** Rebuilds the full-text indexes whose content is {@code tableName}, after it lost triggers. */
+  void rebuildSearchIndexes(String tableName, RepairReport report) {
+    for (SchemaObject object : objects) {
+      if (findContentTableName(object)
+          .filter(name -> SqlText.isSameName(name, tableName))
+          .isPresent()) {
+        String sql =
+            Text.format(
+                "INSERT INTO %1$s(%1$s) VALUES ('rebuild')", quoteIdentifier(object.name()));
+        findError(sql)
+            .ifPresentOrElse(
+                error ->
+                    report
+                        .problems()
+                        .add(
+                            Text.format(
+                                "cannot rebuild %s (%s); run this in the application: %s",
+                                object.getKey(), error, sql)),
+                () -> report.actions().add("rebuilt the full-text index " + object.name()));
+      }
+    }
+  }
+
+  private boolean isOnReplicatedTable(SchemaObject object) {
+    return catalog.findLiveTable(object.tableName()).isPresent();
+  }
+
+  /** Any other error can come from a function or a module that only the application has. */
+  private Optional<String> findMissingName(SchemaObject object) {
+    return findError(
+            Text.format(
+                "SELECT * FROM %s LIMIT %d",
+                quoteIdentifier(object.name()), object.isView() ? 0 : 1))
+        .filter(error -> error.contains("no such column") || error.contains("no such table"));
+  }
+
+  private Optional<String> findError(String sql) {
+    try {
+      database.executeScript(sql);
+      return Optional.empty();
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      return Optional.of(Findings.describeError(e));
+    }
+  }
+
+  /** Returns the {@code content} option of a full-text table, which no rename updates. */
+  private static Optional<String> findContentTableName(SchemaObject object) {
+    if (!object.sql().startsWith("CREATE VIRTUAL")) {
+      return Optional.empty();
+    }
+    List<Token> tokens = object.parseSql().getTokens();
+    return IntStream.range(2, tokens.size())
+        .filter(
+            index -> tokens.get(index - 2).matches("CONTENT") && tokens.get(index - 1).matches("="))
+        .mapToObj(index -> tokens.get(index).getName())
+        .filter(name -> !name.isEmpty())
+        .findFirst();
+  }
+}

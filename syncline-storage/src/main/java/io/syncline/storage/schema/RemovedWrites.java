@@ -1,0 +1,69 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.capture.OutboxEditor;
+import io.syncline.storage.sqlite.Database;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Removes edits from the outbox, and notes which rows and cells a repair must then revert. */
+final class RemovedWrites {
+  /** Stands for the whole row, which an INSERT or a DELETE writes. */
+  static final int ALL_COLUMNS = -1;
+
+  private final Database database;
+  private final OutboxEditor editor;
+  private final Set<Integer> tableIds = new HashSet<>();
+
+  RemovedWrites(Database database, Catalog catalog) {
+    this.database = database;
+    editor = new OutboxEditor(database, catalog);
+    database.executeScript(
+        """
+        CREATE TEMP TABLE IF NOT EXISTS _syncline_removed(table_id INTEGER, row_key BLOB,
+          column_id INTEGER, PRIMARY KEY(table_id, row_key, column_id)) WITHOUT ROWID;
+        DELETE FROM temp._syncline_removed""");
+  }
+
+  void removeWrites(long afterSequence, long lastSequence) {
+    editor.forEachWrite(afterSequence, lastSequence, this::addWrite);
+    editor.removeWrites(afterSequence, lastSequence);
+  }
+
+  boolean containsTable(Table table) {
+    return tableIds.contains(table.getId());
+  }
+
+  Set<Integer> findColumnIds(Table table, RowKey key) {
+    return !containsTable(table)
+        ? Set.of()
+        : Set.copyOf(
+            database.queryList(
+                "SELECT column_id FROM temp._syncline_removed WHERE table_id = ? AND row_key = ?",
+                row -> row.getInt(0),
+                table.getId(),
+                key.getBytes()));
+  }
+
+  void forEachKey(Table table, Consumer<RowKey> consumer) {
+    database.forEachRow(
+        "SELECT DISTINCT row_key FROM temp._syncline_removed WHERE table_id = ?",
+        row -> consumer.accept(RowKey.fromBytes(row.getBytes(0))),
+        table.getId());
+  }
+
+  private void addWrite(OutboxEditor.Write write) {
+    tableIds.add(write.table().getId());
+    boolean isUpdate = write.operation() == OutboxEditor.Operation.UPDATE;
+    for (int columnId : isUpdate ? write.values().keySet() : Set.of(ALL_COLUMNS)) {
+      database.execute(
+          "INSERT OR IGNORE INTO temp._syncline_removed VALUES (?, ?, ?)",
+          write.table().getId(),
+          write.key().getBytes(),
+          columnId);
+    }
+  }
+}
