@@ -6,6 +6,7 @@ import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.StagedEdits;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
@@ -44,6 +45,7 @@ final class ReplicaUpgrade {
   private static void runSteps(Database database, int siteId, Clock clock) {
     Outbox.upgradeClockTables(database);
     DroppedValues.upgradeTables(database);
+    StagedEdits.upgradeTables(database);
     RowClockStore.upgradeTables(database);
     AppliedBatches.upgradeTables(database);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);

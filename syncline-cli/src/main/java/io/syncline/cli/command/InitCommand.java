@@ -4,7 +4,6 @@ import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.report.StatusReport;
-import io.syncline.core.Text;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.schema.Adoption;
 import io.syncline.sync.site.Headquarters;
@@ -12,7 +11,6 @@ import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,23 +46,28 @@ final class InitCommand extends BaseCommand {
       description = "The file's version, to continue existing migration numbers. Default: 1.")
   int baselineVersion = 1;
 
+  @Mixin UnreplicatedOption unreplicatedOption;
   @Mixin ReportOption reportOption;
 
   @Override
   public Integer call() {
     checkUsage(
-        adoptedFile != null || (!isChecking && baselineVersion == 1),
-        "--check and --schema-version need --from FILE.db");
+        adoptedFile != null
+            || (!isChecking && baselineVersion == 1 && unreplicatedOption.tableNames.isEmpty()),
+        "--unreplicated, --check and --schema-version need --from FILE.db");
     checkUsage(baselineVersion >= 1, "--schema-version must be at least 1");
-    if (adoptedFile != null && isChecking) {
-      return listObstacles(adoptedFile);
+    Adoption.Request request =
+        adoptedFile == null
+            ? null
+            : new Adoption.Request(adoptedFile, baselineVersion, unreplicatedOption.tableNames);
+    if (request != null && isChecking) {
+      return listObstacles(request);
     }
     try (Site site =
-        Headquarters.createFleet(
+        Headquarters.adoptOrCreateFleet(
             directory,
             LocalCluster.HEADQUARTERS,
-            adoptedFile,
-            baselineVersion,
+            request,
             getContext().clock(),
             new SecureRandom())) {
       reportOption.printCreatedSite(getContext(), site);
@@ -72,22 +75,25 @@ final class InitCommand extends BaseCommand {
     return ExitCode.DONE;
   }
 
-  private int listObstacles(Path file) {
-    List<Obstacle> obstacles = Adoption.findObstacles(file);
+  private int listObstacles(Adoption.Request request) {
+    Adoption.Diagnostics diagnostics = Adoption.checkDatabase(request);
+    List<Obstacle> obstacles = diagnostics.obstacles();
+    StringBuilder text = new StringBuilder(request.sourceFile().toString());
+    if (obstacles.isEmpty()) {
+      text.append(
+          diagnostics.warnings().isEmpty() ? " can be adopted as it is." : " can be adopted.");
+    } else {
+      text.append(" has " + TextFormat.formatCount(obstacles.size(), "obstacle") + ":");
+    }
+    obstacles.forEach(obstacle -> text.append("\n- " + obstacle));
+    diagnostics.warnings().forEach(warning -> text.append("\nNote: " + warning));
     reportOption.printOutcome(
         getContext(),
         new Report()
             .addField("obstacle_count", obstacles.size())
-            .addField("obstacles", obstacles.stream().map(StatusReport::describeObstacle).toList()),
-        obstacles.isEmpty()
-            ? file + " can be adopted as it is."
-            : Text.format(
-                "%s has %s:%n%s",
-                file,
-                TextFormat.formatCount(obstacles.size(), "obstacle"),
-                obstacles.stream()
-                    .map(obstacle -> "- " + obstacle)
-                    .collect(Collectors.joining("\n"))));
+            .addField("obstacles", obstacles.stream().map(StatusReport::describeObstacle).toList())
+            .addField("notes", diagnostics.warnings()),
+        text.toString());
     return obstacles.isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
   }
 }

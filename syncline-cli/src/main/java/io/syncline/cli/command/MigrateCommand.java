@@ -5,7 +5,9 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
+import io.syncline.storage.schema.MigrationDryRun;
 import io.syncline.storage.schema.MigrationPlan;
 import io.syncline.storage.schema.MigrationWorkflow;
 import io.syncline.sync.runtime.Futures;
@@ -18,7 +20,6 @@ import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -50,6 +51,7 @@ final class MigrateCommand extends SiteCommand {
           "After a restore or a restart of the machine: do not wait for other sites to confirm that headquarters has every migration. If it lacks one, the fleet splits.")
   boolean isAssumedCurrent;
 
+  @Mixin UnreplicatedOption unreplicatedOption;
   @Mixin ReportOption reportOption;
 
   @Override
@@ -60,37 +62,46 @@ final class MigrateCommand extends SiteCommand {
       Futures.awaitResult(headquarters.exchangeRecords());
       applyPublishedMigrations(site, replica);
       MigrationWorkflow workflow = new MigrationWorkflow(replica.getSchema());
-      List<MigrationPlan> plans = workflow.planDirectory(migrationDirectory);
-      List<Report> reports = plans.stream().map(plan -> showPlan(workflow, plan)).toList();
-      List<Path> archives = new ArrayList<>();
-      if (plans.isEmpty() && isAssumedCurrent && !isDryRun) {
-        Futures.awaitResult(headquarters.assumeChainIsCurrent());
-      }
-      if (!plans.isEmpty() && isDryRun) {
-        try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
-          workflow.runOnCopy(plans, scratch.path());
-        }
-      } else if (!plans.isEmpty()) {
-        if (!isAssumedCurrent) {
-          Futures.awaitResult(headquarters.checkChainIsCurrent());
-        }
-        confirmPublishing(plans.size());
-        if (isAssumedCurrent) {
-          Futures.awaitResult(headquarters.assumeChainIsCurrent());
-        }
-        try (ProgressBar bar = new ProgressBar(getContext())) {
-          for (int index = 0; index < plans.size(); index++) {
-            bar.updateProgress("migrate", ProgressBar.Unit.STEPS, index, plans.size());
-            MigrationPlan plan = plans.get(index);
-            workflow.prepareToPublish(plan).ifPresent(archives::add);
-            Futures.awaitResult(headquarters.publishMigration(plan.migration()));
-            applyPublishedMigrations(site, replica);
+      List<MigrationPlan> plans =
+          workflow.planDirectory(migrationDirectory, unreplicatedOption.tableNames);
+      List<Report> reports = List.of();
+      List<Migration> migrations = List.of();
+      if (!plans.isEmpty()) {
+        try (ScratchDirectory scratch = ScratchDirectory.createForExport(site);
+            MigrationDryRun dryRun = workflow.runOnCopy(plans, scratch.path())) {
+          reports = dryRun.getResults().stream().map(this::showPlan).toList();
+          if (!isDryRun) {
+            if (!isAssumedCurrent) {
+              Futures.awaitResult(headquarters.checkChainIsCurrent());
+            }
+            confirmPublishing(plans.size());
+            migrations = dryRun.stageEdits();
           }
         }
       }
-      printOutcome(reports, archives, replica.getSchema().getLatestVersion());
+      if (isAssumedCurrent && !isDryRun) {
+        Futures.awaitResult(headquarters.assumeChainIsCurrent());
+      }
+      publishMigrations(migrations, headquarters, site, replica);
+      printOutcome(
+          reports,
+          migrations.stream()
+              .flatMap(migration -> workflow.findArchive(migration).stream())
+              .toList(),
+          replica.getSchema().getLatestVersion());
     }
     return ExitCode.DONE;
+  }
+
+  private void publishMigrations(
+      List<Migration> migrations, Headquarters headquarters, Site site, Replica replica) {
+    try (ProgressBar bar = new ProgressBar(getContext())) {
+      for (int index = 0; index < migrations.size(); index++) {
+        bar.updateProgress("migrate", ProgressBar.Unit.STEPS, index, migrations.size());
+        Futures.awaitResult(headquarters.publishMigration(migrations.get(index)));
+        applyPublishedMigrations(site, replica);
+      }
+    }
   }
 
   private static void applyPublishedMigrations(Site site, Replica replica) {
@@ -103,10 +114,11 @@ final class MigrateCommand extends SiteCommand {
   }
 
   /** Prints the plan for a person, to standard error if standard output is reserved for JSON. */
-  private Report showPlan(MigrationWorkflow workflow, MigrationPlan plan) {
+  private Report showPlan(MigrationDryRun.Result result) {
+    MigrationPlan plan = result.plan();
     ProcessContext context = getContext();
     PrintWriter output = reportOption.isJson ? context.standardError() : context.standardOutput();
-    List<String> lines = workflow.describePlan(plan);
+    List<String> lines = result.describePlan();
     lines.forEach(output::println);
     output.flush();
     return new Report()

@@ -34,7 +34,7 @@ public final class PortabilityRules {
           time total total_changes trim trunc typeof unicode unixepoch unlikely upper zeroblob\
           """
               .split("\\s+", -1));
-  static final Set<String> TIME_FUNCTIONS =
+  public static final Set<String> TIME_FUNCTIONS =
       Set.of("date", "time", "datetime", "julianday", "unixepoch", "strftime");
   private static final Pattern NEWER_TIME_MODIFIER =
       Pattern.compile("(?i)subsec(ond)?|ceiling|floor|[+-]\\d{4}-\\d\\d-\\d\\d.*");

@@ -63,7 +63,8 @@ public final class Expressions {
     return calls;
   }
 
-  static boolean isColumnReference(List<Token> tokens, int index) {
+  /** Returns whether the token at {@code index} can be the name of a column. */
+  public static boolean isColumnReference(List<Token> tokens, int index) {
     Token token = tokens.get(index);
     if (!token.isIdentifier()
         || (index + 1 < tokens.size() && tokens.get(index + 1).matchesAny("(", "."))
@@ -73,6 +74,25 @@ public final class Expressions {
     String word = SqlText.foldCase(token.text());
     return !RESERVED_WORDS.contains(word)
         && !(CONTEXTUAL_WORDS.contains(word) && followsOperand(tokens, index));
+  }
+
+  /** Returns a result column of a SELECT without its {@code [AS] alias}. */
+  public static List<Token> removeAlias(List<Token> result) {
+    int lastIndex = result.size() - 1;
+    if (lastIndex == 0) {
+      return result;
+    }
+    Token previous = result.get(lastIndex - 1);
+    if (previous.matches("AS")) {
+      return result.subList(0, lastIndex - 1);
+    }
+    boolean isName =
+        isColumnReference(result, lastIndex) || result.get(lastIndex).type() == Token.Type.STRING;
+    return isName
+            && followsOperand(result, lastIndex)
+            && !previous.matchesAny("LIKE", "GLOB", "REGEXP", "MATCH", "OVER")
+        ? result.subList(0, lastIndex)
+        : result;
   }
 
   private static boolean followsOperand(List<Token> tokens, int index) {

@@ -95,6 +95,22 @@ public final class TokenCursor {
     }
   }
 
+  /** Consumes and returns the tokens before the first of {@code terminators} outside a group. */
+  public List<Token> readUntil(String... terminators) {
+    int start = index;
+    while (hasNext() && !tokens.get(index).matchesAny(terminators)) {
+      if (!skipIfAt("DISTINCT", "FROM")) { // This FROM is part of an operator.
+        skipTokenOrGroup();
+      }
+    }
+    return getTokensSince(start);
+  }
+
+  /** Consumes a parenthesized list of names. */
+  List<String> readNames() {
+    return readList().stream().map(item -> item.get(0).getName()).toList();
+  }
+
   /** Returns the tokens that have not been consumed. */
   public List<Token> getRemainingTokens() {
     return tokens.subList(index, tokens.size());

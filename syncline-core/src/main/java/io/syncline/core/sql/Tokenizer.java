@@ -2,6 +2,7 @@ package io.syncline.core.sql;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Splits SQL into tokens by SQLite's lexical rules, omitting whitespace and comments. */
 public final class Tokenizer {
@@ -27,18 +28,26 @@ public final class Tokenizer {
     return new Tokenizer(text).readTokens();
   }
 
-  List<Token> readTokens() {
+  private List<Token> readTokens() {
     List<Token> tokens = new ArrayList<>();
-    while (position < text.length()) {
+    for (Token token = findNextToken(); token != null; token = findNextToken()) {
+      tokens.add(token);
+    }
+    return tokens;
+  }
+
+  /** Consumes the next token, or returns null at the end of the text. */
+  @Nullable Token findNextToken() {
+    Token token = null;
+    while (token == null && position < text.length()) {
       int start = position;
-      int startLine = line;
       if (!skipWhitespaceOrComment()) {
         Token.Type type = readToken();
-        tokens.add(new Token(type, text.substring(start, position), start, startLine));
+        token = new Token(type, text.substring(start, position), start, line);
       }
       countLines(start);
     }
-    return tokens;
+    return token;
   }
 
   /** Returns whether the text ended inside a block comment, which SQLite accepts. */

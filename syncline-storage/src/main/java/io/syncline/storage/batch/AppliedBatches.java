@@ -128,6 +128,13 @@ public final class AppliedBatches {
         > 0;
   }
 
+  /** Returns, per site id, the greatest clock of its applied batches. */
+  public Map<Integer, Long> getMaxClocks() {
+    Map<Integer, Long> clocks = new TreeMap<>();
+    forEachChain((siteId, chain) -> clocks.put(siteId, chain.getMaxClock()));
+    return clocks;
+  }
+
   /** Returns, per stream, the offset up to which every batch is applied or held. */
   public Map<Long, Long> getVector() {
     Map<Long, Long> vector = new TreeMap<>();

@@ -58,6 +58,10 @@ final class AppliedChain {
     return writer.toByteArray();
   }
 
+  long getMaxClock() {
+    return entries.values().stream().mapToLong(ChainHead::maxClock).reduce(floorClock, Math::max);
+  }
+
   boolean containsHash(Hash hash) {
     return entries.containsKey(hash);
   }

@@ -36,11 +36,16 @@ record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKin
     RowidKind rowidKind =
         database
             .queryFirst(
-                "SELECT EXISTS(SELECT 1 FROM pragma_index_xinfo(list.name) WHERE cid = -1)"
-                    + " FROM pragma_index_list(?) AS list WHERE origin = 'pk'",
-                row -> row.getBoolean(0) ? RowidKind.HIDDEN : RowidKind.NONE,
+                """
+                SELECT CASE WHEN wr THEN 'NONE'
+                  WHEN EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE pk)
+                    AND NOT EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk') THEN 'KEY'
+                  ELSE 'HIDDEN' END
+                FROM pragma_table_list(?1)
+                """,
+                row -> RowidKind.valueOf(row.getString(0)),
                 table.getName())
-            .orElse(RowidKind.KEY);
+            .orElseThrow();
     return new CapturedTable(table, TableDefinition.parse(sql), rowidKind);
   }
 

@@ -18,7 +18,7 @@ import java.util.Set;
 
 /**
  * Checks ADD COLUMN, which SQLite accepts on an empty table in several forms that fail on a table
- * with rows, and finds the value that older rows show.
+ * with rows.
  */
 final class AddedColumnRules {
   private final TableDefinition table;
@@ -33,11 +33,11 @@ final class AddedColumnRules {
     this.findings = findings;
   }
 
-  /** Records the column's obstacles and returns its value in older rows. */
-  Value checkColumn(String tableName) {
+  /** Records the column's obstacles. */
+  void checkColumn(String tableName) {
     if (column.isGenerated()) {
       checkGeneratedColumn();
-      return Value.NULL;
+      return;
     }
     List<Token> literal =
         definition
@@ -54,23 +54,19 @@ final class AddedColumnRules {
                   "the default of the added column %s is not a literal of its type, so older rows would",
                   column.name())
               + " fail or differ between sites",
-          "use a decimal number for a numeric column and a quoted string for a text column");
+          "use a decimal number for a numeric column and a quoted string for a text column; for a computed default, rebuild the table");
     } else if (isNull && column.isNotNull()) {
       findings.addObstacle(
           "NOT NULL without a default fails on a site whose table has rows",
           Text.format("give %s a literal DEFAULT, or remove NOT NULL", column.name()));
-    } else if (!isNull && definition.hasConstraint(Constraint.Kind.FOREIGN_KEY)) {
-      findings.addObstacle(
-          "REFERENCES with a default makes every older row depend on one parent row",
-          "remove the DEFAULT and set the values with an UPDATE");
+
     } else if (hasCheckOnOtherColumns()) {
       findings.addObstacle(
           "a CHECK that reads other columns holds or fails depending on a site's rows",
-          Text.format("check only %s, or validate in a BEFORE trigger", column.name()));
+          Text.format("check only %s, or add the CHECK by rebuilding the table", column.name()));
     } else {
-      return evaluateDefault(tableName);
+      checkDefault(tableName);
     }
-    return Value.NULL;
   }
 
   private void checkGeneratedColumn() {
@@ -119,7 +115,7 @@ final class AddedColumnRules {
   }
 
   /** Adds the column to a one-row table and compares that row with a newly inserted one. */
-  private Value evaluateDefault(String tableName) {
+  private void checkDefault(String tableName) {
     String script =
         Text.format(
             """
@@ -142,14 +138,13 @@ final class AddedColumnRules {
                 values.get(0), values.get(1)),
             "write the default as a literal of the column's type");
       }
-      return values.get(1);
+
     } catch (StorageException e) {
       findings.addObstacle(
           Text.format(
               "adding %s fails on a site whose table has rows: %s",
               column.name(), Findings.describeError(e)),
           "use a literal default that satisfies the column's type and CHECK");
-      return Value.NULL;
     }
   }
 }

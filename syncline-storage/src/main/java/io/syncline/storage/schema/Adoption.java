@@ -9,7 +9,9 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.ResidualEffects;
 import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.core.sql.SqlStatement;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.StorageException;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -31,35 +34,46 @@ public final class Adoption {
   private final Database source;
   private final Database target;
   private final Findings findings = new Findings();
-  private final SchemaDraft draft;
+  private final List<String> unreplicatedTables;
+  private Map<String, String> replacedIndexNames = Map.of();
+
+  /**
+   * A database to adopt.
+   *
+   * @param baselineVersion normally 1; a greater value continues the numbering of existing
+   *     migration files, and the versions after 1 are then empty
+   * @param unreplicatedTables the tables whose rows stay at headquarters
+   */
+  public record Request(Path sourceFile, int baselineVersion, List<String> unreplicatedTables) {}
+
+  /** What keeps a database from being adopted, and what will behave differently afterwards. */
+  public record Diagnostics(List<Obstacle> obstacles, List<String> warnings) {}
 
   /** Derives the replicated schema of {@code source} in the empty database {@code target}. */
-  private Adoption(Database source, Database target) {
+  private Adoption(Database source, Database target, Request request) {
     this.source = source;
     this.target = target;
-    this.draft = new SchemaDraft(target, Catalog.EMPTY, findings);
+    this.unreplicatedTables = request.unreplicatedTables();
   }
 
-  /** Returns everything that keeps {@code sourceFile} from being adopted. */
-  public static List<Obstacle> findObstacles(Path sourceFile) {
-    try (Database source = openSource(sourceFile);
+  /** Checks the database without copying it. */
+  public static Diagnostics checkDatabase(Request request) {
+    try (Database source = openSource(request.sourceFile());
         Database draftDatabase = Database.createInMemory()) {
-      Adoption adoption = new Adoption(source, draftDatabase);
+      Adoption adoption = new Adoption(source, draftDatabase, request);
       adoption.planFirstVersion(0);
-      return adoption.findings.getObstacles();
+      return new Diagnostics(adoption.findings.getObstacles(), adoption.findings.getWarnings());
     }
   }
 
   /**
-   * Copies {@code sourceFile} to the new file {@code targetFile}, rewritten for replication. The
-   * caller creates a replica in that file, adds the returned migrations and applies them.
+   * Copies the database to the new file {@code targetFile}, rewritten for replication. The caller
+   * creates a replica in that file, adds the returned migrations and applies them.
    *
-   * @param baselineVersion normally 1; a greater value continues the numbering of existing
-   *     migration files, and the versions after 1 are then empty
    * @throws SchemaRefusedException with every obstacle; {@code targetFile} is not created
    */
-  public static List<Migration> adoptDatabase(
-      Path sourceFile, Path targetFile, int baselineVersion, Clock clock) {
+  public static List<Migration> adoptDatabase(Request request, Path targetFile, Clock clock) {
+    int baselineVersion = request.baselineVersion();
     if (baselineVersion < 1 || baselineVersion > MAX_BASELINE_VERSION) {
       throw new SynclineException(
           Text.format(
@@ -69,12 +83,18 @@ public final class Adoption {
     if (Files.exists(targetFile)) {
       throw new SynclineException(targetFile + " already exists; adopt into a new directory");
     }
-    try (Database source = openSource(sourceFile);
+    try (Database source = openSource(request.sourceFile());
         Database draftDatabase = Database.createInMemory()) {
-      Adoption adoption = new Adoption(source, draftDatabase);
+      Adoption adoption = new Adoption(source, draftDatabase, request);
       Migration first = source.callInSnapshot(() -> adoption.copyDatabase(targetFile, clock));
       return appendEmptyVersions(first, baselineVersion);
     }
+  }
+
+  /** Adopts every table of {@code sourceFile} as a replicated one. */
+  public static List<Migration> adoptDatabase(
+      Path sourceFile, Path targetFile, int baselineVersion, Clock clock) {
+    return adoptDatabase(new Request(sourceFile, baselineVersion, List.of()), targetFile, clock);
   }
 
   private static Database openSource(Path file) {
@@ -100,7 +120,11 @@ public final class Adoption {
               createHeader(
                   first.getHeader().createdAtMillis(), migrations.get(version - 2).getHash()),
               List.of(),
-              new Catalog(version, first.getCatalog().getTables())));
+              new Catalog(
+                  version,
+                  first.getCatalog().getTables(),
+                  first.getCatalog().getUserVersion(),
+                  first.getCatalog().getLocalObjectNames())));
     }
     return migrations;
   }
@@ -117,7 +141,7 @@ public final class Adoption {
     try {
       DatabaseFiles.copyFile(source, targetFile);
       try (Database copy = Database.open(targetFile, clock)) {
-        new InPlaceRewrite(copy, target).rewriteSchema();
+        new InPlaceRewrite(copy, target, replacedIndexNames).rewriteSchema();
       }
     } catch (RuntimeException e) {
       DatabaseFiles.deleteDatabase(targetFile);
@@ -134,6 +158,35 @@ public final class Adoption {
     }
     checkEncoding();
     List<SchemaObject> objects = SchemaObject.readAll(source);
+    SchemaDraft.Settings settings =
+        new SchemaDraft.Settings(unreplicatedTables, createdAtMillis, false);
+    try (SchemaDraft draft = new SchemaDraft(target, Catalog.EMPTY, settings, findings)) {
+      adoptObjects(objects, draft);
+      draft.applyStatement(
+          MigrationScript.Entry.of(
+              SqlStatement.parse(
+                  "PRAGMA user_version = " + source.queryLong("PRAGMA user_version"))));
+      TargetSchema schema = draft.finishSchema();
+      replacedIndexNames = schema.replacedIndexNames();
+      findings.addObstacles(
+          List.copyOf(LocalObjectRules.findHarmfulObjects(objects, schema.catalog()).values()));
+      schema
+          .catalog()
+          .getLiveTables()
+          .forEach(table -> checkNullKeys(TableInfo.readTable(source, table.getName())));
+      Migration migration =
+          new Migration(
+              createHeader(createdAtMillis, Hash.ZERO),
+              new StepPlanner(target, Catalog.EMPTY, schema, findings)
+                  .planSteps(draft.getLocalStatements()),
+              schema.catalog(),
+              ResidualEffects.NONE);
+      MigrationPlanner.checkSize(migration, findings);
+      return migration;
+    }
+  }
+
+  private void adoptObjects(List<SchemaObject> objects, SchemaDraft draft) {
     Set<String> shadowTables =
         Set.copyOf(
             source.queryList(
@@ -147,31 +200,18 @@ public final class Adoption {
               || object.name().startsWith("sqlite_")
               || shadowTables.contains(object.name())
               || failedTables.stream().anyMatch(object::belongsTo);
-      if (!isSkipped && !adoptObject(object) && object.isTable()) {
+      if (!isSkipped
+          && !draft.applyStatement(MigrationScript.Entry.of(object.parseSql()))
+          && object.isTable()) {
         failedTables.add(object.name());
       }
     }
-    Catalog catalog = draft.finishCatalog();
-    findings.addObstacles(
-        List.copyOf(LocalObjectRules.findHarmfulObjects(objects, catalog).values()));
-    Migration migration =
-        new Migration(createHeader(createdAtMillis, Hash.ZERO), draft.getStatements(), catalog);
-    MigrationPlanner.checkSize(migration, findings);
-    return migration;
   }
 
   private static List<SchemaObject> sortForCreation(List<SchemaObject> objects) {
     return objects.stream()
         .sorted(Comparator.comparingInt(object -> CREATION_ORDER.indexOf(object.type())))
         .toList();
-  }
-
-  private boolean adoptObject(SchemaObject object) {
-    boolean isCreated = draft.applyStatement(object.parseSql());
-    if (isCreated && object.isTable()) {
-      checkNullKeys(TableInfo.readTable(source, object.name()));
-    }
-    return isCreated;
   }
 
   private void checkEncoding() {
@@ -186,6 +226,7 @@ public final class Adoption {
 
   /** Searches the key's index, and only for columns that allow NULL. */
   private void checkNullKeys(TableInfo table) {
+    findings.setLocation("table " + table.name());
     for (TableInfo.ColumnInfo column : table.columns()) {
       if (column.isKey() && !column.isNotNull() && !table.hasRowidAlias()) {
         long rowCount =

@@ -2,80 +2,73 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 
 /**
- * Saves the data that a migration drops in a SQLite file, at the site that publishes it.
- *
- * <p>The file is written twice. The first copy shows that it can be written before the migration
- * becomes irrevocable. The second is made under the write lock of the transaction that applies the
- * drop, so each value is in the archive or arrives after the drop and enters the quarantine.
+ * Saves the data that a migration drops in a SQLite file, whenever headquarters applies it. The
+ * file is written under the write lock of the transaction that applies the drop, so each value is
+ * in the archive or arrives after the drop and enters the quarantine.
  */
 final class DropArchive {
 
-  private static final String STAGED_VERSION = "archive_version";
-
   private final ReplicaSchema schema;
-  private final Database database;
-  private final Metadata metadata;
+  private final Path directory;
 
   DropArchive(ReplicaSchema schema) {
     this.schema = schema;
-    database = schema.getDatabase();
-    metadata = new Metadata(database);
+    directory =
+        schema.getDatabase().getFile().resolveSibling(MigrationWorkflow.ARCHIVE_DIRECTORY_NAME);
   }
 
-  /** Writes the first copy and requests the second. Returns empty if nothing is dropped. */
-  Optional<Path> stageArchive(Migration migration) {
-    Optional<Path> file = database.callInSnapshot(() -> writeArchive(migration));
-    if (file.isPresent()) {
-      database.runInTransaction(() -> metadata.setValue(STAGED_VERSION, migration.getVersion()));
+  /** Returns the archive's path, which exists once a migration that drops data is applied. */
+  Path getFile(Migration migration) {
+    return directory.resolve(
+        Text.format("V%d-%.8s.db", migration.getVersion(), migration.getHash()));
+  }
+
+  /** Returns what this site must archive for the known {@code migration}. */
+  List<DroppedData> findDrops(Migration migration) {
+    return schema.getSiteId() != Migration.AUTHOR_SITE_ID
+        ? List.of()
+        : DroppedData.findAll(
+            schema
+                .findMigration(migration.getVersion() - 1)
+                .map(Migration::getCatalog)
+                .orElse(Catalog.EMPTY),
+            migration.getCatalog());
+  }
+
+  /** Adds the data in one transaction, which is durable when this method returns. */
+  void writeArchive(Migration migration) {
+    List<DroppedData> drops = findDrops(migration);
+    if (!drops.isEmpty()) {
+      createDirectory();
+      try (Database archive = Database.createWithRollbackJournal(getFile(migration))) {
+        archive.runInTransaction(
+            () -> drops.forEach(drop -> drop.copyRows(schema.getDatabase(), archive)));
+      }
     }
-    return file;
   }
 
-  /** Writes the second copy if it was requested, in the transaction that applies the migration. */
-  void completeArchive(Migration migration) {
-    if (metadata.getLong(STAGED_VERSION) == migration.getVersion()) {
-      writeArchive(migration);
-    }
-  }
+  /** Does nothing: archiving depends only on the site id. */
+  void cancelArchive() {}
 
-  /** Withdraws the request, in a copy of the publishing site's file. */
-  void cancelArchive() {
-    metadata.setValue(STAGED_VERSION, 0);
-  }
-
-  /** Replaces the file's tables in one transaction, which is durable when this method returns. */
-  private Optional<Path> writeArchive(Migration migration) {
-    List<DroppedData> drops = DroppedData.findAll(schema.getCatalog(), migration.getCatalog());
-    if (drops.isEmpty()) {
-      return Optional.empty();
-    }
-    // The hash keeps a restored headquarters from replacing the archive of the published attempt.
-    Path file =
-        createDirectory()
-            .resolve(Text.format("V%d-%.8s.db", migration.getVersion(), migration.getHash()));
-    try (Database archive = Database.createWithRollbackJournal(file)) {
-      archive.runInTransaction(() -> drops.forEach(drop -> drop.copyRows(database, archive)));
-    }
-    return Optional.of(file);
-  }
-
-  private Path createDirectory() {
-    Path directory = database.getFile().resolveSibling(MigrationWorkflow.ARCHIVE_DIRECTORY_NAME);
+  void createDirectory() {
     try {
-      return Files.createDirectories(directory);
+      Files.createDirectories(directory);
     } catch (IOException e) {
       throw new SynclineException(
           Text.format("cannot create the archive directory %s: %s", directory, e), e);
+    }
+    if (!Files.isWritable(directory)) {
+      throw new SynclineException(
+          Text.format("the archive directory %s is not writable", directory));
     }
   }
 }

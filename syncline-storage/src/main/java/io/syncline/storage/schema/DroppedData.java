@@ -5,6 +5,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The stored data that a migration removes from one table, under the replica's present names. */
@@ -26,18 +26,26 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
       List<Column> columns =
           table.getColumns().stream()
               .filter(column -> !column.isDropped())
-              .filter(
-                  column ->
-                      isWholeTable
-                          || Objects.requireNonNull(targetTable.findColumn(column.id()))
-                                  .droppedVersion()
-                              == target.getVersion())
+              .filter(column -> isWholeTable || !hasSuccessor(column, targetTable))
               .toList();
       if (!columns.isEmpty()) {
         drops.add(new DroppedData(table, columns, isWholeTable));
       }
     }
     return drops;
+  }
+
+  /** Returns whether {@code column} lives on in {@code target}, perhaps converted in place. */
+  private static boolean hasSuccessor(Column column, Table target) {
+    ColumnLineage lineage = target.getLineage();
+    return !Objects.requireNonNull(target.findColumn(column.id())).isDropped()
+        || (lineage.isContinued(column.id())
+            && lineage.getDerivedColumns().stream()
+                .filter(derived -> lineage.dependsOn(derived.id(), column.id()))
+                .anyMatch(
+                    derived ->
+                        derived.name().equals(column.name())
+                            || Objects.requireNonNull(derived.derivation()).isCopy()));
   }
 
   /** Counts the rows or values, which scans the table. */
@@ -62,7 +70,10 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
     return lines;
   }
 
-  /** Replaces the archive's table. Its columns are untyped, so values keep their storage class. */
+  /**
+   * Adds the rows that the archive lacks; it has some if a restored headquarters repeats the drop.
+   * Its columns are untyped, so values keep their storage class.
+   */
   void copyRows(Database source, Database archive) {
     List<String> names =
         Stream.concat(table.getKeyColumns().stream(), columns.stream())
@@ -70,14 +81,37 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
             .map(column -> quoteIdentifier(column.name()))
             .toList();
     String tableName = quoteIdentifier(table.getName());
-    String columnList = names.stream().collect(Collectors.joining(", "));
     archive.executeScript(
-        Text.format("DROP TABLE IF EXISTS %1$s; CREATE TABLE %1$s(%2$s)", tableName, columnList));
+        Text.format("CREATE TABLE IF NOT EXISTS %s(%s)", tableName, String.join(", ", names)));
+    if (archive.queryLong("SELECT 1 FROM " + tableName) == 0) {
+      copyColumns(source, tableName, archive, tableName, names);
+      return;
+    }
+    archive.executeScript(
+        "CREATE TABLE _syncline_added AS SELECT * FROM " + tableName + " LIMIT 0");
+    copyColumns(source, tableName, archive, "_syncline_added", names);
+    archive.executeScript(
+        Text.format(
+            "INSERT INTO %1$s SELECT * FROM _syncline_added EXCEPT SELECT * FROM %1$s; DROP TABLE _syncline_added",
+            tableName));
+  }
+
+  /**
+   * Copies all rows between two databases. The tables' and the columns' {@code names} are quoted.
+   */
+  static void copyColumns(
+      Database source,
+      String sourceTable,
+      Database target,
+      String targetTable,
+      List<String> names) {
+    String columnList = String.join(", ", names);
     String parameters = String.join(", ", Collections.nCopies(names.size(), "?"));
     try (Statement insert =
-        archive.prepare(Text.format("INSERT INTO %s VALUES (%s)", tableName, parameters))) {
+        target.prepare(
+            Text.format("INSERT INTO %s(%s) VALUES (%s)", targetTable, columnList, parameters))) {
       source.forEachRow(
-          Text.format("SELECT %s FROM %s", columnList, tableName),
+          Text.format("SELECT %s FROM %s", columnList, sourceTable),
           row -> {
             for (int index = 0; index < names.size(); index++) {
               insert.bindValue(index + 1, row.getValue(index));

@@ -6,13 +6,24 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Collects what planning finds: obstacles, changes, and notes for application developers. */
 final class Findings {
   private final Set<Obstacle> obstacles = new LinkedHashSet<>();
   private final List<String> changes = new ArrayList<>();
   private final Set<String> notes = new LinkedHashSet<>();
+  private final Set<String> warnings = new LinkedHashSet<>();
+  private final List<LineEffect> lineEffects = new ArrayList<>();
   private String location = "";
+
+  private record LineEffect(int firstLine, int lastLine, String effect) {
+    String describeEffect() {
+      return (firstLine == lastLine ? "line " + firstLine : "lines " + firstLine + "-" + lastLine)
+          + ": "
+          + effect;
+    }
+  }
 
   /** Returns SQLite's own message, without the file name and the driver's decoration. */
   static String describeError(StorageException error) {
@@ -48,6 +59,25 @@ final class Findings {
     notes.add(note);
   }
 
+  /** Adds a note on behaviour that differs from plain SQLite's. */
+  void addWarning(String warning) {
+    warnings.add(warning);
+    notes.add(warning);
+  }
+
+  /** Records how the statement at {@code line} runs. Consecutive equal effects share one entry. */
+  void addLineEffect(int line, String effect) {
+    int lastIndex = lineEffects.size() - 1;
+    boolean isRepeated = lastIndex >= 0 && lineEffects.get(lastIndex).effect().equals(effect);
+    lineEffects.add(
+        new LineEffect(
+            isRepeated ? lineEffects.remove(lastIndex).firstLine() : line, line, effect));
+  }
+
+  List<String> getWarnings() {
+    return List.copyOf(warnings);
+  }
+
   boolean hasObstacles() {
     return !obstacles.isEmpty();
   }
@@ -57,7 +87,8 @@ final class Findings {
   }
 
   List<String> getChanges() {
-    return List.copyOf(changes);
+    return Stream.concat(changes.stream(), lineEffects.stream().map(LineEffect::describeEffect))
+        .toList();
   }
 
   List<String> getNotes() {

@@ -6,6 +6,7 @@ import io.syncline.storage.schema.TableInfo.IndexColumn;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Gives an adopted file the SQL of its rewritten schema by editing sqlite_schema. The rewritten
@@ -14,21 +15,28 @@ import java.util.List;
 final class InPlaceRewrite {
   private final Database database;
   private final Database draft;
+  private final Map<String, String> replacedIndexNames;
   private final List<Update> updates = new ArrayList<>();
   private final List<String> indexesToRebuild = new ArrayList<>();
 
-  InPlaceRewrite(Database database, Database draft) {
+  /** {@code replacedIndexNames} maps the automatic indexes that {@code draft} has under a name. */
+  InPlaceRewrite(Database database, Database draft, Map<String, String> replacedIndexNames) {
+    this.replacedIndexNames = replacedIndexNames;
     this.database = database;
     this.draft = draft;
+  }
+
+  /** AUTOINCREMENT needs sqlite_sequence, which only CREATE TABLE can create. */
+  static void createSequenceTable(Database database) {
+    database.executeScript(
+        "CREATE TABLE _syncline_sequence_seed(id INTEGER PRIMARY KEY AUTOINCREMENT);"
+            + " DROP TABLE _syncline_sequence_seed");
   }
 
   void rewriteSchema() {
     database.runInTransaction(
         () -> {
-          // AUTOINCREMENT needs sqlite_sequence, which only CREATE TABLE can create.
-          database.executeScript(
-              "CREATE TABLE _syncline_sequence_seed(id INTEGER PRIMARY KEY AUTOINCREMENT);"
-                  + " DROP TABLE _syncline_sequence_seed");
+          createSequenceTable(database);
           planUpdates();
           SchemaObject.editSchemaTable(database, this::applyUpdates);
           indexesToRebuild.forEach(
@@ -37,39 +45,40 @@ final class InPlaceRewrite {
   }
 
   private void planUpdates() {
-    List<SchemaObject> objects = SchemaObject.readApplicationObjects(draft);
-    for (SchemaObject object : objects) {
+    for (SchemaObject object : SchemaObject.readApplicationObjects(draft)) {
       if (SchemaObject.find(database, object.type(), object.name()).isPresent()) {
         addUpdate(object.type(), object.name(), object.name(), object.sql());
       }
       if (object.isTable()) {
-        planAutomaticIndexes(object.name(), objects);
+        planAutomaticIndexes(object.name());
       }
     }
   }
 
   /**
-   * Turns each index of a UNIQUE constraint into its named replacement, which the draft created in
-   * the same order. The key's index is then the only automatic one, and so has the number 1.
+   * Turns each index of a UNIQUE constraint into its named replacement. The key's index is then the
+   * only automatic one, and so has the number 1.
    */
-  private void planAutomaticIndexes(String tableName, List<SchemaObject> draftObjects) {
-    List<SchemaObject> replacements =
-        draftObjects.stream()
-            .filter(object -> object.isIndex() && object.belongsTo(tableName))
-            .toList();
-    List<String> names = TableInfo.readIndexNames(database, tableName, "u");
+  private void planAutomaticIndexes(String tableName) {
+    List<String> names = new ArrayList<>(TableInfo.readIndexNames(database, tableName, "u"));
+    if (names.stream().noneMatch(replacedIndexNames::containsKey) && !names.isEmpty()) {
+      return;
+    }
+    names.addAll(TableInfo.readIndexNames(database, tableName, "pk"));
     // In a WITHOUT ROWID table, an automatic index ignores DESC in the key that it appends.
     boolean isOrderDifferent =
         TableInfo.readTable(database, tableName).key().stream().anyMatch(IndexColumn::isDescending);
-    for (int index = 0; index < names.size(); index++) {
-      SchemaObject replacement = replacements.get(index);
-      addUpdate("index", names.get(index), replacement.name(), replacement.sql());
-      if (isOrderDifferent) {
-        indexesToRebuild.add(replacement.name());
+    for (String name : names) {
+      String newName = replacedIndexNames.get(name);
+      if (newName == null) {
+        addUpdate("index", name, "sqlite_autoindex_" + tableName + "_1", "");
+        continue;
       }
-    }
-    for (String name : TableInfo.readIndexNames(database, tableName, "pk")) {
-      addUpdate("index", name, "sqlite_autoindex_" + tableName + "_1", "");
+      addUpdate(
+          "index", name, newName, SchemaObject.find(draft, "index", newName).orElseThrow().sql());
+      if (isOrderDifferent) {
+        indexesToRebuild.add(newName);
+      }
     }
   }
 

@@ -6,31 +6,34 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.ResidualEffects;
 import io.syncline.core.schema.SchemaRefusedException;
-import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlSyntaxException;
-import io.syncline.core.sql.StatementKind;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns SQL text into consecutive migrations, or refuses it. The result depends only on the earlier
- * migrations and the text, never on a site's rows. Not thread-safe.
+ * migrations, the text and the time, never on a site's rows. Not thread-safe.
  */
 public final class MigrationPlanner implements AutoCloseable {
-  private static final Set<StatementKind> TABLE_CHANGES =
-      Set.of(StatementKind.CREATE_TABLE, StatementKind.ALTER_TABLE, StatementKind.DROP_TABLE);
-
-  private final Database database;
+  private final Database siteSchema;
   private final Clock clock;
+  private final List<String> unreplicatedTables;
   private Catalog catalog = Catalog.EMPTY;
   private Hash previousHash = Hash.ZERO;
 
   /** Starts after {@code history}, which holds every version from 1 in order. */
   public MigrationPlanner(List<Migration> history, Clock clock) {
-    this.database = createEmptyCopy(history);
+    this(history, clock, List.of());
+  }
+
+  /** Also lets the files create {@code unreplicatedTables}, of which each site has its own rows. */
+  public MigrationPlanner(List<Migration> history, Clock clock, List<String> unreplicatedTables) {
+    this.siteSchema = createEmptyCopy(history);
     this.clock = clock;
+    this.unreplicatedTables = unreplicatedTables;
     history.forEach(this::advanceTo);
   }
 
@@ -41,10 +44,17 @@ public final class MigrationPlanner implements AutoCloseable {
     }
   }
 
-  /** Returns an in-memory database with the replicated objects after {@code history}. */
+  /** Returns an in-memory database with the objects that {@code history} defines. */
   static Database createEmptyCopy(List<Migration> history) {
     Database database = Database.createInMemory();
-    history.forEach(migration -> migration.getStatements().forEach(database::executeScript));
+    database.runInTransaction(
+        () -> {
+          Catalog previous = Catalog.EMPTY;
+          for (Migration migration : history) {
+            StepRunner.runSteps(database, previous, migration);
+            previous = migration.getCatalog();
+          }
+        });
     return database;
   }
 
@@ -54,50 +64,30 @@ public final class MigrationPlanner implements AutoCloseable {
    * @throws SchemaRefusedException with the obstacles up to the first statement that cannot run
    */
   public MigrationPlan planMigration(String name, String sql) {
-    String subject = Text.format("migration V%d__%s", catalog.getVersion() + 1, name);
-    MigrationScript script;
+    Findings findings = new Findings();
+    MigrationPlan plan = null;
     try {
-      script = new MigrationScript(sql);
+      plan = planScript(name, sql, findings);
     } catch (SqlSyntaxException e) {
-      throw new SchemaRefusedException(
-          subject,
+      findings.addObstacles(
           List.of(new Obstacle("file", String.valueOf(e.getMessage()), "correct the text")));
+    } catch (SchemaRefusedException e) {
+      findings.addObstacles(e.getObstacles());
     }
-    MigrationPlan plan = database.callInTransaction(() -> planScript(subject, name, script));
-    advanceTo(plan.migration());
+    if (plan == null || findings.hasObstacles()) {
+      throw new SchemaRefusedException(
+          Text.format("migration V%d__%s", catalog.getVersion() + 1, name),
+          findings.getObstacles());
+    }
+    Migration migration = plan.migration();
+    siteSchema.runInTransaction(() -> StepRunner.runSteps(siteSchema, catalog, migration));
+    advanceTo(migration);
     return plan;
   }
 
   @Override
   public void close() {
-    database.close();
-  }
-
-  private void advanceTo(Migration migration) {
-    catalog = migration.getCatalog();
-    previousHash = migration.getHash();
-  }
-
-  private MigrationPlan planScript(String subject, String name, MigrationScript script) {
-    Findings findings = new Findings();
-    SchemaDraft draft = new SchemaDraft(database, catalog, findings);
-    DataSchedule schedule = new DataSchedule(database, draft, findings);
-    if (!applyStatements(script.selectStatements(findings), draft, schedule, findings)) {
-      throw new SchemaRefusedException(subject, findings.getObstacles());
-    }
-    Catalog nextCatalog = draft.finishCatalog();
-    List<DataStatement> dataStatements = schedule.finishSchedule(nextCatalog);
-    Migration migration =
-        new Migration(
-            new Migration.Header(
-                name, clock.getEpochMillis(), false, script.computeHash(), previousHash),
-            draft.getStatements(),
-            nextCatalog);
-    checkSize(migration, findings);
-    if (findings.hasObstacles()) {
-      throw new SchemaRefusedException(subject, findings.getObstacles());
-    }
-    return new MigrationPlan(migration, dataStatements, findings.getChanges(), findings.getNotes());
+    siteSchema.close();
   }
 
   static void checkSize(Migration migration, Findings findings) {
@@ -106,26 +96,57 @@ public final class MigrationPlanner implements AutoCloseable {
       findings.setLocation("schema");
       findings.addObstacle(
           Text.format(
-              "the DDL and the catalog take %d bytes, and the limit is %d",
+              "the statements that sites run and the catalog take %d bytes, and the limit is %d",
               byteCount, Migration.MAX_ENCODED_BYTES),
-          "split the DDL into several migrations");
+          "split the file into several migrations");
     }
   }
 
-  private static boolean applyStatements(
-      List<SqlStatement> statements, SchemaDraft draft, DataSchedule schedule, Findings findings) {
-    long tableChangeCount =
-        statements.stream().map(SqlStatement::getKind).filter(TABLE_CHANGES::contains).count();
-    for (SqlStatement statement : statements) {
-      findings.setLocation("line " + statement.getLine());
-      if (statement.getKind() == StatementKind.DATA_CHANGE) {
-        schedule.addStatement(statement);
-      } else if (!draft.applyStatement(statement)) {
-        return false;
-      } else if (TABLE_CHANGES.contains(statement.getKind()) && --tableChangeCount == 0) {
-        schedule.closeTableChanges();
-      }
+  private void advanceTo(Migration migration) {
+    catalog = migration.getCatalog();
+    previousHash = migration.getHash();
+  }
+
+  /** Returns null if a statement cannot run. */
+  private @Nullable MigrationPlan planScript(String name, String sql, Findings findings) {
+    MigrationScript script = new MigrationScript(sql);
+    findings.addObstacles(script.findLexicalObstacle().stream().toList());
+    if (findings.hasObstacles()) {
+      return null;
     }
-    return true;
+    long epochMillis = clock.getEpochMillis();
+    SchemaDraft.Settings settings =
+        new SchemaDraft.Settings(unreplicatedTables, epochMillis, script.canRebuildTable());
+    try (SchemaDraft draft = new SchemaDraft(siteSchema, catalog, settings, findings);
+        Database nextSchema = DeclaredSchema.copyIntoMemory(siteSchema)) {
+      boolean hasRun =
+          script
+              .streamEntries()
+              .allMatch(
+                  entry -> {
+                    findings.setLocation("line " + entry.line());
+                    return draft.applyStatement(entry);
+                  });
+      if (!hasRun) {
+        return null;
+      }
+      TargetSchema target = draft.finishSchema();
+      Migration migration =
+          new Migration(
+              new Migration.Header(name, epochMillis, false, script.getHash(), previousHash),
+              new StepPlanner(nextSchema, catalog, target, findings)
+                  .planSteps(draft.getLocalStatements()),
+              target.catalog(),
+              ResidualEffects.NONE);
+      checkSize(migration, findings);
+      MigrationPlan.DataScript dataScript =
+          new MigrationPlan.DataScript(
+              sql, target.listWrittenTables(), draft.getFootprint().getColumnIdsByTableId());
+      return new MigrationPlan(
+          migration,
+          draft.dependsOnRows() ? dataScript : null,
+          findings.getChanges(),
+          findings.getNotes());
+    }
   }
 }

@@ -2,14 +2,12 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
 import io.syncline.storage.sqlite.WalPreallocator;
 import java.util.List;
 
@@ -22,23 +20,26 @@ final class MigrationRunner {
   private final Outbox outbox;
   private final SchemaBaseline baseline;
   private final ReplicaTransition transition;
+  private final StagedEdits stagedEdits;
 
   MigrationRunner(Database database, int siteId, Clock clock) {
     this.database = database;
     this.siteId = siteId;
     this.outbox = new Outbox(database, siteId, clock);
+    this.stagedEdits = new StagedEdits(database);
     this.baseline = new SchemaBaseline(database);
     this.transition = new ReplicaTransition(database, siteId, clock);
   }
 
-  /**
-   * Runs {@code work} in one write transaction. Foreign keys are enforced only for data statements,
-   * and the pragma has no effect inside a transaction.
-   */
-  void runInTransaction(boolean hasDataStatements, Runnable work) {
+  /** Runs {@code work} in one write transaction without foreign keys. */
+  void runInTransaction(Runnable work) {
+    runInTransaction(false, work);
+  }
+
+  void runInTransaction(boolean enforcesForeignKeys, Runnable work) {
     long foreignKeys = database.queryLong("PRAGMA foreign_keys");
     long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
-    database.executeScript("PRAGMA foreign_keys = " + hasDataStatements);
+    database.executeScript("PRAGMA foreign_keys = " + enforcesForeignKeys);
     try {
       database.runInTransaction(() -> runWithPreallocatedWal(work));
     } catch (RuntimeException | Error e) {
@@ -63,11 +64,10 @@ final class MigrationRunner {
 
   /**
    * Moves the replica from {@code previous} through consecutive {@code migrations}, in the caller's
-   * transaction. Only a single migration can have {@code dataStatements}.
+   * transaction. Only a single migration can have staged edits.
    */
-  void runMigrations(
-      Catalog previous, List<Migration> migrations, List<DataStatement> dataStatements) {
-    runDataStatements(dataStatements, 0);
+  void runMigrations(Catalog previous, List<Migration> migrations) {
+    stagedEdits.runStatements(migrations.get(0), StagedEdits.STATEMENT_BEFORE_STEPS);
     outbox.reconcileRows(previous);
     Catalog catalog = migrations.get(migrations.size() - 1).getCatalog();
     outbox.recordSchemaVersion(catalog.getVersion());
@@ -76,26 +76,42 @@ final class MigrationRunner {
       baseline.replaceEntries(SchemaObject.readAll(database));
     }
     List<Migration> remaining = migrations.subList(isAlreadyInstalled ? 1 : 0, migrations.size());
-    baseline.recordChange(
+    runWithoutCapture(
+        previous,
+        catalog,
         () -> {
-          if (!dataStatements.isEmpty()) {
-            runStatements(previous, catalog, migrations.get(0).getStatements(), dataStatements);
-            return;
-          }
-          SuspendedCapture capture = new SuspendedCapture(database, previous);
           Catalog current = isAlreadyInstalled ? migrations.get(0).getCatalog() : previous;
           for (Migration migration : remaining) {
             transition.applyMigration(current, migration);
             current = migration.getCatalog();
           }
-          capture.resumeCapture(catalog, siteId);
         });
+    stagedEdits.runStatements(migrations.get(0), StagedEdits.STATEMENT_AFTER_STEPS);
     checkLocalTriggers(catalog);
   }
 
-  /** Replaces the capture objects. Needs a transaction. */
+  /** Runs {@code work}, which turns the schema of {@code previous} into that of {@code catalog}. */
+  void runWithoutCapture(Catalog previous, Catalog catalog, Runnable work) {
+    baseline.recordChange(
+        () -> {
+          SuspendedCapture capture = new SuspendedCapture(database, previous);
+          // Merged rows may violate a CHECK, and even ADD COLUMN verifies all of them.
+          database.executeScript("PRAGMA ignore_check_constraints = ON");
+          work.run();
+          capture.resumeCapture(catalog, siteId);
+        });
+  }
+
+  /**
+   * Replaces the capture objects, and adds the local ones that migrations define. Needs a
+   * transaction.
+   */
   void reinstallCapture(Catalog catalog) {
-    baseline.recordChange(() -> installCapture(catalog));
+    baseline.recordChange(
+        () -> {
+          ShippedObjects.createMissingObjects(database, catalog);
+          installCapture(catalog);
+        });
   }
 
   void installCapture(Catalog catalog) {
@@ -112,51 +128,6 @@ final class MigrationRunner {
         && migration.getHeader().isAdopted()
         && SchemaObject.readApplicationObjects(database).stream()
             .anyMatch(object -> !object.isLocal());
-  }
-
-  private void runStatements(
-      Catalog previous,
-      Catalog catalog,
-      List<String> statements,
-      List<DataStatement> dataStatements) {
-    SuspendedCapture capture = new SuspendedCapture(database, previous);
-    for (int index = 0; index < statements.size(); index++) {
-      // ADD COLUMN verifies every CHECK of the table, which merged rows may violate.
-      database.executeScript("PRAGMA ignore_check_constraints = ON");
-      database.executeScript(statements.get(index));
-      int position = index + 1;
-      if (dataStatements.stream().anyMatch(statement -> statement.position() == position)) {
-        capture.resumeCapture(catalog, siteId);
-        runDataStatements(dataStatements, position);
-        outbox.reconcileRows(catalog);
-        capture = new SuspendedCapture(database, catalog);
-      }
-    }
-    capture.resumeCapture(catalog, siteId);
-  }
-
-  private void runDataStatements(List<DataStatement> statements, int position) {
-    for (DataStatement statement : statements) {
-      if (statement.position() == position) {
-        runDataStatement(statement);
-      }
-    }
-  }
-
-  private void runDataStatement(DataStatement statement) {
-    try {
-      database.executeScript("PRAGMA ignore_check_constraints = OFF");
-      database.executeScript(statement.sql());
-    } catch (StorageException e) {
-      if (!e.isStatementError()) {
-        throw e;
-      }
-      throw new SynclineException(
-          Text.format(
-              "the data statement at line %d fails on this site's rows: %s",
-              statement.line(), Findings.describeError(e)),
-          e);
-    }
   }
 
   /** SQLite lets a drop break a trigger, which would then fail every write to its table. */

@@ -2,117 +2,155 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.Token;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The statements of a migration's SQL text. */
+/**
+ * The statements of a migration's SQL text. They are parsed one at a time, so that memory stays
+ * proportional to the text.
+ */
 final class MigrationScript {
-  private static final String[] IGNORED_PRAGMAS = {
-    "busy_timeout",
-    "defer_foreign_keys",
-    "foreign_key_check",
-    "foreign_keys",
-    "journal_mode",
-    "optimize",
-    "synchronous",
-    "user_version"
-  };
+  /** SQLite's limit on the depth of an expression. */
+  private static final int MAX_NESTING_DEPTH = 1_000;
 
-  private final List<SqlStatement> statements;
+  private static final int MAX_TOKEN_COUNT = 100_000;
+  private static final int OUTLINE_HEAD_TOKEN_COUNT = 8;
 
-  MigrationScript(String sql) {
-    statements = SqlScript.splitStatements(sql);
+  private final String text;
+  private final List<SqlScript.Span> spans = new ArrayList<>();
+  private final MessageDigest digest = Hash.createDigest();
+  private final Hash hash;
+  private @Nullable Obstacle lexicalObstacle;
+  private String separator = "";
+  private int nestingDepth;
+
+  /**
+   * One statement.
+   *
+   * @param parsed {@code sql}; or, if {@code isOutline}, only its first tokens and distinct names
+   */
+  record Entry(String sql, int line, SqlStatement parsed, boolean isOutline) {
+    static Entry of(SqlStatement statement) {
+      return new Entry(statement.getSql(), statement.getLine(), statement, false);
+    }
+
+    StatementKind getKind() {
+      return parsed.getKind();
+    }
   }
 
-  boolean isEmpty() {
-    return statements.isEmpty();
+  /** Scans {@code text}, or throws {@code SqlSyntaxException}. */
+  MigrationScript(String text) {
+    this.text = text;
+    SqlScript.scanStatements(text, this::scanToken, this::endStatement);
+    hash = Hash.fromBytes(digest.digest());
   }
 
   /** Returns a hash that comments and whitespace do not affect. */
-  Hash computeHash() {
-    String text =
-        statements.stream()
-            .map(
-                statement ->
-                    statement.getTokens().stream()
-                        .map(Token::text)
-                        .collect(Collectors.joining(" ")))
-            .collect(Collectors.joining(";"));
-    return Hash.compute(text.getBytes(StandardCharsets.UTF_8));
+  Hash getHash() {
+    return hash;
   }
 
-  /** Returns the DDL and the data statements, and reports on the others. */
-  List<SqlStatement> selectStatements(Findings findings) {
-    List<SqlStatement> selected = new ArrayList<>();
-    boolean isInTransaction = false;
-    for (SqlStatement statement : statements) {
-      findings.setLocation("line " + statement.getLine());
-      StatementKind kind = statement.getKind();
-      if (statement.getTokens().stream().anyMatch(MigrationScript::hasInvisibleCharacter)) {
-        findings.addObstacle(
-            "the statement has a non-breaking or zero-width space, which SQLite reads as part of a name",
-            "replace it with an ordinary space");
-      } else if (kind.isDefinition() || kind == StatementKind.DATA_CHANGE) {
-        selected.add(statement);
-      } else if (isTransactionBoundary(statement)) {
-        isInTransaction = kind == StatementKind.BEGIN;
-      } else if (isIgnored(statement)) {
-        findings.addNote(
-            Text.format(
-                "Line %d does not change the schema or the data, and is not run.",
-                statement.getLine()));
-      } else {
-        findings.addObstacle(
-            Text.format(
-                "the statement that starts with %s cannot be part of a migration",
-                statement.getTokens().get(0).text()),
-            "use CREATE, ALTER TABLE, DROP, INSERT, UPDATE or DELETE, each ended by a semicolon");
-      }
-    }
-    if (isInTransaction) {
-      findings.addObstacle("BEGIN has no COMMIT, so the file may be truncated", "add COMMIT");
-    }
-    return selected;
+  /** Returns the first problem that the tokens show without their context. */
+  Optional<Obstacle> findLexicalObstacle() {
+    return Optional.ofNullable(lexicalObstacle);
   }
 
-  private static boolean hasInvisibleCharacter(Token token) {
-    return token.type() == Token.Type.WORD
-        && token
-            .text()
-            .chars()
+  Stream<Entry> streamEntries() {
+    return spans.stream().map(this::parseEntry);
+  }
+
+  /** Returns whether the script creates one table and drops or renames one. */
+  boolean canRebuildTable() {
+    return streamEntries().anyMatch(entry -> entry.getKind() == StatementKind.CREATE_TABLE)
+        && streamEntries()
             .anyMatch(
-                character ->
-                    Character.isSpaceChar(character)
-                        || Character.getType(character) == Character.FORMAT);
+                entry ->
+                    entry.getKind() == StatementKind.DROP_TABLE
+                        || (entry.getKind() == StatementKind.ALTER_TABLE
+                            && entry.parsed().containsSequence("RENAME", "TO")));
   }
 
-  /** A BEGIN without its semicolon would otherwise hide the statement that follows it. */
-  private static boolean isTransactionBoundary(SqlStatement statement) {
-    return (statement.getKind() == StatementKind.BEGIN
-            || statement.getKind() == StatementKind.COMMIT)
-        && statement.getTokens().stream()
-            .skip(1)
-            .allMatch(
-                token -> token.matchesAny("TRANSACTION", "DEFERRED", "IMMEDIATE", "EXCLUSIVE"));
+  private Entry parseEntry(SqlScript.Span span) {
+    if (span.tokenCount() <= MAX_TOKEN_COUNT) {
+      return Entry.of(span.parseStatement(text));
+    }
+    String sql = text.substring(span.start(), span.end());
+    List<String> words = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    SqlScript.scanStatements(
+        sql,
+        token -> {
+          if ((words.size() < OUTLINE_HEAD_TOKEN_COUNT && !token.matchesAny("(", ")"))
+              || (words.size() < MAX_TOKEN_COUNT
+                  && token.isIdentifier()
+                  && names.add(token.text()))) {
+            words.add(token.text());
+          }
+        },
+        unused -> {});
+    SqlStatement outline = SqlStatement.parse(String.join(" ", words) + " NULL");
+    if (outline.getKind() != StatementKind.DATA_CHANGE || words.size() == MAX_TOKEN_COUNT) {
+      throw new SchemaRefusedException(
+          "the statement",
+          List.of(
+              new Obstacle(
+                  "line " + span.line(),
+                  Text.format(
+                      "the statement has %,d tokens; the limit is %,d, apart from the literals of a data statement",
+                      span.tokenCount(), MAX_TOKEN_COUNT),
+                  "split it into several statements")));
+    }
+    return new Entry(sql, span.line(), outline, true);
   }
 
-  private static boolean isIgnored(SqlStatement statement) {
-    List<Token> tokens = statement.getTokens();
-    boolean hidesStatement =
-        tokens.stream()
-            .anyMatch(
-                token -> token.matchesAny("CREATE", "ALTER", "DROP", "INTO", "UPDATE", "DELETE"));
-    return !hidesStatement
-        && switch (statement.getKind()) {
-          case QUERY, MAINTENANCE -> true;
-          case PRAGMA -> tokens.size() > 1 && tokens.get(1).matchesAny(IGNORED_PRAGMAS);
-          default -> false;
-        };
+  private void scanToken(Token token) {
+    digest.update((separator + token.text()).getBytes(StandardCharsets.UTF_8));
+    separator = " ";
+    if (token.matches("(") && ++nestingDepth > MAX_NESTING_DEPTH) {
+      recordObstacle(
+          token,
+          "parentheses are nested more than " + MAX_NESTING_DEPTH + " deep",
+          "flatten the expression");
+    } else if (token.matches(")")) {
+      nestingDepth--;
+    } else if (token.type() == Token.Type.PARAMETER) {
+      recordObstacle(token, "the statement has a parameter", "replace it with a literal");
+    } else if (token.type() == Token.Type.WORD
+        && token.text().chars().anyMatch(MigrationScript::isInvisible)) {
+      recordObstacle(
+          token,
+          "the statement has a non-breaking or zero-width space, which SQLite reads as part of a name",
+          "replace it with an ordinary space");
+    }
+  }
+
+  private void endStatement(SqlScript.Span span) {
+    spans.add(span);
+    separator = ";";
+    nestingDepth = 0;
+  }
+
+  private void recordObstacle(Token token, String problem, String fix) {
+    if (lexicalObstacle == null) {
+      lexicalObstacle = new Obstacle("line " + token.line(), problem, fix);
+    }
+  }
+
+  private static boolean isInvisible(int character) {
+    return Character.isSpaceChar(character) || Character.getType(character) == Character.FORMAT;
   }
 }

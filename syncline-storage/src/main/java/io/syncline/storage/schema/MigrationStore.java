@@ -6,11 +6,10 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The migrations that a replica knows, and the data statements staged at headquarters. */
+/** The migrations that a replica knows. */
 final class MigrationStore {
   private final Database database;
 
@@ -27,10 +26,8 @@ final class MigrationStore {
         CREATE TABLE _syncline_migration(
           version INTEGER PRIMARY KEY, is_applied INTEGER NOT NULL, hash BLOB NOT NULL,
           content BLOB NOT NULL);
-        CREATE TABLE _syncline_staged_statement(
-          id INTEGER PRIMARY KEY, version INTEGER NOT NULL, migration_hash BLOB NOT NULL,
-          position INTEGER NOT NULL, line INTEGER NOT NULL, sql TEXT NOT NULL);
         """);
+    StagedEdits.createTables(database);
   }
 
   int getAppliedVersion() {
@@ -81,36 +78,16 @@ final class MigrationStore {
         migration.encode());
   }
 
-  /** Also deletes the staged statements of every attempt to publish this version. */
+  /** Also deletes the staged edits of every attempt to publish this version. */
   void markApplied(int version) {
     database.execute("UPDATE _syncline_migration SET is_applied = 1 WHERE version = ?", version);
-    database.execute("DELETE FROM _syncline_staged_statement WHERE version <= ?", version);
-  }
-
-  void stageStatements(Migration migration, List<DataStatement> statements) {
-    database.execute(
-        "DELETE FROM _syncline_staged_statement WHERE migration_hash = ?", migration.getHash());
-    for (DataStatement statement : statements) {
-      database.execute(
-          "INSERT INTO _syncline_staged_statement VALUES (NULL, ?, ?, ?, ?, ?)",
-          migration.getVersion(),
-          migration.getHash(),
-          statement.position(),
-          statement.line(),
-          statement.sql());
-    }
-  }
-
-  List<DataStatement> readStagedStatements(Migration migration) {
-    return database.queryList(
-        "SELECT position, line, sql FROM _syncline_staged_statement"
-            + " WHERE migration_hash = ? ORDER BY id",
-        row -> new DataStatement(row.getInt(0), row.getInt(1), row.getString(2)),
-        migration.getHash());
+    new StagedEdits(database).deleteThrough(version);
   }
 
   void clearStagedStatements() {
-    database.execute("DELETE FROM _syncline_staged_statement");
+    new StagedEdits(database).deleteThrough(Integer.MAX_VALUE);
+    findMigration(getAppliedVersion())
+        .ifPresent(applied -> ShippedObjects.clearTables(database, applied.getCatalog()));
   }
 
   private Migration readMigration(int version) {

@@ -5,29 +5,24 @@ import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
-import io.syncline.storage.sqlite.StorageException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The steps at headquarters before a migration is published: {@link #planDirectory}, optionally
- * {@link #runOnCopy}, and then for each plan {@link #prepareToPublish}, publishing, {@link
- * ReplicaSchema#addMigration} and {@link ReplicaSchema#applyPendingMigrations}.
+ * The steps at headquarters before migrations are published: {@link #planDirectory}, {@link
+ * #runOnCopy} and {@link MigrationDryRun#stageEdits}. The caller then publishes and applies them.
  */
 public final class MigrationWorkflow {
   /** The directory beside the replica that keeps the data that migrations dropped. */
   public static final String ARCHIVE_DIRECTORY_NAME = "archive";
 
   private final ReplicaSchema schema;
-  private final Database database;
 
   public MigrationWorkflow(ReplicaSchema schema) {
     this.schema = schema;
-    this.database = schema.getDatabase();
   }
 
   /**
@@ -35,10 +30,11 @@ public final class MigrationWorkflow {
    *
    * @throws SynclineException if a file is refused, misnamed, missing, or edited since publishing
    */
-  public List<MigrationPlan> planDirectory(Path directory) {
+  public List<MigrationPlan> planDirectory(Path directory, List<String> unreplicatedTables) {
     List<Migration> history = schema.getMigrations();
     List<MigrationPlan> plans = new ArrayList<>();
-    try (MigrationPlanner planner = new MigrationPlanner(history, schema.getClock())) {
+    try (MigrationPlanner planner =
+        new MigrationPlanner(history, schema.getClock(), unreplicatedTables)) {
       for (MigrationFile file : MigrationFile.listFiles(directory)) {
         if (file.version() <= history.size()) {
           checkUnedited(file, history.get(file.version() - 1), history.size());
@@ -51,55 +47,32 @@ public final class MigrationWorkflow {
   }
 
   /**
-   * Returns the plan as text, with the amount of this site's data that it drops. Scans the affected
-   * tables.
-   */
-  public List<String> describePlan(MigrationPlan plan) {
-    List<String> lines = new ArrayList<>(List.of(plan.migration().toString()));
-    plan.changes().forEach(change -> lines.add("  " + change));
-    for (DroppedData drop :
-        DroppedData.findAll(schema.getCatalog(), plan.migration().getCatalog())) {
-      drop.describeAmount(database).forEach(amount -> lines.add("  removes " + amount));
-    }
-    plan.notes().forEach(note -> lines.add("  note: " + note));
-    return lines;
-  }
-
-  /**
-   * Applies consecutive {@code plans} to a temporary copy of the replica in {@code
-   * scratchDirectory}, and throws if one fails.
-   */
-  public void runOnCopy(List<MigrationPlan> plans, Path scratchDirectory) {
-    Path file = scratchDirectory.resolve("dry-run.db");
-    try {
-      DatabaseFiles.copyPages(database, file);
-      try (Database copy = Database.open(file, schema.getClock())) {
-        copy.executeScript("PRAGMA synchronous = OFF");
-        applyPlans(new ReplicaSchema(copy, schema.getSiteId(), schema.getClock()), plans);
-      }
-    } finally {
-      DatabaseFiles.deleteDatabase(file);
-    }
-  }
-
-  /**
-   * Makes this site ready to publish {@code plan}: checks that its data statements succeed here,
-   * archives the data that it drops, and stages the data statements under the migration's hash.
-   * They run in the transaction that applies that migration, so exactly once, and only on this
-   * site.
+   * Applies consecutive {@code plans} to a copy of the replica in {@code scratchDirectory}.
    *
-   * @return the archive, if the migration drops any table or column
+   * @throws SchemaRefusedException if one fails on this site's rows or local objects
    */
-  public Optional<Path> prepareToPublish(MigrationPlan plan) {
-    Migration migration = plan.migration();
-    checkReadyFor(migration);
-    if (!plan.dataStatements().isEmpty()) {
-      rehearsePlan(plan);
+  public MigrationDryRun runOnCopy(List<MigrationPlan> plans, Path scratchDirectory) {
+    plans.stream().findFirst().ifPresent(plan -> checkReadyFor(plan.migration()));
+    MigrationDryRun dryRun = new MigrationDryRun(schema, scratchDirectory);
+    try {
+      dryRun.runPlans(plans);
+      return dryRun;
+    } catch (RuntimeException e) {
+      dryRun.close();
+      throw e;
     }
-    Optional<Path> archive = new DropArchive(schema).stageArchive(migration);
-    database.runInTransaction(
-        () -> schema.getStore().stageStatements(migration, plan.dataStatements()));
-    return archive;
+  }
+
+  /** Runs {@code plans} on a copy, stages their edits, and returns the migrations to publish. */
+  public List<Migration> prepareToPublish(List<MigrationPlan> plans, Path scratchDirectory) {
+    try (MigrationDryRun dryRun = runOnCopy(plans, scratchDirectory)) {
+      return dryRun.stageEdits();
+    }
+  }
+
+  /** Returns the file that holds what the applied {@code migration} dropped. */
+  public Optional<Path> findArchive(Migration migration) {
+    return Optional.of(new DropArchive(schema).getFile(migration)).filter(Files::exists);
   }
 
   private static MigrationPlan planFile(
@@ -110,18 +83,13 @@ public final class MigrationWorkflow {
           Text.format("version %d is missing", expectedVersion),
           "add it, or renumber the file");
     }
-    String sql = file.readSql();
-    MigrationPlan plan = planner.planMigration(file.name(), sql);
-    if (plan.changes().isEmpty() && new MigrationScript(sql).isEmpty()) {
-      throw refuseFile(file, "it has no statement", "write the migration, or delete the file");
-    }
-    return plan;
+    return planner.planMigration(file.name(), file.readSql());
   }
 
   private static void checkUnedited(MigrationFile file, Migration published, int latestVersion) {
     Migration.Header header = published.getHeader();
     if (!header.isAdopted()
-        && !new MigrationScript(file.readSql()).computeHash().equals(header.sourceHash())) {
+        && !new MigrationScript(file.readSql()).getHash().equals(header.sourceHash())) {
       throw refuseFile(
           file,
           "it was edited after it was published as " + published,
@@ -135,29 +103,9 @@ public final class MigrationWorkflow {
         List.of(new Obstacle("version " + file.version(), problem, fix)));
   }
 
-  private static void applyPlans(ReplicaSchema copy, List<MigrationPlan> plans) {
-    copy.clearPin();
-    new DropArchive(copy).cancelArchive();
-    for (MigrationPlan plan : plans) {
-      copy.getStore().stageStatements(plan.migration(), plan.dataStatements());
-      copy.addMigration(plan.migration());
-    }
-    copy.applyPendingMigrations();
-    copy.getMigrationFailure()
-        .ifPresent(
-            failure -> {
-              throw new SynclineException("dry run: " + failure);
-            });
-  }
-
   private void checkReadyFor(Migration migration) {
     schema.applyPendingMigrations();
     int version = migration.getVersion();
-    if (schema.getPin().orElse(version) < version) {
-      throw new SynclineException(
-          Text.format(
-              "cannot publish %s while headquarters is pinned; run `syncline unpin`", migration));
-    }
     if (schema.getVersion() != version - 1) {
       throw new SynclineException(
           Text.format(
@@ -168,35 +116,6 @@ public final class MigrationWorkflow {
     }
     if (!schema.findDrift().isEmpty()) {
       throw new SchemaRefusedException("publishing " + migration, schema.findDrift());
-    }
-  }
-
-  /** Runs the plan and rolls it back: once published, a migration cannot be withdrawn. */
-  private void rehearsePlan(MigrationPlan plan) {
-    try {
-      schema
-          .getRunner()
-          .runInTransaction(
-              true,
-              () -> {
-                database.executeScript("SAVEPOINT rehearsal");
-                schema
-                    .getPendingMigrations()
-                    .runMigrations(List.of(plan.migration()), plan.dataStatements());
-                database.executeScript("ROLLBACK TO rehearsal");
-                SchemaObject.reloadSchema(database);
-              });
-    } catch (SynclineException e) {
-      if (e instanceof StorageException storageError && !storageError.isStatementError()) {
-        throw e;
-      }
-      throw new SchemaRefusedException(
-          "migration " + plan.migration(),
-          List.of(
-              new Obstacle(
-                  "headquarters",
-                  String.valueOf(e.getMessage()),
-                  "correct the statement or the rows")));
     }
   }
 }

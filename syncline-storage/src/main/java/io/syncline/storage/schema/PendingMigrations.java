@@ -51,13 +51,13 @@ final class PendingMigrations {
   }
 
   /** Applies the next {@code migrations} in the caller's transaction. */
-  void runMigrations(List<Migration> migrations, List<DataStatement> dataStatements) {
+  void runMigrations(List<Migration> migrations) {
     Catalog previous = schema.getCatalog();
     List<Obstacle> drift = previous.getVersion() == 0 ? List.of() : schema.findDrift();
     if (!drift.isEmpty()) {
       throw new SynclineException("the schema has drifted (" + drift.get(0) + ")");
     }
-    runner.runMigrations(previous, migrations, dataStatements);
+    runner.runMigrations(previous, migrations);
     migrations.forEach(migration -> store.markApplied(migration.getVersion()));
     database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
   }
@@ -66,13 +66,16 @@ final class PendingMigrations {
     return Math.min(schema.getLatestVersion(), schema.getPin().orElse(Integer.MAX_VALUE));
   }
 
-  /** Migrations share a transaction, and the cost of reinstalling capture, unless one has data. */
+  /**
+   * Migrations share a transaction, and the cost of reinstalling capture, unless one has staged
+   * edits or an archive.
+   */
   private List<Migration> findNextGroup() {
     List<Migration> group = new ArrayList<>();
     int targetVersion = getTargetVersion();
     for (int version = schema.getVersion() + 1; version <= targetVersion; version++) {
       Migration migration = store.findMigration(version).orElseThrow();
-      if (!store.readStagedStatements(migration).isEmpty()) {
+      if (needsOwnTransaction(migration)) {
         return group.isEmpty() ? List.of(migration) : group;
       }
       group.add(migration);
@@ -80,19 +83,23 @@ final class PendingMigrations {
     return group;
   }
 
+  private boolean needsOwnTransaction(Migration migration) {
+    return new StagedEdits(database).hasEdits(migration)
+        || !new DropArchive(schema).findDrops(migration).isEmpty();
+  }
+
   private boolean tryEach(List<Migration> migrations) {
     return migrations.stream().allMatch(migration -> tryGroup(List.of(migration)));
   }
 
   private boolean tryGroup(List<Migration> group) {
-    List<DataStatement> dataStatements = store.readStagedStatements(group.get(0));
+    Runnable transaction = () -> runner.runInTransaction(() -> runIfNext(group));
     long startNanos = clock.getMonotonicNanos();
     try {
-      if (dataStatements.isEmpty()) {
-        database.runWithoutFsync(
-            () -> runner.runInTransaction(false, () -> runIfNext(group, dataStatements)));
+      if (needsOwnTransaction(group.get(0))) {
+        transaction.run();
       } else {
-        runner.runInTransaction(true, () -> runIfNext(group, dataStatements));
+        database.runWithoutFsync(transaction);
       }
       return true;
     } catch (SynclineException e) {
@@ -110,13 +117,12 @@ final class PendingMigrations {
   }
 
   /** Another process may have migrated, or set a pin, before this one had the lock. */
-  private void runIfNext(List<Migration> group, List<DataStatement> dataStatements) {
+  private void runIfNext(List<Migration> group) {
     int firstVersion = group.get(0).getVersion();
     if (firstVersion == schema.getVersion() + 1
         && firstVersion + group.size() - 1 <= getTargetVersion()) {
-      // An archive is staged only for the version after the applied one.
-      new DropArchive(schema).completeArchive(group.get(0));
-      runMigrations(group, dataStatements);
+      new DropArchive(schema).writeArchive(group.get(0));
+      runMigrations(group);
     }
   }
 

@@ -3,10 +3,12 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.Text;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
-import io.syncline.storage.schema.TableInfo.IndexColumn;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -20,18 +22,6 @@ import java.util.stream.Collectors;
 /** Checks the references that SQLite resolves only when a statement uses them. */
 final class ReferenceRules {
   private ReferenceRules() {}
-
-  /** Returns the broken views, triggers and foreign keys of a draft. */
-  static List<Obstacle> findObstacles(Database database) {
-    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
-    List<Obstacle> obstacles = new ArrayList<>(findBrokenObjects(database, objects));
-    for (SchemaObject table : objects) {
-      if (table.isTable()) {
-        checkForeignKeys(database, table.name(), obstacles);
-      }
-    }
-    return obstacles;
-  }
 
   /** Compiles each view, and a write that fires each trigger, without running them. */
   static List<Obstacle> findBrokenObjects(Database database, List<SchemaObject> objects) {
@@ -71,14 +61,6 @@ final class ReferenceRules {
     return obstacles;
   }
 
-  /** Returns whether any foreign key names {@code tableName} as its parent. */
-  static boolean isReferenced(Database database, String tableName) {
-    return database.queryLong(
-            "SELECT count(*) FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) WHERE child.type = 'table' AND \"table\" = ? COLLATE NOCASE",
-            tableName)
-        > 0;
-  }
-
   static Optional<String> findCompileError(Database database, String sql) {
     try {
       database.prepare(sql).close();
@@ -113,7 +95,7 @@ final class ReferenceRules {
     return new Obstacle(
         object,
         "it does not compile: " + error,
-        "drop or correct it; if it uses local_* objects, name it local_* and create it on the site");
+        "drop or correct it; if it uses local_* objects, name it local_*");
   }
 
   private static String createProbeSql(Database database, SchemaObject object) {
@@ -140,7 +122,8 @@ final class ReferenceRules {
     }
   }
 
-  private static void checkForeignKeys(Database database, String name, List<Obstacle> obstacles) {
+  /** Checks the foreign keys of the replicated table {@code name}. */
+  static void checkForeignKeys(Database database, String name, Catalog catalog, Findings findings) {
     Map<Long, ForeignKey> foreignKeys = new LinkedHashMap<>();
     database.forEachRow(
         "SELECT id, \"table\", \"to\" FROM pragma_foreign_key_list(?)",
@@ -152,24 +135,23 @@ final class ReferenceRules {
                 .add(row.getString(2)),
         name);
     for (ForeignKey foreignKey : foreignKeys.values()) {
-      if (SchemaObject.find(database, "table", foreignKey.parentName()).isEmpty()) {
-        obstacles.add(
-            new Obstacle(
-                "table " + name,
-                Text.format(
-                    "a foreign key references %s, which is not a replicated table",
-                    foreignKey.parentName()),
-                "create or keep that table, or drop the referencing column first"));
-      } else if (!foreignKey.referencesKey(
-          TableInfo.readTable(database, foreignKey.parentName()))) {
-        obstacles.add(
-            new Obstacle(
-                "table " + name,
-                Text.format(
-                        "a foreign key does not reference the primary key of %s, and a UNIQUE column can",
-                        foreignKey.parentName())
-                    + " hold duplicates after a merge",
-                "reference the primary key"));
+      String parentName = foreignKey.parentName();
+      Table parent = catalog.findLiveTable(parentName).orElse(null);
+      if (SqlText.isLocalName(parentName) || catalog.hasLocalObject(parentName)) {
+        findings.addObstacle(
+            Text.format("a foreign key references %s, which is not a replicated table", parentName),
+            "remove the foreign key");
+      } else if (parent == null) {
+        findings.addNote(
+            Text.format(
+                "A foreign key of %s references the missing table %s. As in SQLite, inserts fail while foreign_keys is on.",
+                name, parentName));
+      } else if (!foreignKey.referencesKey(parent)) {
+        findings.addObstacle(
+            Text.format(
+                "a foreign key does not reference the primary key of %s, and a UNIQUE column can hold duplicates after a merge",
+                parentName),
+            "reference the primary key, or remove the foreign key");
       }
     }
   }
@@ -177,12 +159,12 @@ final class ReferenceRules {
   /** A foreign key; {@code parentColumns} are empty strings if it names none. */
   private record ForeignKey(String parentName, List<String> parentColumns) {
     /** Also accepts a superset of the key, whose UNIQUE index stays a real one. */
-    boolean referencesKey(TableInfo parent) {
+    boolean referencesKey(Table parent) {
       if (parentColumns.contains("")) {
-        return parentColumns.size() == parent.key().size();
+        return parentColumns.size() == parent.getKeyColumns().size();
       }
-      return parent.key().stream()
-          .map(IndexColumn::name)
+      return parent.getKeyColumns().stream()
+          .map(Column::name)
           .allMatch(
               keyName -> parentColumns.stream().anyMatch(to -> SqlText.isSameName(to, keyName)));
     }

@@ -25,7 +25,7 @@ final class ReplicaTransition {
     this.missedEdits = new MissedEdits(database, siteId, clock);
   }
 
-  /** Needs a transaction in which capture is suspended and foreign keys are off. */
+  /** Needs a transaction in which capture is suspended, and CHECK and foreign keys are off. */
   void applyMigration(Catalog previous, Migration migration) {
     for (Table table : previous.getLiveTables()) {
       Table successor = migration.getCatalog().getTable(table.getId());
@@ -33,10 +33,14 @@ final class ReplicaTransition {
         HiddenValues.saveValues(database, table, successor);
       }
     }
-    // Merged rows may violate a CHECK, and even ADD COLUMN verifies all of them.
-    database.executeScript("PRAGMA ignore_check_constraints = ON");
+
     StepRunner.runSteps(database, previous, migration, this::recordFailure);
     missedEdits.checkSealedBatches(migration);
+    new StagedEdits(database)
+        .applyEdits(
+            migration,
+            (table, change) ->
+                outbox.recordEdit(table, change, migration.getHeader().createdAtMillis()));
     long residualClock = migration.getResidualEffects().clock();
     if (residualClock > 0) {
       outbox.recordReceivedClock(residualClock);

@@ -5,7 +5,9 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.Text;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.Tokenizer;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,6 +27,11 @@ record SchemaObject(String type, String name, String tableName, String sql) {
         .stream()
         .filter(object -> !SqlText.isReservedName(object.name()))
         .toList();
+  }
+
+  static List<SchemaObject> readTemporaryObjects(Database database) {
+    return database.queryList(
+        QUERY.replace("sqlite_schema", "sqlite_temp_schema"), SchemaObject::readRow);
   }
 
   static Optional<SchemaObject> find(Database database, String type, String name) {
@@ -64,12 +71,11 @@ record SchemaObject(String type, String name, String tableName, String sql) {
 
   private static List<SchemaObject> readWhere(
       Database database, String clause, Object... parameters) {
-    return database.queryList(
-        QUERY + " " + clause,
-        row ->
-            new SchemaObject(
-                row.getString(0), row.getString(1), row.getString(2), row.getString(3)),
-        parameters);
+    return database.queryList(QUERY + " " + clause, SchemaObject::readRow, parameters);
+  }
+
+  private static SchemaObject readRow(Statement row) {
+    return new SchemaObject(row.getString(0), row.getString(1), row.getString(2), row.getString(3));
   }
 
   boolean isTable() {
@@ -106,7 +112,22 @@ record SchemaObject(String type, String name, String tableName, String sql) {
     return SqlStatement.parse(sql);
   }
 
+  /** Returns whether {@code otherSql} differs only in whitespace, comments and quotes of names. */
+  boolean hasSameDefinition(String otherSql) {
+    return sql.equals(otherSql) || listWords(sql).equals(listWords(otherSql));
+  }
+
+  String getDropSql() {
+    return Text.format("DROP %s IF EXISTS main.%s", type, quoteIdentifier(name));
+  }
+
   void drop(Database database) {
-    database.executeScript(Text.format("DROP %s IF EXISTS main.%s", type, quoteIdentifier(name)));
+    database.executeScript(getDropSql());
+  }
+
+  private static List<String> listWords(String sql) {
+    return Tokenizer.tokenize(sql).stream()
+        .map(token -> token.isIdentifier() ? token.getName() : token.text())
+        .toList();
   }
 }

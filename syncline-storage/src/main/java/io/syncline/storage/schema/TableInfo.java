@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A table as SQLite's pragmas describe it.
  *
  * @param columns all columns, generated ones included; empty if the table does not exist
- * @param key the primary key in index order
+ * @param key the primary key, or the constraint that serves as one, in index order
  */
 record TableInfo(
     String name, List<ColumnInfo> columns, List<IndexColumn> key, boolean hasRowidAlias) {
@@ -59,6 +59,50 @@ record TableInfo(
         "SELECT name, upper(coll), \"desc\" FROM pragma_index_xinfo(?) WHERE key",
         row -> new IndexColumn(row.getString(0), row.getString(1), row.getBoolean(2)),
         indexName);
+  }
+
+  /** Returns this table with each full UNIQUE index on NOT NULL columns as its key. */
+  List<TableInfo> readAlternativeKeys(Database database) {
+    return database
+        .queryList(
+            "SELECT name FROM pragma_index_list(?) WHERE \"unique\" AND NOT partial ORDER BY origin DESC, iif(origin = 'u', name, -seq)",
+            row -> row.getString(0),
+            name)
+        .stream()
+        .map(indexName -> readIndexColumns(database, indexName))
+        .filter(terms -> terms.stream().allMatch(this::canBeKeyColumn))
+        .map(this::withKey)
+        .toList();
+  }
+
+  /** Returns the only storage class besides NULL that {@code column} accepts, if there is one. */
+  @Nullable StorageClass findStrictType(ColumnInfo column) {
+    return hasRowidAlias && column.isKey() ? StorageClass.INTEGER : column.findStrictType();
+  }
+
+  private boolean canBeKeyColumn(IndexColumn term) {
+    return findColumn(term.name())
+        .filter(column -> column.isNotNull() && !column.isGenerated())
+        .isPresent();
+  }
+
+  private TableInfo withKey(List<IndexColumn> terms) {
+    List<String> keyNames = terms.stream().map(IndexColumn::name).toList();
+    return new TableInfo(
+        name,
+        columns.stream()
+            .map(
+                column ->
+                    new ColumnInfo(
+                        column.name(),
+                        column.declaredType(),
+                        column.isStrict(),
+                        column.isNotNull(),
+                        keyNames.contains(column.name()),
+                        column.isGenerated()))
+            .toList(),
+        terms,
+        false);
   }
 
   List<ColumnInfo> getStoredColumns() {

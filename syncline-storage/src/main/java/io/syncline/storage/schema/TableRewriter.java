@@ -1,5 +1,9 @@
 package io.syncline.storage.schema;
 
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.Text;
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlStatement;
@@ -11,11 +15,15 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Rewrites CREATE TABLE for replication: no UNIQUE constraint, NOT NULL on key columns, and what
- * key assignment needs on a rowid alias. None of this changes how rows are stored, and the rest of
- * the text, comments included, is kept.
+ * Rewrites CREATE TABLE for replication: no UNIQUE constraint besides the key, NOT NULL on key
+ * columns, a CHECK for each NOT NULL that a late row can violate, and what key assignment needs on
+ * a rowid alias. None of this changes how rows are stored, and the rest of the text, comments
+ * included, is kept.
  */
 final class TableRewriter {
+  /** Starts the name of a CHECK that stands for NOT NULL, so that its error has SQLite's words. */
+  static final String NOT_NULL_CHECK_PREFIX = "NOT NULL constraint failed: ";
+
   private final TableDefinition definition;
   private final List<Token> tokens;
   private final List<Replacement> replacements = new ArrayList<>();
@@ -26,22 +34,65 @@ final class TableRewriter {
   }
 
   /** Returns the rewritten SQL of {@code definition}, which {@code table} describes. */
-  static String rewriteTable(TableDefinition definition, TableInfo table) {
+  static String rewriteTable(TableDefinition definition, TableInfo table, Table catalogTable) {
     TableRewriter rewriter = new TableRewriter(definition);
     if (table.hasRowidAlias()) {
       rewriter.enableKeyAssignment();
     } else {
       rewriter.forbidNullKeys(table);
     }
-    definition.getConstraints(Constraint.Kind.UNIQUE).forEach(rewriter::removeConstraint);
+    Constraint keyConstraint = UniqueIndexes.findKeyConstraint(definition, table).orElse(null);
+    definition.getConstraints(Constraint.Kind.UNIQUE).stream()
+        .filter(constraint -> !constraint.equals(keyConstraint))
+        .forEach(rewriter::removeConstraint);
+    catalogTable.getCellColumns().stream()
+        .filter(column -> !column.isNotNull())
+        .forEach(column -> rewriter.replaceNotNull(table.name(), column.name()));
     return rewriter.applyReplacements();
   }
 
-  private void enableKeyAssignment() {
+  /** Returns the SQL of {@code definition} with NOT NULL for each CHECK that stands for it. */
+  static String restoreNotNull(TableDefinition definition) {
+    TableRewriter rewriter = new TableRewriter(definition);
+    definition.getConstraints(Constraint.Kind.CHECK).stream()
+        .filter(check -> check.tokens().get(1).getName().startsWith(NOT_NULL_CHECK_PREFIX))
+        .forEach(check -> rewriter.replaceConstraint(check, "NOT NULL"));
+    return rewriter.applyReplacements();
+  }
+
+  private void replaceNotNull(String tableName, String columnName) {
+    String check =
+        Text.format(
+            "CONSTRAINT %s CHECK (%s IS NOT NULL)",
+            quoteIdentifier(NOT_NULL_CHECK_PREFIX + tableName + "." + columnName),
+            quoteIdentifier(columnName));
+    definition.findColumn(columnName).orElseThrow().constraints().stream()
+        .filter(constraint -> constraint.kind() == Constraint.Kind.NOT_NULL)
+        .forEach(constraint -> replaceConstraint(constraint, check));
+  }
+
+  private void replaceConstraint(Constraint constraint, String text) {
+    List<Token> replaced = constraint.tokens();
+    replacements.add(
+        new Replacement(replaced.get(0).start(), replaced.get(replaced.size() - 1).getEnd(), text));
+  }
+
+  /** Returns the SQL of a table with a rowid alias, with AUTOINCREMENT. */
+  static String addAutoincrement(TableDefinition definition) {
+    TableRewriter rewriter = new TableRewriter(definition);
+    rewriter.requireAutoincrement();
+    return rewriter.applyReplacements();
+  }
+
+  private void requireAutoincrement() {
     Constraint key = definition.getConstraints(Constraint.Kind.PRIMARY_KEY).get(0);
     if (key.tokens().stream().noneMatch(token -> token.matches("AUTOINCREMENT"))) {
       insertAfter(key.operand().isEmpty() ? key.tokens() : key.operand(), " AUTOINCREMENT");
     }
+  }
+
+  private void enableKeyAssignment() {
+    requireAutoincrement();
     if (!definition.sql().contains(Capture.KEY_MARKER_CHECK)) {
       List<Token> body = SqlStatement.parse(definition.sql()).skipObjectName().readGroup();
       insertAfter(body, ", " + Capture.KEY_MARKER_CHECK);

@@ -1,5 +1,8 @@
 package io.syncline.storage.schema;
 
+import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
 import io.syncline.core.Text;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.ExpressionRules;
@@ -9,15 +12,19 @@ import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
+import io.syncline.storage.capture.KeyLayout;
 import io.syncline.storage.schema.TableInfo.ColumnInfo;
 import io.syncline.storage.schema.TableInfo.IndexColumn;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the key, the columns and the indexes of one table of a draft. */
 final class TableRules {
   static final int MAX_COLUMN_COUNT = 1024;
+
   private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_");
 
   private final Database database;
@@ -39,25 +46,73 @@ final class TableRules {
             name -> table.findColumn(name).map(ColumnInfo::isDeclaredForReals).orElse(false));
   }
 
-  TableDefinition getDefinition() {
-    return definition;
-  }
-
-  void checkNewTable() {
-    if (table.key().isEmpty()) {
-      findings.addObstacle(
-          Text.format(
-              "table %s has no primary key, so sites cannot identify its rows", table.name()),
-          "declare a PRIMARY KEY, or name the table local_" + table.name());
-    } else if (table.key().stream().map(IndexColumn::name).distinct().count()
-        < table.key().size()) {
+  /** Checks the table, which is new if {@code olderDefinition} is null. */
+  void checkTable(@Nullable TableDefinition olderDefinition) {
+    if (table.key().stream().map(IndexColumn::name).distinct().count() < table.key().size()) {
       findings.addObstacle("the primary key repeats a column", "list each column once");
     }
-    table.columns().forEach(column -> checkColumn(column, false));
+    for (ColumnInfo column : table.columns()) {
+      checkColumn(
+          column,
+          olderDefinition != null
+              && !findGeneratedExpression(olderDefinition, column)
+                  .equals(findGeneratedExpression(definition, column)));
+    }
+    if (table.hasRowidAlias()) {
+      checkKeyBounds(olderDefinition == null);
+    }
   }
 
-  /** Checks a column of the table; {@code hasOlderRows} if any site may already hold rows. */
-  void checkColumn(ColumnInfo column, boolean hasOlderRows) {
+  private static Optional<List<String>> findGeneratedExpression(
+      TableDefinition table, ColumnInfo column) {
+    return table
+        .findColumn(column.name())
+        .flatMap(generated -> generated.findConstraint(Constraint.Kind.GENERATED))
+        .map(generated -> generated.operand().stream().map(Token::getName).toList());
+  }
+
+  /** Finds each CHECK on the rowid alias that rejects the keys that sites assign. */
+  private void checkKeyBounds(boolean isNewTable) {
+    String keyName = table.key().get(0).name();
+    if (isNewTable) {
+      findings.addNote(
+          "Keys that the database assigns to INTEGER PRIMARY KEY columns are large; read them as 64-bit integers.");
+    }
+    for (Constraint check : definition.getConstraints(Constraint.Kind.CHECK)) {
+      String condition = SqlText.getSource(definition.sql(), check.operand());
+      if (!definition.findInputColumns(check.operand()).equals(Set.of(foldCase(keyName)))
+          || (isKeyAccepted(condition, KeyLayout.MIN_ASSIGNED_KEY)
+              && isKeyAccepted(condition, KeyLayout.MIN_LARGE_KEY - 1))) {
+        continue;
+      }
+      String problem =
+          Text.format(
+              "CHECK (%s) rejects the keys that sites assign, so each INSERT into %s without %s fails",
+              condition, table.name(), keyName);
+      // A table for one row, as with CHECK (id = 1), gets its key from the application.
+      if (isNewTable && isKeyAccepted(condition, 1) && isKeyAccepted(condition, 2)) {
+        findings.addObstacle(
+            problem,
+            "remove the upper bound; or, if the application gives every key, declare it INT PRIMARY KEY");
+      } else {
+        findings.addWarning(problem + ".");
+      }
+    }
+  }
+
+  private boolean isKeyAccepted(String condition, long key) {
+    return database.queryLong(
+            Text.format(
+                "SELECT (%s) IS NOT FALSE FROM (SELECT CAST(? AS INTEGER) AS %s) AS %s",
+                condition,
+                quoteIdentifier(table.key().get(0).name()),
+                quoteIdentifier(table.name())),
+            key)
+        != 0;
+  }
+
+  /** Checks a column; {@code hasOlderRows} if a site may hold rows from before its expression. */
+  private void checkColumn(ColumnInfo column, boolean hasOlderRows) {
     if (table.columns().size() > MAX_COLUMN_COUNT) {
       findings.addObstacle(
           Text.format(
@@ -72,7 +127,7 @@ final class TableRules {
     }
   }
 
-  void checkColumnName(ColumnInfo column) {
+  private void checkColumnName(ColumnInfo column) {
     boolean isRowidAlias = table.hasRowidAlias() && column.isKey();
     if (column.name().isEmpty()
         || (ROWID_NAMES.contains(SqlText.foldCase(column.name())) && !isRowidAlias)) {

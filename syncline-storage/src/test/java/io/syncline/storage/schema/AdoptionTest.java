@@ -28,10 +28,15 @@ class AdoptionTest {
     return file;
   }
 
+  private static List<Obstacle> findObstacles(Path source) {
+    return Adoption.checkDatabase(new Adoption.Request(source, 1, List.of())).obstacles();
+  }
+
   private TestSite adoptFile(Path source, int baselineVersion) {
     Path file = directory.resolve("data.db");
     List<Migration> migrations =
-        Adoption.adoptDatabase(source, file, baselineVersion, Clock.SYSTEM);
+        Adoption.adoptDatabase(
+            new Adoption.Request(source, baselineVersion, List.of()), file, Clock.SYSTEM);
     TestSite site = new TestSite(file, 1);
     site.applyMigrations(migrations);
     return site;
@@ -44,6 +49,8 @@ class AdoptionTest {
         "CREATE TABLE t(id INTEGER NOT NULL UNIQUE, u, v, PRIMARY KEY(id DESC), UNIQUE(u))",
         "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, u UNIQUE, v UNIQUE -- last\n)",
         "PRAGMA auto_vacuum = FULL; VACUUM; CREATE TABLE t(id INTEGER PRIMARY KEY, u UNIQUE, v)",
+        "CREATE TABLE t(id INTEGER NOT NULL, u UNIQUE, v, UNIQUE(id))",
+        "CREATE TABLE t(id NOT NULL, u UNIQUE, v NOT NULL); CREATE UNIQUE INDEX i ON t(v, id)",
         "CREATE TABLE t(id INTEGER PRIMARY KEY DESC, u UNIQUE, v)",
         "CREATE TABLE t(id, u UNIQUE, v UNIQUE, UNIQUE(v, u DESC) PRIMARY KEY(id) UNIQUE(u))",
         "CREATE TABLE t(id UNIQUE PRIMARY KEY, u COLLATE nocase CONSTRAINT named UNIQUE, v)",
@@ -85,7 +92,7 @@ class AdoptionTest {
             CREATE UNIQUE INDEX local_code ON item(code);
             CREATE TABLE local_cache(anything); CREATE INDEX cache_index ON local_cache(anything);
             """);
-    assertThat(Adoption.findObstacles(source))
+    assertThat(findObstacles(source))
         .extracting(Obstacle::object)
         .containsExactlyInAnyOrder(
             "database",
@@ -98,6 +105,47 @@ class AdoptionTest {
             "index local_code");
     assertThatThrownBy(() -> adoptFile(source, 1)).isInstanceOf(SchemaRefusedException.class);
     assertThat(directory.resolve("data.db")).doesNotExist();
+  }
+
+  @Test
+  void keepsHistoryTablesAndRequestedTablesUnreplicated() {
+    Path source =
+        createSource(
+            """
+            CREATE TABLE t(id TEXT PRIMARY KEY, code UNIQUE);
+            CREATE TABLE log(message); CREATE INDEX log_message ON log(message);
+            CREATE TABLE schema_migrations(version uint64 UNIQUE, dirty bool UNIQUE);
+            CREATE TABLE __drizzle_migrations(id SERIAL PRIMARY KEY, hash text NOT NULL);
+            INSERT INTO log VALUES ('kept'); INSERT INTO __drizzle_migrations(hash) VALUES ('a');
+            """);
+    assertThat(findObstacles(source)).singleElement().asString().contains("--unreplicated log");
+
+    Adoption.Request request = new Adoption.Request(source, 1, List.of("LOG"));
+    assertThat(String.join("\n", Adoption.checkDatabase(request).warnings()))
+        .contains("log is not replicated", "schema_migrations is not", "unique_t_code");
+    Path file = directory.resolve("data.db");
+    List<Migration> migrations = Adoption.adoptDatabase(request, file, Clock.SYSTEM);
+    try (TestSite site = new TestSite(file, 1)) {
+      site.applyMigrations(migrations);
+      site.publishSql("ALTER TABLE log ADD level; INSERT INTO schema_migrations VALUES (2, 0)");
+      assertThat(site.queryRows("SELECT * FROM log, schema_migrations"))
+          .containsExactly("'kept',NULL,2,0");
+      assertThat(site.readEditVersions()).isEmpty();
+      assertThat(site.queryRows("PRAGMA integrity_check")).containsExactly("'ok'");
+    }
+  }
+
+  @Test
+  void namesCheckThatRejectsAssignedKeys() {
+    Path source =
+        createSource(
+            "CREATE TABLE job(id INTEGER PRIMARY KEY CHECK (id < 1000000));"
+                + "CREATE TABLE settings(id INTEGER PRIMARY KEY CHECK (id = 1));"
+                + "CREATE TABLE van(id INTEGER PRIMARY KEY CHECK (id > 0))");
+    Adoption.Diagnostics diagnostics =
+        Adoption.checkDatabase(new Adoption.Request(source, 1, List.of()));
+    assertThat(diagnostics.obstacles()).singleElement().asString().contains("CHECK (id < 1000000)");
+    assertThat(diagnostics.warnings()).singleElement().asString().contains("CHECK (id = 1)");
   }
 
   @Test
@@ -117,7 +165,7 @@ class AdoptionTest {
     Files.writeString(directory.resolve("V3__old.sql"), "anything");
     Files.writeString(directory.resolve("V4__new.sql"), "ALTER TABLE t ADD a");
     try (TestSite site = adoptFile(createSource("CREATE TABLE t(id TEXT PRIMARY KEY)"), 3)) {
-      site.workflow.planDirectory(directory).forEach(site::publishPlan);
+      site.workflow.planDirectory(directory, List.of()).forEach(site::publishPlan);
       assertThat(site.schema.getVersion()).isEqualTo(4);
     }
   }
@@ -125,16 +173,15 @@ class AdoptionTest {
   @Test
   void refusesExistingReplica() {
     adoptFile(createSource("CREATE TABLE t(id TEXT PRIMARY KEY)"), 1).close();
-    assertThatThrownBy(() -> Adoption.findObstacles(directory.resolve("data.db")))
+    assertThatThrownBy(() -> findObstacles(directory.resolve("data.db")))
         .hasMessageContaining("already a Syncline replica");
   }
 
   @Test
   void refusesMissingAndInvalidFiles() throws IOException {
     Path file = directory.resolve("notes.txt");
-    assertThatThrownBy(() -> Adoption.findObstacles(file)).hasMessageContaining("is not a file");
+    assertThatThrownBy(() -> findObstacles(file)).hasMessageContaining("is not a file");
     Files.writeString(file, "This is not a database. ".repeat(20));
-    assertThatThrownBy(() -> Adoption.findObstacles(file))
-        .hasMessageContaining("as a SQLite database");
+    assertThatThrownBy(() -> findObstacles(file)).hasMessageContaining("as a SQLite database");
   }
 }

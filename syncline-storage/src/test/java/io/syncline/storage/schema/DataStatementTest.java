@@ -11,7 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DataStatementTest extends TwoSiteTest {
-  private static final String INCREMENT = "ALTER TABLE job ADD a; UPDATE job SET n = n + 1";
+  private static final String INCREMENT =
+      "ALTER TABLE job ADD a; UPDATE job SET n = (SELECT n + 1)";
 
   @BeforeEach
   void createJobTable() {
@@ -21,7 +22,7 @@ class DataStatementTest extends TwoSiteTest {
   }
 
   @Test
-  void runsAtHeadquartersOnlyAndAsEdits() {
+  void runsTransformsEverywhereAndResidualsAtHeadquarters() {
     migrateBothSites(
         """
         UPDATE job SET n = 2;
@@ -33,8 +34,9 @@ class DataStatementTest extends TwoSiteTest {
         CREATE TRIGGER forbid BEFORE INSERT ON state BEGIN SELECT RAISE(ABORT, 'closed'); END;
         """);
     assertThat(headquarters.queryRows("SELECT * FROM job")).containsExactly("'j1',2,4");
-    assertThat(headquarters.readEditVersions()).containsExactly(1, 1, 2, 2, 2);
-    assertThat(device.queryRows("SELECT * FROM job")).containsExactly("'j2',1,NULL");
+    assertThat(headquarters.readEditVersions()).containsExactly(1, 2, 2);
+    assertThat(device.queryRows("SELECT * FROM job")).containsExactly("'j2',2,4");
+    assertThat(device.queryRows("SELECT * FROM state")).isEmpty();
     assertThat(device.readEditVersions()).containsExactly(1);
   }
 
@@ -47,22 +49,20 @@ class DataStatementTest extends TwoSiteTest {
         """);
     assertThat(headquarters.queryRows("SELECT * FROM line")).isEmpty();
 
-    assertThatThrownBy(
-            () ->
-                headquarters.publishSql(
-                    "DROP TABLE job; CREATE TABLE job(id TEXT PRIMARY KEY);"
-                        + " INSERT INTO job VALUES ('j1')"))
-        .hasMessageContaining("separate migration");
+    headquarters.executeSql(
+        "INSERT INTO job VALUES ('j1', 1); INSERT INTO line VALUES ('l2', 'j1')");
+    headquarters.publishSql(
+        "DROP TABLE job; CREATE TABLE job(id TEXT PRIMARY KEY); INSERT INTO job VALUES ('j1')");
+    assertThat(headquarters.queryRows("SELECT id FROM line")).containsExactly("'l2'");
   }
 
   @Test
   void runsOnceAfterCrashBetweenReservationAndApplication() {
-    MigrationPlan reserved = headquarters.planSql("first_attempt", INCREMENT);
-    headquarters.workflow.prepareToPublish(reserved);
+    Migration reserved = headquarters.preparePlan(headquarters.planSql("first_attempt", INCREMENT));
     try (TestSite restarted = new TestSite(headquarters.database.getFile(), 1)) {
-      restarted.workflow.prepareToPublish(restarted.planSql("second_attempt", INCREMENT));
-      restarted.applyMigrations(List.of(reserved.migration()));
-      restarted.applyMigrations(List.of(reserved.migration()));
+      restarted.preparePlan(restarted.planSql("second_attempt", INCREMENT));
+      restarted.applyMigrations(List.of(reserved));
+      restarted.applyMigrations(List.of(reserved));
     }
     assertThat(headquarters.queryRows("SELECT n FROM job")).containsExactly("2");
   }
@@ -73,7 +73,7 @@ class DataStatementTest extends TwoSiteTest {
     headquarters.database.execute("VACUUM INTO ?", backup.toString());
     Migration published = headquarters.publishSql(INCREMENT);
     try (TestSite restored = new TestSite(backup, 1)) {
-      restored.workflow.prepareToPublish(restored.planSql("again", INCREMENT));
+      restored.preparePlan(restored.planSql("again", INCREMENT));
       restored.applyMigrations(List.of(published));
       assertThat(restored.queryRows("SELECT n FROM job")).containsExactly("1");
     }

@@ -34,11 +34,8 @@ class MigrationRefusalTest {
       textBlock =
           """
           CREATE TABLE t(a, b) => has no primary key
-          CREATE TABLE t AS SELECT * FROM job => CREATE TABLE AS
+          CREATE TABLE t AS SELECT * FROM job => --unreplicated t
           CREATE VIRTUAL TABLE t USING fts5(a) => virtual table
-          CREATE TEMP TABLE t(id TEXT PRIMARY KEY) => not in the main database
-          CREATE TABLE temp.t(id TEXT PRIMARY KEY) => not in the main database
-          CREATE TABLE Local_t(id TEXT PRIMARY KEY) => belongs to one site
           ALTER TABLE part RENAME TO local_part => belongs to one site
           CREATE TABLE _syncline_t(id TEXT PRIMARY KEY) => is reserved
           CREATE VIEW syncline_v AS SELECT 1 => is reserved
@@ -46,8 +43,6 @@ class MigrationRefusalTest {
           ALTER TABLE line ADD _ROWID_ => rowid alias
           CREATE TABLE t(id TEXT PRIMARY KEY COLLATE german) => built-in
           CREATE TABLE t(id TEXT PRIMARY KEY, c REFERENCES job(code)) => reference the primary key
-          CREATE TABLE t(id TEXT PRIMARY KEY, c REFERENCES missing) => not a replicated table
-          DROP TABLE job => not a replicated table
           ALTER TABLE job ADD c TEXT NOT NULL => NOT NULL without a default
           ALTER TABLE job ADD c TEXT DEFAULT CURRENT_TIMESTAMP => not a literal of its type
           ALTER TABLE job ADD c INTEGER DEFAULT (1 + 1) => not a literal of its type
@@ -55,16 +50,12 @@ class MigrationRefusalTest {
           ALTER TABLE job ADD c DEFAULT 5.0 => not a literal of its type
           ALTER TABLE job ADD c INTEGER AS (id + 1) STORED => use VIRTUAL
           ALTER TABLE job ADD c TEXT AS (hours) NOT NULL => NOT NULL on the generated column
-          ALTER TABLE job ADD c INTEGER DEFAULT 1 REFERENCES job => REFERENCES with a default
           ALTER TABLE job ADD c INTEGER DEFAULT 0 CHECK (c > 0) => fails on a site whose table has rows
           ALTER TABLE job ADD c INTEGER CHECK (c > rate) => reads other columns
           ALTER TABLE part ADD c INTEGER DEFAULT 'many' => fails on a site whose table has rows
           ALTER TABLE part ADD c INTEGER AS (id) => STRICT type
           ALTER TABLE job ADD c INTEGER AS (c + 1) => generated column loop
           ALTER TABLE job ADD c TEXT UNIQUE => CREATE UNIQUE INDEX
-          ALTER TABLE job ALTER COLUMN hours SET NOT NULL => disagree on which values are valid
-          ALTER TABLE job DROP CONSTRAINT _syncline_key_marker => disagree on which values are valid
-          ALTER TABLE job ADD CHECK (rate > 0) => depending on a site's rows
           ALTER TABLE job DROP code => drop that index
           CREATE VIEW v AS SELECT "hours" FROM job; ALTER TABLE job DROP hours => view v
           CREATE TRIGGER g AFTER INSERT ON line BEGIN UPDATE job SET hours = 1; END; ALTER TABLE job DROP hours => trigger g
@@ -92,21 +83,22 @@ class MigrationRefusalTest {
           CREATE VIEW v AS SELECT iif(id, 1) FROM job => iif() with 2 arguments
           CREATE VIEW v AS SELECT strftime('%F', hours) FROM job => '%F'
           CREATE TRIGGER g BEFORE INSERT ON job BEGIN SELECT RAISE(ABORT, 'a' || NEW.id); END => RAISE
-          CREATE TABLE p2(id TEXT PRIMARY KEY, n REAL); INSERT INTO p2 SELECT * FROM part; DROP TABLE part; ALTER TABLE p2 RENAME TO part => uses part, which this migration drops
-          ALTER TABLE job ADD h REAL; UPDATE job SET h = hours; ALTER TABLE job DROP hours => uses job.hours
-          UPDATE job SET doc = hours; ALTER TABLE job RENAME hours TO old; ALTER TABLE job DROP old => uses job.hours
-          CREATE VIEW v AS SELECT n FROM part; UPDATE job SET rate = (SELECT * FROM v); DROP VIEW v; DROP TABLE part => uses part
-          ALTER TABLE job ADD a; UPDATE job SET a = hours; ALTER TABLE job RENAME hours TO b => later DDL
-          ALTER TABLE job ADD a; INSERT INTO part VALUES ('p', 1); ALTER TABLE part ADD b TEXT => later DDL
           UPDATE job SET missing = 1 => no such column
           UPDATE job SET rate = ? => parameter
-          DELETE FROM sqlite_sequence => internal table
           PRAGMA writable_schema = ON => cannot be part of a migration
           ATTACH 'other.db' AS other => cannot be part of a migration
           BEGIN; ALTER TABLE job ADD a; ROLLBACK => cannot be part of a migration
           BEGIN ALTER TABLE job ADD a; COMMIT => ended by a semicolon
           BEGIN; ALTER TABLE job ADD a => may be truncated
           CREATE TABLE t(id TEXT PRIMARY KEY, a DEFAULT 'x) => never closed
+          CREATE TEMP TABLE job(id TEXT PRIMARY KEY) => has the name of a table
+          CREATE TABLE t(id TEXT PRIMARY KEY, c REFERENCES local_t) => not a replicated table
+          CREATE TABLE t(id INTEGER PRIMARY KEY CHECK (id < 1000000)) => INT PRIMARY KEY
+          CREATE TABLE t(a NOT NULL, b, UNIQUE(a, b)) => has no primary key
+          CREATE TABLE local_log(a); CREATE TRIGGER g AFTER DELETE ON job BEGIN DELETE FROM local_log; END => name it local_*
+          CREATE TRIGGER local_g AFTER DELETE ON job BEGIN DELETE FROM part; END => writes the replicated table
+          CREATE TABLE local_t(a); CREATE TRIGGER g AFTER INSERT ON local_t BEGIN DELETE FROM part; END; INSERT INTO local_t VALUES (1) => every site runs
+          PRAGMA user_version = 3 PRAGMA foreign_keys = OFF => ended by a semicolon
           CREATE TABLE => incomplete
           """)
   void refusesWithReasonAndFix(String sql, String expectedText) {
@@ -161,6 +153,6 @@ class MigrationRefusalTest {
             error ->
                 assertThat(error.getObstacles())
                     .extracting(Obstacle::object)
-                    .containsExactly("line 2", "line 4"));
+                    .containsExactlyInAnyOrder("line 2", "line 4"));
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.schema.Migration;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -21,7 +22,7 @@ class MigrationWorkflowTest extends TwoSiteTest {
   }
 
   private List<MigrationPlan> planFiles() {
-    return headquarters.workflow.planDirectory(directory);
+    return headquarters.workflow.planDirectory(directory, List.of());
   }
 
   @Test
@@ -56,11 +57,10 @@ class MigrationWorkflowTest extends TwoSiteTest {
   }
 
   @Test
-  void refusesGapsDuplicatesMisnamedEmptyAndUndecodableFiles() throws IOException {
+  void refusesGapsDuplicatesMisnamedAndUndecodableFiles() throws IOException {
     writeFile("V2__job.sql", JOB);
     assertThatThrownBy(this::planFiles).hasMessageContaining("version 1 is missing");
-    writeFile("V1__empty.sql", "-- later");
-    assertThatThrownBy(this::planFiles).hasMessageContaining("no statement");
+
     Files.write(directory.resolve("V1__empty.sql"), new byte[] {'-', '-', (byte) 0xE9, '\n'});
     assertThatThrownBy(this::planFiles).hasMessageContaining("save it as UTF-8");
     writeFile("V02__again.sql", JOB);
@@ -78,12 +78,15 @@ class MigrationWorkflowTest extends TwoSiteTest {
         headquarters.planSql(
             "drop", "ALTER TABLE job RENAME fax TO old; ALTER TABLE job DROP old; DROP TABLE van");
 
-    assertThat(headquarters.workflow.describePlan(plan))
-        .contains(
-            "  drop table van",
-            "  removes 1 values (2 bytes) of column job.fax",
-            "  removes 1 rows of table van");
-    try (Database archive = Database.openReadOnly(headquarters.publishPlan(plan).orElseThrow())) {
+    try (MigrationDryRun dryRun = headquarters.workflow.runOnCopy(List.of(plan), directory)) {
+      assertThat(dryRun.getResults().get(0).describePlan())
+          .contains(
+              "  drop table van",
+              "  removes 1 values (2 bytes) of column job.fax",
+              "  removes 1 rows of table van");
+    }
+    Path file = headquarters.workflow.findArchive(headquarters.publishPlan(plan)).orElseThrow();
+    try (Database archive = Database.openReadOnly(file)) {
       assertThat(TestSite.queryRows(archive, "SELECT id, fax FROM job"))
           .containsExactly("'j1',x'00ff'", "'j2',NULL");
       assertThat(TestSite.queryRows(archive, "SELECT * FROM van")).containsExactly("7,'X1'");
@@ -94,7 +97,7 @@ class MigrationWorkflowTest extends TwoSiteTest {
   void archivesValuesThatArriveBetweenPreparingAndApplying() {
     headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");
     MigrationPlan plan = headquarters.planSql("drop", "ALTER TABLE job DROP fax");
-    Path file = headquarters.workflow.prepareToPublish(plan).orElseThrow();
+    Path file = new DropArchive(headquarters.schema).getFile(headquarters.preparePlan(plan));
     headquarters.executeSql("UPDATE job SET fax = 'new'; INSERT INTO job VALUES ('j2', 'late')");
 
     try (TestSite otherProcess = new TestSite(headquarters.database.getFile(), 1)) {
@@ -108,11 +111,41 @@ class MigrationWorkflowTest extends TwoSiteTest {
   }
 
   @Test
+  void archivesAgainWhenRestoredHeadquartersRepeatsDrop() {
+    headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'in backup'), ('j2', 'in both')");
+    Path backup = directory.resolve("backup.db");
+    headquarters.database.execute("VACUUM INTO ?", backup.toString());
+    headquarters.executeSql("UPDATE job SET fax = 'after backup' WHERE id = 'j1'");
+    Migration drop = headquarters.publishSql("ALTER TABLE job DROP fax");
+
+    try (TestSite restored = new TestSite(backup, 1)) {
+      restored.applyMigrations(List.of(drop));
+      try (Database archive =
+          Database.openReadOnly(restored.workflow.findArchive(drop).orElseThrow())) {
+        assertThat(TestSite.queryRows(archive, "SELECT fax FROM job"))
+            .containsExactlyInAnyOrder("'in backup'", "'in both'", "'after backup'");
+      }
+    }
+  }
+
+  @Test
+  void refusesAllFilesIfLaterDropBreaksLocalTrigger() throws IOException {
+    headquarters.publishSql(JOB);
+    headquarters.executeSql(
+        "CREATE TABLE local_log(fax); CREATE TRIGGER local_fax AFTER INSERT ON job BEGIN INSERT INTO local_log VALUES (new.fax); END");
+    writeFile("V2__add.sql", "ALTER TABLE job ADD mail");
+    writeFile("V3__drop.sql", "ALTER TABLE job DROP fax");
+
+    assertThatThrownBy(() -> headquarters.workflow.prepareToPublish(planFiles(), directory))
+        .hasMessageContainingAll("V3__drop", "local_fax", "nothing was published");
+    assertThat(headquarters.schema.getLatestVersion()).isOne();
+  }
+
+  @Test
   void postponesDropWhileArchiveCannotBeWritten() throws IOException {
     headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");
     MigrationPlan plan = headquarters.planSql("drop", "ALTER TABLE job DROP fax");
-    Path file = headquarters.workflow.prepareToPublish(plan).orElseThrow();
-    Files.delete(file);
+    Path file = new DropArchive(headquarters.schema).getFile(headquarters.preparePlan(plan));
     Files.createDirectory(file);
 
     headquarters.schema.addMigration(plan.migration());
@@ -128,7 +161,7 @@ class MigrationWorkflowTest extends TwoSiteTest {
     writeFile("V1__initial.sql", JOB);
     writeFile("V2__seed.sql", "INSERT INTO job(id) VALUES ('j1')");
     Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
-    headquarters.workflow.runOnCopy(planFiles(), scratchDirectory);
+    headquarters.workflow.runOnCopy(planFiles(), scratchDirectory).close();
 
     writeFile("V3__duplicate.sql", "INSERT INTO job(id) VALUES ('j1')");
     assertThatThrownBy(() -> headquarters.workflow.runOnCopy(planFiles(), scratchDirectory))

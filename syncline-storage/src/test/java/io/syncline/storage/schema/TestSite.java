@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Clock;
 import io.syncline.core.schema.Migration;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.EditCursor;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.merge.Merger;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,6 +34,10 @@ final class TestSite implements AutoCloseable {
             Metadata.createTables(database);
             ReplicaSchema.createTables(database);
             Outbox.createTables(database);
+            AppliedBatches.createTables(database);
+            SealedBatches.createTables(database);
+            DroppedValues.createTables(database);
+            Merger.createTables(database);
           });
     }
     schema = new ReplicaSchema(database, siteId, Clock.SYSTEM);
@@ -47,15 +54,17 @@ final class TestSite implements AutoCloseable {
 
   /** Plans, publishes and applies {@code sql} as headquarters does. */
   Migration publishSql(String sql) {
-    MigrationPlan plan = planSql("test", sql);
-    publishPlan(plan);
-    return plan.migration();
+    return publishPlan(planSql("test", sql));
   }
 
-  Optional<Path> publishPlan(MigrationPlan plan) {
-    Optional<Path> archive = workflow.prepareToPublish(plan);
-    applyMigrations(List.of(plan.migration()));
-    return archive;
+  Migration publishPlan(MigrationPlan plan) {
+    Migration migration = preparePlan(plan);
+    applyMigrations(List.of(migration));
+    return migration;
+  }
+
+  Migration preparePlan(MigrationPlan plan) {
+    return workflow.prepareToPublish(List.of(plan), database.getFile().getParent()).get(0);
   }
 
   void applyMigrations(List<Migration> migrations) {

@@ -39,24 +39,26 @@ public final class Headquarters {
       @Nullable Path adoptedFile,
       Clock clock,
       RandomGenerator random) {
-    return createFleet(directory, name, adoptedFile, 1, clock, random);
+    return adoptOrCreateFleet(
+        directory,
+        name,
+        adoptedFile == null ? null : new Adoption.Request(adoptedFile, 1, List.of()),
+        clock,
+        random);
   }
 
-  /** Creates a fleet in which {@code adoptedFile} counts as {@code baselineVersion}. */
-  public static Site createFleet(
+  /** Creates a fleet from the database that {@code adoption} names, or at version 0. */
+  public static Site adoptOrCreateFleet(
       Path directory,
       String name,
-      @Nullable Path adoptedFile,
-      int baselineVersion,
+      Adoption.@Nullable Request adoption,
       Clock clock,
       RandomGenerator random) {
     CredentialsFile identity = Authority.generateFleetKeys(name, clock, random);
     try (SiteSetup setup = SiteSetup.beginSetup(directory)) {
       Path databaseFile = setup.getLayout().getDatabaseFile();
       List<Migration> migrations =
-          adoptedFile == null
-              ? List.of()
-              : Adoption.adoptDatabase(adoptedFile, databaseFile, baselineVersion, clock);
+          adoption == null ? List.of() : Adoption.adoptDatabase(adoption, databaseFile, clock);
       try (Replica replica =
           Replica.create(databaseFile, SiteIdentity.HEADQUARTERS_SITE_ID, clock)) {
         applyMigrations(replica.getSchema(), migrations);

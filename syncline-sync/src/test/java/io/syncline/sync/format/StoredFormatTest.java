@@ -112,7 +112,9 @@ class StoredFormatTest extends FixtureTestBase {
     Migration migration = Migration.decode(Files.readAllBytes(root.resolve("V2.migration")));
 
     assertThat(migration).hasToString("V2__drop_fax");
-    assertThat(migration.getStatements()).containsExactly("ALTER TABLE job DROP COLUMN fax");
+    assertThat(migration.getStatements())
+        .map(sql -> sql.replace("\"", ""))
+        .containsExactly("ALTER TABLE job DROP COLUMN fax");
     assertThat(migration.getCatalog().findLiveTable("job").orElseThrow().getColumns())
         .extracting(column -> column.name() + (column.isDropped() ? " (dropped)" : ""))
         .containsExactly("id", "state", "fax (dropped)");

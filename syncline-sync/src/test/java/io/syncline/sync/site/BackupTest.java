@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.MigrationPlan;
-import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.schema.MigrationWorkflow;
+import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
@@ -42,12 +41,15 @@ class BackupTest extends ControlFleetTestBase {
 
   @Test
   void restoresDataThatMigrationsDropped() {
+    headquarters.publishMigration("DROP TABLE job");
+    headquarters.executeSql("SELECT 1");
     Path archive;
     try (Replica replica = headquarters.site.openReplica()) {
-      MigrationPlan plan =
-          MigrationPlanner.planNext(
-              replica.getSchema().getMigrations(), "DROP TABLE job", fleet.clock);
-      archive = new MigrationWorkflow(replica.getSchema()).prepareToPublish(plan).orElseThrow();
+      ReplicaSchema schema = replica.getSchema();
+      archive =
+          new MigrationWorkflow(schema)
+              .findArchive(schema.findMigration(2).orElseThrow())
+              .orElseThrow();
     }
     fleet.createBackup(headquarters, "hq.backup");
     fleet.closeNode(headquarters);

@@ -1,0 +1,117 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.quoteString;
+
+import io.syncline.core.Text;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.PortabilityRules;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.sqlite.Function;
+import org.sqlite.core.Codes;
+
+/**
+ * Overrides a connection's date and time functions so that the current time is the one that the
+ * migration's transforms use. The built-in functions of a second connection compute the results.
+ */
+final class FixedTimeFunctions implements AutoCloseable {
+  private final Database evaluator = Database.createInMemory();
+  private final String timeLiteral;
+
+  FixedTimeFunctions(long epochMillis) {
+    timeLiteral = quoteString(Instant.ofEpochMilli(epochMillis).toString());
+  }
+
+  /** Returns a call of the date or time function {@code name} in which 'now' is a fixed time. */
+  static String formatCall(String name, List<String> arguments, String timeLiteral) {
+    int timeIndex = getTimeArgumentIndex(name);
+    List<String> fixed = new ArrayList<>(arguments);
+    if (fixed.size() == timeIndex) {
+      fixed.add(timeLiteral);
+    } else if (fixed.size() > timeIndex) {
+      String time = fixed.get(timeIndex);
+      fixed.set(
+          timeIndex,
+          Text.format(
+              "iif(lower(%1$s) IN ('now', 'subsec', 'subsecond'), %2$s, %1$s)", time, timeLiteral));
+      fixed.add(Text.format("iif((%s) LIKE 'subsec%%', 'subsec', '+0 days')", time));
+    }
+    return name + "(" + String.join(", ", fixed) + ")";
+  }
+
+  static int getTimeArgumentIndex(String functionName) {
+    return functionName.equals("strftime") ? 1 : 0;
+  }
+
+  void installOn(Database database) {
+    Map<String, String> builtInNames = new HashMap<>(ExpressionEvaluator.FUNCTIONS_BY_TIME_KEYWORD);
+    PortabilityRules.TIME_FUNCTIONS.forEach(name -> builtInNames.put(name, name));
+    try {
+      for (Map.Entry<String, String> names : builtInNames.entrySet()) {
+        Function.create(
+            database.getConnection(),
+            names.getKey(),
+            new TimeFunction(names.getValue()),
+            Function.FLAG_DETERMINISTIC);
+      }
+    } catch (SQLException e) {
+      throw new StorageException(database.getFile(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    evaluator.close();
+  }
+
+  private final class TimeFunction extends Function {
+    private final String builtInName;
+    private final Map<Integer, String> queriesByArgumentCount = new HashMap<>();
+
+    TimeFunction(String builtInName) {
+      this.builtInName = builtInName;
+    }
+
+    @Override
+    protected void xFunc() throws SQLException {
+      Object[] arguments = new Object[args()];
+      for (int index = 0; index < arguments.length; index++) {
+        arguments[index] = readArgument(index);
+      }
+      String query = queriesByArgumentCount.computeIfAbsent(arguments.length, this::createQuery);
+      Value value = evaluator.queryFirst(query, row -> row.getValue(0), arguments).orElseThrow();
+      if (value instanceof Value.IntegerValue integer) {
+        result(integer.value());
+      } else if (value instanceof Value.RealValue real) {
+        result(real.value());
+      } else if (value instanceof Value.TextValue text) {
+        result(new String(text.getBytes(), StandardCharsets.UTF_8));
+      } else {
+        result();
+      }
+    }
+
+    private Value readArgument(int index) throws SQLException {
+      return switch (value_type(index)) {
+        case Codes.SQLITE_NULL -> Value.NULL;
+        case Codes.SQLITE_INTEGER -> Value.ofInteger(value_long(index));
+        case Codes.SQLITE_FLOAT -> Value.ofReal(value_double(index));
+        default -> Value.ofText(value_text(index));
+      };
+    }
+
+    private String createQuery(int argumentCount) {
+      List<String> parameters =
+          IntStream.rangeClosed(1, argumentCount).mapToObj(number -> "?" + number).toList();
+      return "SELECT " + formatCall(builtInName, parameters, timeLiteral);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.isSameName;
+
+import io.syncline.core.Text;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.PortabilityRules;
+import io.syncline.core.schema.Table;
+import io.syncline.core.schema.UniqueConstraint;
+import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.IndexDefinition;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.storage.schema.TableInfo.IndexColumn;
+import io.syncline.storage.sqlite.Database;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the objects that a migration creates or changes, on a copy of a site's schema. */
+final class ObjectRules {
+  private final Database database;
+  private final Catalog previous;
+  private final TargetSchema target;
+  private final Findings findings;
+  private final Set<String> removedColumnNames = new LinkedHashSet<>();
+
+  ObjectRules(Database database, Catalog previous, TargetSchema target, Findings findings) {
+    this.database = database;
+    this.previous = previous;
+    this.target = target;
+    this.findings = findings;
+  }
+
+  static void checkPortability(Database database, SqlStatement statement, Findings findings) {
+    findings.addObstacles(
+        PortabilityRules.findObstacles(
+            findings.getLocation(), statement, name -> isFunction(database, statement, name)));
+  }
+
+  /** Checks a table whose definition was {@code before}, or that is new if that is null. */
+  void checkTable(TargetSchema.TargetTable table, @Nullable SchemaObject before) {
+    TableInfo info = table.successor().info();
+    checkPortability(database, SqlStatement.parse(table.sql()), findings);
+    TableDefinition olderDefinition = before == null ? null : TableDefinition.parse(before.sql());
+    new TableRules(database, info, findings).checkTable(olderDefinition);
+    if (olderDefinition != null) {
+      olderDefinition.columns().stream()
+          .map(ColumnDefinition::name)
+          .filter(name -> info.findColumn(name).isEmpty())
+          .forEach(removedColumnNames::add);
+    } else if (table.successor().lineage().getInfo().key().isEmpty()) {
+      findings.addNote(
+          Text.format(
+              "%s has no primary key, so UNIQUE(%s) identifies its rows.",
+              info.name(),
+              info.key().stream().map(IndexColumn::name).collect(Collectors.joining(", "))));
+    }
+  }
+
+  /** Checks a new index, view or trigger. */
+  void checkObject(SchemaObject object) {
+    checkPortability(database, object.parseSql(), findings);
+    if (object.isIndex()) {
+      boolean hasOlderRows =
+          target
+              .catalog()
+              .findLiveTable(object.tableName())
+              .filter(table -> table.existsAt(previous.getVersion()))
+              .isPresent();
+      new TableRules(database, TableInfo.readTable(database, object.tableName()), findings)
+          .checkIndex(IndexDefinition.parse(object.parseSql()), hasOlderRows);
+    }
+  }
+
+  /** Checks the references between the objects of the finished schema. */
+  void checkSchema() {
+    findings.addObstacles(
+        ReferenceRules.findBrokenObjects(database, SchemaObject.readApplicationObjects(database)));
+    removedColumnNames.forEach(
+        name -> findings.addObstacles(ReferenceRules.findQuotedReferences(database, name)));
+    findings.addObstacles(
+        List.copyOf(
+            LocalObjectRules.findHarmfulObjects(
+                    SchemaObject.readApplicationObjects(database), target.catalog())
+                .values()));
+    for (TargetSchema.TargetTable table : target.tables()) {
+      findings.setLocation("table " + table.table().getName());
+      ReferenceRules.checkForeignKeys(
+          database, table.table().getName(), target.catalog(), findings);
+      describeUniqueConstraints(table);
+    }
+    if (!target.catalog().getLocalObjectNames().isEmpty()) {
+      checkWithoutLocalObjects();
+    }
+  }
+
+  /** A replicated trigger runs only at the author, so it cannot maintain a local table. */
+  private void checkWithoutLocalObjects() {
+    database.executeScript("SAVEPOINT without_local_objects");
+    SchemaObject.readApplicationObjects(database).stream()
+        .filter(object -> target.catalog().hasLocalObject(object.name()))
+        .forEach(object -> object.drop(database));
+    findings.addObstacles(
+        ReferenceRules.findBrokenObjects(database, SchemaObject.readApplicationObjects(database)));
+    database.executeScript("ROLLBACK TO without_local_objects; RELEASE without_local_objects");
+  }
+
+  private void describeUniqueConstraints(TargetSchema.TargetTable table) {
+    Table older = table.successor().previous();
+    for (UniqueConstraint constraint : table.table().getUniqueConstraints()) {
+      if (older == null || !older.getUniqueConstraints().contains(constraint)) {
+        findings.addWarning(
+            Text.format(
+                    "UNIQUE %s on %s is enforced by triggers.",
+                    constraint.indexName(), table.table().getName())
+                + " OR IGNORE and OR REPLACE work; ON CONFLICT, with or without a target, and foreign keys"
+                + " to it fail. Existing and merged duplicates stay, and `violations` lists them.");
+      }
+    }
+  }
+
+  /** A table may have the name of a function, and is then also followed by a parenthesis. */
+  private static boolean isFunction(Database database, SqlStatement statement, String name) {
+    return statement.getKind() != StatementKind.CREATE_VIRTUAL_TABLE
+        && !isSameName(name, statement.getTableName())
+        && database.queryLong(
+                """
+                SELECT (EXISTS (SELECT 1 FROM pragma_function_list WHERE name = ?1)
+                        OR ?1 IN ('jsonb_each', 'jsonb_tree'))
+                  AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE)
+                """,
+                name)
+            != 0;
+  }
+}

@@ -1,0 +1,65 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.row.ValueCodec;
+import io.syncline.core.schema.Table;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A change of one row that a migration file makes at headquarters and its transforms do not.
+ *
+ * @param values the written values by column id, in ascending id order
+ */
+record ResidualEdit(Operation operation, List<Value> key, Map<Integer, Value> values) {
+  /** The declaration order is part of the encoding. */
+  enum Operation {
+    INSERT,
+    UPDATE,
+    DELETE
+  }
+
+  /** Reads what {@link #encodeTo} wrote for an edit of {@code table}. */
+  static ResidualEdit decode(ByteReader reader, Table table) {
+    Operation operation = Operation.values()[reader.readInt("operation")];
+    List<Value> key = new ArrayList<>();
+    table.getKeyColumns().forEach(column -> key.add(ValueCodec.readValue(reader)));
+    Map<Integer, Value> values = new LinkedHashMap<>();
+    for (int count = reader.readInt("valueCount"); count > 0; count--) {
+      values.put(reader.readInt("columnId"), ValueCodec.readValue(reader));
+    }
+    return new ResidualEdit(operation, key, values);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  void encodeTo(ByteWriter writer) {
+    writer.writeVarint(operation.ordinal());
+    key.forEach(value -> ValueCodec.writeValue(value, writer));
+    writer.writeVarint(values.size());
+    values.forEach(
+        (columnId, value) -> {
+          writer.writeVarint(columnId);
+          ValueCodec.writeValue(value, writer);
+        });
+  }
+
+  /** Returns this edit without a timestamp, as the outbox takes it. */
+  RowState toChange(Table table) {
+    RowKey rowKey = RowKey.of(table, key);
+    List<Cell> cells = new ArrayList<>();
+    values.forEach((columnId, value) -> cells.add(new Cell(columnId, Timestamp.ZERO, value)));
+    return switch (operation) {
+      case INSERT -> RowState.ofInsert(rowKey, Timestamp.ZERO, cells);
+      case UPDATE -> RowState.ofUpdate(rowKey, cells);
+      case DELETE -> RowState.ofDelete(rowKey, Timestamp.ZERO);
+    };
+  }
+}

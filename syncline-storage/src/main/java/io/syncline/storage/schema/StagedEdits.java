@@ -1,0 +1,129 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.Database;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The residual edits that headquarters stores under a migration's hash before it publishes. They
+ * are made in the transaction that applies that migration, so exactly once and only on this site.
+ */
+public final class StagedEdits {
+  /** The table ids of the statements that format version 1 staged in place of edits. */
+  static final int STATEMENT_BEFORE_STEPS = -1;
+
+  static final int STATEMENT_AFTER_STEPS = 0;
+
+  private final Database database;
+
+  StagedEdits(Database database) {
+    this.database = database;
+  }
+
+  /** {@code content} is a sequence of encoded {@link ResidualEdit}s. */
+  static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_staged_edit(
+          id INTEGER PRIMARY KEY, version INTEGER NOT NULL, migration_hash BLOB NOT NULL,
+          table_id INTEGER NOT NULL, content BLOB NOT NULL)
+        """);
+  }
+
+  /** Converts the table of format version 1. */
+  public static void upgradeTables(Database database) {
+    createTables(database);
+    database.execute(
+        "INSERT INTO _syncline_staged_edit SELECT id, version, migration_hash, iif(position = 0, ?, ?), sql FROM _syncline_staged_statement",
+        STATEMENT_BEFORE_STEPS,
+        STATEMENT_AFTER_STEPS);
+    database.executeScript("DROP TABLE _syncline_staged_statement");
+  }
+
+  void addBlock(Migration migration, int tableId, byte[] encodedEdits) {
+    database.execute(
+        "INSERT INTO _syncline_staged_edit VALUES (NULL, ?, ?, ?, ?)",
+        migration.getVersion(),
+        migration.getHash(),
+        tableId,
+        encodedEdits);
+  }
+
+  /**
+   * Replaces the edits of {@code migration} with those that {@code source} has for {@code draft}.
+   */
+  void copyEdits(Migration migration, StagedEdits source, Migration draft) {
+    database.runInTransaction(
+        () -> {
+          database.execute(
+              "DELETE FROM _syncline_staged_edit WHERE migration_hash = ?", migration.getHash());
+          source.database.forEachRow(
+              "SELECT table_id, content FROM _syncline_staged_edit WHERE migration_hash = ? ORDER BY id",
+              row -> addBlock(migration, row.getInt(0), row.getBytes(1)),
+              draft.getHash());
+        });
+  }
+
+  boolean hasEdits(Migration migration) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_staged_edit WHERE migration_hash = ?", migration.getHash())
+        != 0;
+  }
+
+  /** Deletes the edits of every attempt to publish a version up to {@code version}. */
+  void deleteThrough(int version) {
+    database.execute("DELETE FROM _syncline_staged_edit WHERE version <= ?", version);
+  }
+
+  /**
+   * Writes the edits into the tables and passes each to {@code recorder}. Capture must be
+   * suspended. The edits include the effects of replicated triggers, so only local ones fire.
+   */
+  void applyEdits(Migration migration, BiConsumer<Table, RowState> recorder) {
+    if (!hasEdits(migration)) {
+      return;
+    }
+    List<SchemaObject> triggers =
+        SchemaObject.readApplicationObjects(database).stream()
+            .filter(object -> object.isTrigger() && !object.isLocal())
+            .filter(
+                trigger -> migration.getCatalog().findLiveTable(trigger.tableName()).isPresent())
+            .toList();
+    triggers.forEach(trigger -> trigger.drop(database));
+    for (Table table : migration.getCatalog().getLiveTables()) {
+      ResidualEditWriter writer = new ResidualEditWriter(database, table);
+      forEachBlock(
+          migration,
+          table.getId(),
+          block -> {
+            for (ByteReader reader = new ByteReader(block); reader.hasRemaining(); ) {
+              ResidualEdit edit = ResidualEdit.decode(reader, table);
+              if (writer.writeEdit(edit)) {
+                recorder.accept(table, edit.toChange(table));
+              }
+            }
+          });
+    }
+    triggers.forEach(trigger -> database.executeScript(trigger.sql()));
+  }
+
+  /** Runs the statements of format version 1 that have {@code tableId}, under capture. */
+  void runStatements(Migration migration, int tableId) {
+    forEachBlock(
+        migration, tableId, sql -> database.executeScript(new String(sql, StandardCharsets.UTF_8)));
+  }
+
+  private void forEachBlock(Migration migration, int tableId, Consumer<byte[]> consumer) {
+    database.forEachRow(
+        "SELECT content FROM _syncline_staged_edit WHERE migration_hash = ? AND table_id = ? ORDER BY id",
+        row -> consumer.accept(row.getBytes(0)),
+        migration.getHash(),
+        tableId);
+  }
+}

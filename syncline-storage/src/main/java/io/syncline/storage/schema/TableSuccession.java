@@ -1,0 +1,118 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.isSameName;
+
+import io.syncline.core.Text;
+import io.syncline.core.schema.Collation;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.schema.TableInfo.IndexColumn;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the key of each final table of a draft, and which of them continues each table of the
+ * previous version. A successor has its origin's rows under the same key values.
+ */
+final class TableSuccession {
+  private final DraftObjects draft;
+  private final Findings findings;
+
+  /**
+   * A replicated table of the next version.
+   *
+   * @param info its description, whose key is the primary key or else a NOT NULL UNIQUE constraint
+   * @param previous the table whose id it keeps, or null
+   */
+  record Successor(TableLineage lineage, TableInfo info, @Nullable Table previous) {}
+
+  TableSuccession(DraftObjects draft, Findings findings) {
+    this.draft = draft;
+    this.findings = findings;
+  }
+
+  /**
+   * Returns the tables that have a key, in creation order, and records an obstacle for the rest.
+   */
+  List<Successor> findSuccessors() {
+    List<Successor> candidates = new ArrayList<>();
+    for (SchemaObject object : draft.getObjects()) {
+      TableLineage lineage = object.isTable() ? draft.findLineage(object.name()) : null;
+      if (lineage != null) {
+        findings.setLocation(
+            lineage.getLocation().isEmpty() ? object.getKey() : lineage.getLocation());
+        chooseKey(lineage)
+            .ifPresentOrElse(candidates::add, () -> refuseKeylessTable(object.name()));
+      }
+    }
+    Map<Table, Successor> successorsByOrigin = new HashMap<>();
+    candidates.stream()
+        .filter(candidate -> candidate.previous() != null)
+        .sorted(Comparator.comparingInt(TableSuccession::rankCandidate))
+        .forEachOrdered(
+            candidate -> successorsByOrigin.putIfAbsent(candidate.previous(), candidate));
+    return candidates.stream()
+        .map(
+            candidate ->
+                candidate.equals(successorsByOrigin.get(candidate.previous()))
+                    ? candidate
+                    : new Successor(candidate.lineage(), candidate.info(), null))
+        .toList();
+  }
+
+  /** The table with the origin's name comes first, and then the renamed origin itself. */
+  private static int rankCandidate(Successor candidate) {
+    if (isSameName(
+        candidate.info().name(), Objects.requireNonNull(candidate.previous()).getName())) {
+      return 0;
+    }
+    return candidate.lineage().isOriginal() ? 1 : 2;
+  }
+
+  private Optional<Successor> chooseKey(TableLineage lineage) {
+    TableInfo declared = lineage.getInfo();
+    List<TableInfo> choices =
+        declared.key().isEmpty()
+            ? declared.readAlternativeKeys(draft.getDatabase())
+            : List.of(declared);
+    return choices.stream()
+        .filter(info -> hasOriginKey(lineage, info))
+        .map(info -> new Successor(lineage, info, lineage.getOrigin()))
+        .findFirst()
+        .or(() -> choices.stream().findFirst().map(info -> new Successor(lineage, info, null)));
+  }
+
+  private static boolean hasOriginKey(TableLineage lineage, TableInfo info) {
+    Set<Column> keyColumns = new HashSet<>();
+    for (IndexColumn keyColumn : info.key()) {
+      Column stored = lineage.getState(keyColumn.name()).value().getStoredColumn();
+      if (stored == null
+          || !keyColumns.add(stored)
+          || stored.keyCollation() != Collation.valueOf(keyColumn.collation())
+          || stored.strictType()
+              != info.findStrictType(info.findColumn(keyColumn.name()).orElseThrow())) {
+        return false;
+      }
+    }
+    Table origin = lineage.getOrigin();
+    return origin != null && keyColumns.equals(Set.copyOf(origin.getKeyColumns()));
+  }
+
+  private void refuseKeylessTable(String name) {
+    findings.addObstacle(
+        Text.format(
+            "table %s has no primary key and no UNIQUE constraint on NOT NULL columns, so sites cannot identify its rows",
+            name),
+        Text.format(
+            "declare one; or pass --unreplicated %s, and each site keeps its own rows in it",
+            name));
+  }
+}

@@ -1,0 +1,145 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+import static io.syncline.core.sql.SqlText.quoteString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.Clock;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Headquarters, a laptop and a third replica, beside a plain SQLite database that receives each
+ * edit when it is made and so defines the result of every migration.
+ */
+final class MigrationFleet implements Clock, AutoCloseable {
+  final Replica headquarters;
+  final Replica laptop;
+  final Database plain = Database.createInMemory();
+  final List<Replica> replicas = new ArrayList<>();
+  private final Path directory;
+  private final Map<Replica, Long> sentSequences = new HashMap<>();
+  private long epochMillis = Clock.SYSTEM.getEpochMillis();
+
+  MigrationFleet(Path directory) {
+    this.directory = directory;
+    for (int siteId = 1; siteId <= 3; siteId++) {
+      replicas.add(Replica.create(directory.resolve(siteId + ".db"), siteId, this));
+    }
+    headquarters = replicas.get(0);
+    laptop = replicas.get(1);
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return epochMillis;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return epochMillis * 1_000_000;
+  }
+
+  /** Runs {@code sql} on {@code site} and on the plain database. */
+  void editRows(Replica site, String sql) {
+    epochMillis += 10;
+    site.getDatabase().runInTransaction(() -> site.getDatabase().executeScript(sql));
+    plain.executeScript(sql);
+  }
+
+  /**
+   * Publishes {@code sql} before any unsynced edit arrives, then syncs. Returns the plan's text.
+   */
+  String migrate(String sql, String... unreplicatedTables) {
+    epochMillis += 10;
+    String description;
+    ReplicaSchema schema = headquarters.getSchema();
+    try (MigrationPlanner planner =
+            new MigrationPlanner(schema.getMigrations(), this, List.of(unreplicatedTables));
+        MigrationDryRun dryRun =
+            new MigrationWorkflow(schema)
+                .runOnCopy(List.of(planner.planMigration("test", sql)), directory)) {
+      description = String.join("\n", dryRun.getResults().get(0).describePlan());
+      Migration migration = Migration.decode(dryRun.stageEdits().get(0).encode());
+      for (Replica replica : replicas) {
+        replica.getSchema().addMigration(migration);
+        replica.getSchema().applyPendingMigrations();
+        assertThat(replica.getSchema().getMigrationFailure()).isEmpty();
+        assertThat(replica.getSchema().findDrift()).isEmpty();
+      }
+    }
+    plain.executeScript(sql + "\n; PRAGMA foreign_keys = OFF; PRAGMA legacy_alter_table = OFF");
+    syncAll();
+    return description;
+  }
+
+  void syncAll() {
+    epochMillis += 10;
+    for (Replica sender : replicas) {
+      sender.sealEdits();
+      List<Batch> batches =
+          sender
+              .getSealedBatches()
+              .listBatches(sentSequences.getOrDefault(sender, 0L), 1_000)
+              .stream()
+              .map(batch -> Batch.decode(batch.getEncoded().readAll()))
+              .toList();
+      batches.forEach(
+          batch -> BatchValidator.validateBatch(batch, headquarters.getSchema().getCatalog()));
+      sentSequences.put(sender, sender.getSealedBatches().getChainHead().sequence());
+      replicas.stream()
+          .filter(receiver -> !receiver.equals(sender) && !batches.isEmpty())
+          .forEach(receiver -> receiver.mergeBatches(batches, Map.of()));
+    }
+  }
+
+  Replica joinFromSnapshot() {
+    Path file = directory.resolve((replicas.size() + 1) + ".db");
+    headquarters.writeSnapshot(file);
+    replicas.add(Replica.createFromSnapshot(file, replicas.size() + 1, this));
+    return replicas.get(replicas.size() - 1);
+  }
+
+  /** Returns the quarantine entries of {@code site} that have the reason missed_migration. */
+  static List<Quarantine.Entry> listMissedEdits(Replica site) {
+    return site.getQuarantine().listDroppedValues(0, 100_000).stream()
+        .filter(entry -> entry.reason().equals("missed_migration"))
+        .toList();
+  }
+
+  /** Asserts that every replica has the plain database's columns and rows. */
+  void assertEqualsPlainSqlite() {
+    for (Replica replica : replicas) {
+      for (Table table : replica.getSchema().getCatalog().getLiveTables()) {
+        for (String sql :
+            List.of(
+                "SELECT * FROM " + quoteIdentifier(table.getName()),
+                "SELECT cid, name, type, dflt_value, pk FROM pragma_table_xinfo("
+                    + quoteString(table.getName())
+                    + ")")) {
+          assertThat(TestSite.queryRows(replica.getDatabase(), sql))
+              .as("siteId=%d: %s", replica.getSiteId(), sql)
+              .containsExactlyInAnyOrderElementsOf(TestSite.queryRows(plain, sql));
+        }
+      }
+      assertThat(TestSite.queryRows(replica.getDatabase(), "PRAGMA integrity_check"))
+          .containsExactly("'ok'");
+    }
+  }
+
+  @Override
+  public void close() {
+    replicas.forEach(Replica::close);
+    plain.close();
+  }
+}

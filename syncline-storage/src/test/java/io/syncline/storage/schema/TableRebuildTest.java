@@ -1,0 +1,266 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.storage.Replica;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Rebuilds and conversions as tools and people write them, with a laptop editing offline. */
+class TableRebuildTest {
+  private static final String COLUMNS =
+      "id TEXT PRIMARY KEY, customer INTEGER, hours TEXT, euros REAL, state TEXT";
+
+  private MigrationFleet fleet;
+
+  @BeforeEach
+  void editOffline(@TempDir Path directory) {
+    fleet = new MigrationFleet(directory);
+    fleet.migrate(
+        """
+        CREATE TABLE customer(id INTEGER PRIMARY KEY, name TEXT COLLATE NOCASE);
+        CREATE TABLE job(id TEXT PRIMARY KEY, customer INTEGER REFERENCES customer ON DELETE CASCADE,
+          hours TEXT, euros REAL, state TEXT NOT NULL DEFAULT 'new');
+        CREATE INDEX job_state ON job(state);
+        CREATE TABLE tag(job TEXT NOT NULL, label TEXT NOT NULL, weight INT, UNIQUE(job, label));
+        INSERT INTO customer(name) VALUES ('Ada'), ('Bo');
+        INSERT INTO job VALUES ('j1', 1, '1.5', 10.5, 'new'), ('j2', 2, '2', 20, 'new'), ('j3', 2, '3', 30, 'done');
+        INSERT INTO tag VALUES ('j1', 'red', 1), ('j2', 'red', 2);
+        """);
+    fleet.editRows(
+        fleet.laptop,
+        """
+        UPDATE job SET euros = 99.99, hours = '7.25', state = 'done' WHERE id = 'j1';
+        INSERT INTO job VALUES ('j4', 1, '4', 5.25, 'new');
+        DELETE FROM job WHERE id = 'j3';
+        UPDATE customer SET name = 'CY' WHERE id = 2;
+        INSERT INTO tag VALUES ('j1', 'red', 5), ('j4', 'blue', 6) ON CONFLICT(job, label) DO UPDATE SET weight = excluded.weight;
+        """);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  static Stream<String> streamExactFiles() {
+    return Stream.of(
+        "UPDATE job SET state = 'open' WHERE state = 'new'",
+        "ALTER TABLE job ADD cents INTEGER; UPDATE job SET cents = round(euros * 100); ALTER TABLE job DROP euros",
+        "ALTER TABLE job ADD code TEXT; UPDATE job SET code = 'J' || id; CREATE UNIQUE INDEX job_code ON job(code)",
+        "UPDATE job AS j SET (hours, state) = (j.state, hours) WHERE euros IS DISTINCT FROM 20",
+        "UPDATE job SET hours = state, state = hours",
+        "UPDATE job SET state = \"closed\" WHERE state = \"done\"; UPDATE job SET euros = -euros WHERE state = 'closed'",
+        "UPDATE customer SET name = name || rowid WHERE name = 'cy'",
+        "UPDATE job SET hours = date('2020-01-01', '+' || hours || ' days')",
+        "UPDATE job SET euros = euros + 1 WHERE euros < 50;".repeat(60),
+        "ALTER TABLE job ADD g INT AS (euros * 4); ALTER TABLE job ADD h; UPDATE job SET h = g; ALTER TABLE job DROP g",
+        "ALTER TABLE job RENAME hours TO old; ALTER TABLE job ADD hours REAL; UPDATE job SET hours = old; ALTER TABLE job DROP old",
+        "ALTER TABLE job ADD next TEXT; UPDATE job SET next = hours; ALTER TABLE job DROP hours; ALTER TABLE job RENAME next TO hours",
+        "ALTER TABLE job DROP hours; ALTER TABLE job RENAME euros TO hours; DROP TABLE tag; ALTER TABLE job RENAME TO tag",
+        "ALTER TABLE job ALTER hours SET NOT NULL; ALTER TABLE job ALTER state DROP NOT NULL; ALTER TABLE job ADD CHECK (euros > 0)",
+        // Prisma
+        """
+        PRAGMA defer_foreign_keys=ON; PRAGMA foreign_keys=OFF;
+        CREATE TABLE "new_job" ("id" TEXT NOT NULL PRIMARY KEY, "state" TEXT NOT NULL DEFAULT 'open', "rank" INTEGER NOT NULL DEFAULT 3,
+          "hours" REAL NOT NULL, "customer" INTEGER, CONSTRAINT "fk" FOREIGN KEY ("customer") REFERENCES "customer" ("id") ON DELETE SET NULL);
+        INSERT INTO "new_job" ("customer", "hours", "id", "state") SELECT "customer", "hours", "id", "state" FROM "job";
+        DROP TABLE "job"; ALTER TABLE "new_job" RENAME TO "job";
+        CREATE UNIQUE INDEX "job_hours_key" ON "job"("hours");
+        PRAGMA foreign_key_check; PRAGMA foreign_keys=ON; PRAGMA defer_foreign_keys=OFF;
+        """,
+        // Drizzle
+        """
+        PRAGMA foreign_keys=OFF;--> statement-breakpoint
+        CREATE TABLE `__new_customer` (`id` integer PRIMARY KEY AUTOINCREMENT NOT NULL, `name` text DEFAULT 'x' UNIQUE);--> statement-breakpoint
+        INSERT INTO `__new_customer`("id", "name") SELECT "id", "name" FROM `customer`;--> statement-breakpoint
+        DROP TABLE `customer`; ALTER TABLE `__new_customer` RENAME TO `customer`; PRAGMA foreign_keys=ON;
+        """,
+        // Django
+        """
+        BEGIN;
+        CREATE TABLE "new__customer" ("id" integer NOT NULL PRIMARY KEY AUTOINCREMENT, "vip" bool NOT NULL, "fax" text NULL, "title" varchar(9) NOT NULL);
+        INSERT INTO "new__customer" ("id", "title", "vip", "fax") SELECT "id", coalesce("name", ''), 1, NULL FROM "customer";
+        DROP TABLE "customer"; ALTER TABLE "new__customer" RENAME TO "customer";
+        COMMIT;
+        """,
+        // Alembic
+        """
+        CREATE TABLE _alembic_tmp_tag (label VARCHAR NOT NULL, job VARCHAR NOT NULL, weight TEXT CHECK (weight <> ''), PRIMARY KEY (label, job));
+        INSERT INTO _alembic_tmp_tag (job, label, weight) SELECT tag.job, tag.label, CAST(tag.weight AS TEXT) AS weight FROM tag;
+        DROP TABLE tag; ALTER TABLE _alembic_tmp_tag RENAME TO tag;
+        """,
+        // EF Core
+        """
+        BEGIN TRANSACTION;
+        CREATE TABLE "ef_temp_customer" ("id" INTEGER NOT NULL CONSTRAINT "PK" PRIMARY KEY AUTOINCREMENT, "name" TEXT NOT NULL);
+        INSERT INTO "ef_temp_customer" ("id", "name") SELECT "id", IFNULL("name", '') FROM "customer";
+        COMMIT; PRAGMA foreign_keys = 0;
+        BEGIN TRANSACTION; DROP TABLE "customer"; ALTER TABLE "ef_temp_customer" RENAME TO "customer"; COMMIT;
+        PRAGMA foreign_keys = 1;
+        """,
+        // Doctrine
+        "CREATE TEMPORARY TABLE t AS SELECT * FROM job; DROP TABLE job; CREATE TABLE job("
+            + COLUMNS
+            + ") WITHOUT ROWID;"
+            + "INSERT INTO job SELECT t.* FROM t ORDER BY id; DROP TABLE t; CREATE INDEX job_state ON job(state)",
+        "CREATE TEMP TABLE t(a, b); INSERT INTO t SELECT id, hours FROM job; DROP TABLE job;"
+            + "CREATE TABLE job(code TEXT PRIMARY KEY, hours NUMERIC, copy TEXT); INSERT INTO job SELECT a code, b, b FROM t",
+        "PRAGMA legacy_alter_table = ON; ALTER TABLE job RENAME TO old; CREATE TABLE job("
+            + COLUMNS
+            + ");"
+            + "UPDATE old SET euros = euros * 2; INSERT INTO job SELECT * FROM old; DROP TABLE old",
+        "CREATE TABLE task(" + COLUMNS + "); INSERT INTO task SELECT * FROM job; DROP TABLE job");
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamExactFiles")
+  void givesResultOfPlainSqliteWithoutEdits(String sql) {
+    assertThat(fleet.migrate(sql)).doesNotContain("missed_migration", "as edits");
+    fleet.joinFromSnapshot();
+    fleet.assertEqualsPlainSqlite();
+    assertThat(MigrationFleet.listMissedEdits(fleet.headquarters)).isEmpty();
+  }
+
+  @Test
+  void sendsLateEditsToRebuiltTableAndNotToItsBackup() {
+    String plan =
+        fleet.migrate(
+            "ALTER TABLE job RENAME TO job_backup; CREATE TABLE job("
+                + COLUMNS
+                + "); INSERT INTO job SELECT * FROM job_backup");
+
+    assertThat(plan).contains("job_backup is a second copy", "inserts 3 rows of table job_backup");
+    assertEverySiteHas("SELECT id, euros FROM job", "'j1',99.99", "'j2',20.0", "'j4',5.25");
+    assertEverySiteHas("SELECT id FROM job_backup", "'j1'", "'j2'", "'j3'");
+  }
+
+  @Test
+  void keepsChildrenOfReplacedParentWhileForeignKeysAreOff() {
+    fleet.migrate("PRAGMA foreign_keys=OFF; REPLACE INTO customer VALUES (1, 'Eve')");
+    fleet.assertEqualsPlainSqlite();
+
+    fleet.migrate(
+        "PRAGMA foreign_keys=ON; BEGIN; PRAGMA foreign_keys=OFF; REPLACE INTO customer VALUES (1, 'Flo'); COMMIT");
+    fleet.assertEqualsPlainSqlite();
+    assertEverySiteHas("SELECT id FROM job", "'j2'");
+  }
+
+  @Test
+  void setsUserVersionOnEverySite() {
+    fleet.migrate("PRAGMA user_version=8");
+    fleet.migrate("-- A file without statements is an empty version.");
+    assertThat(fleet.joinFromSnapshot().getSchema().getVersion()).isEqualTo(3);
+    assertEverySiteHas("PRAGMA user_version", "8");
+    fleet.migrate("PRAGMA main.user_version(-1)");
+    assertEverySiteHas("PRAGMA user_version", "-1");
+  }
+
+  @Test
+  void givesLateRowsTheTimeOfTheMigration() {
+    String plan =
+        fleet.migrate(
+            "CREATE TABLE t(id TEXT PRIMARY KEY, at DATETIME NOT NULL DEFAULT CURRENT_TIMESTAMP, n);"
+                + "INSERT INTO t(id, n) SELECT id, strftime('%s', 'now') FROM job; DROP TABLE job; ALTER TABLE t RENAME TO job");
+    assertThat(plan).doesNotContain("as edits");
+    assertEverySiteHas("SELECT count(DISTINCT at), sum(unixepoch(at) = n + 0) FROM job", "1,3");
+  }
+
+  @Test
+  void mergesLateNullIntoColumnThatBecameNotNull() {
+    fleet.laptop.getDatabase().executeScript("UPDATE job SET hours = NULL WHERE id = 'j2'");
+    fleet.migrate("ALTER TABLE job ALTER hours SET NOT NULL");
+    assertEverySiteHas("SELECT id FROM job WHERE hours IS NULL", "'j2'");
+
+    fleet.migrate("ALTER TABLE job RENAME hours TO duration");
+    assertThatThrownBy(() -> fleet.editRows(fleet.laptop, "UPDATE job SET duration = NULL"))
+        .hasMessageContaining("NOT NULL constraint failed: job.duration");
+
+    fleet.migrate("UPDATE job SET duration = '0' WHERE duration IS NULL");
+    assertEverySiteHas("SELECT duration FROM job WHERE id = 'j2'", "'0'");
+  }
+
+  @Test
+  void assignsKeysThatNoOtherSiteAssigns() {
+    fleet.laptop.getDatabase().executeScript("INSERT INTO customer(name) VALUES ('synced')");
+    fleet.syncAll();
+    fleet.laptop.getDatabase().executeScript("INSERT INTO customer(name) VALUES ('late')");
+    fleet.migrate(
+        "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000) INSERT INTO customer(name) SELECT i FROM n;"
+            + "INSERT INTO customer(name) VALUES ('last'); INSERT INTO job(id, customer) VALUES ('j9', last_insert_rowid())");
+    assertEverySiteHas("SELECT count(*) FROM customer", "20005");
+    assertEverySiteHas(
+        "SELECT name FROM job JOIN customer ON customer.id = customer WHERE job.id = 'j9'",
+        "'last'");
+  }
+
+  @Test
+  void maintainsShippedFullTextIndexOnEachSite() {
+    fleet.migrate(
+        """
+        CREATE VIRTUAL TABLE local_search USING fts5(name, content='customer', content_rowid='id');
+        CREATE TRIGGER local_search_insert AFTER INSERT ON customer BEGIN
+          INSERT INTO local_search(rowid, name) VALUES (new.rowid, new.name); END;
+        CREATE TRIGGER local_search_update AFTER UPDATE ON customer BEGIN
+          INSERT INTO local_search(local_search, rowid, name) VALUES ('delete', old.id, old.name);
+          INSERT INTO local_search(rowid, name) VALUES (new.id, new.name); END;
+        INSERT INTO local_search(local_search) VALUES ('rebuild');
+        """);
+    fleet.joinFromSnapshot();
+    assertEverySiteHas("SELECT rowid FROM local_search('ada OR bo OR cy')", "1", "2");
+    assertEverySiteHas("SELECT rowid FROM local_search('bo')");
+
+    fleet.migrate(
+        "UPDATE customer SET name = name || ' Ltd'; INSERT INTO customer VALUES (3, 'Di Ltd')");
+    assertEverySiteHas("SELECT rowid FROM local_search('ltd')", "1", "2", "3");
+
+    fleet.migrate(
+        "DROP TABLE local_search; DROP TRIGGER local_search_insert; DROP TRIGGER local_search_update;"
+            + "ALTER TABLE customer RENAME name TO title");
+    assertEverySiteHas("SELECT name FROM sqlite_schema WHERE name LIKE 'local%'");
+  }
+
+  @Test
+  void keepsRowsOfUnreplicatedTableOnTheirSite() {
+    String sql = "CREATE TABLE log(message); CREATE INDEX log_message ON log(message)";
+    assertThatThrownBy(() -> fleet.migrate(sql)).hasMessageContaining("--unreplicated log");
+    fleet.migrate(sql, "log");
+    fleet.editRows(fleet.headquarters, "INSERT INTO log VALUES ('private')");
+    fleet.editRows(fleet.laptop, "INSERT INTO log VALUES ('offline')");
+    fleet.migrate("ALTER TABLE log ADD level DEFAULT 1");
+
+    assertThat(TestSite.queryRows(fleet.laptop.getDatabase(), "SELECT * FROM log"))
+        .containsExactly("'offline',1");
+    assertThat(TestSite.queryRows(fleet.joinFromSnapshot().getDatabase(), "SELECT * FROM log"))
+        .isEmpty();
+  }
+
+  @Test
+  void loadsBulkInsertsAndRefusesDeepNesting() {
+    String rows =
+        IntStream.range(10, 30_010)
+            .mapToObj(id -> "(" + id + ", 'x')")
+            .collect(Collectors.joining(","));
+    assertThat(fleet.migrate("INSERT INTO customer(id, name) VALUES " + rows))
+        .contains("inserts 30,000 rows");
+    assertThatThrownBy(() -> fleet.migrate("SELECT " + "(".repeat(15_000_000)))
+        .hasMessageContaining("nested more than 1000 deep");
+  }
+
+  private void assertEverySiteHas(String query, String... expectedRows) {
+    for (Replica replica : fleet.replicas) {
+      assertThat(TestSite.queryRows(replica.getDatabase(), query))
+          .as("siteId=%d", replica.getSiteId())
+          .containsExactlyInAnyOrder(expectedRows);
+    }
+  }
+}
