@@ -36,11 +36,13 @@ public final class Capture {
   public static void installTriggers(Database database, Catalog catalog, int siteId) {
     removeTriggers(database);
     addObjects(database, catalog.getLiveTables(), siteId);
+    KeyCounters.resetExhaustedCounters(database, () -> catalog);
   }
 
   /** Creates the shared objects and those of {@code tables}, none of which may exist. */
   public static void addObjects(Database database, List<Table> tables, int siteId) {
     List<String> statements = new ArrayList<>(List.of(RowTriggers.CREATE_UPDATE_SIZE_VIEW));
+    statements.addAll(AssignedKeys.createSharedTables(siteId));
     List<Table> rowidTables = new ArrayList<>();
     for (Table table : tables) {
       CapturedTable captured = CapturedTable.load(database, table);
@@ -83,7 +85,7 @@ public final class Capture {
     if (table.rowidKind() == RowidKind.KEY) {
       checkKeyDeclaration(table);
       AssignedKeys keys = new AssignedKeys(table);
-      statements.addAll(keys.createHelperObjects(siteId));
+      statements.addAll(keys.createTables());
       beforeTriggers.addAll(keys.createTriggers(siteId));
     }
     RowTriggers rowTriggers = new RowTriggers(table);

@@ -31,7 +31,7 @@ class AssignedKeysTest extends CapturedSiteTestBase {
         """
         INSERT INTO invoice(cents) VALUES(1) ON CONFLICT DO NOTHING;
         INSERT OR IGNORE INTO invoice VALUES(NULL, 10), (NULL, 1), (NULL, 10), (NULL, 1);
-        INSERT OR IGNORE INTO invoice VALUES(4611686018427387904, 10), (NULL, 1);
+        INSERT OR IGNORE INTO invoice VALUES(4503599627370496, 10), (NULL, 1);
         PRAGMA recursive_triggers = ON;
         WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000)
         INSERT INTO invoice(cents) SELECT 1 FROM n""");
@@ -99,7 +99,7 @@ class AssignedKeysTest extends CapturedSiteTestBase {
           BEGIN SELECT RAISE(IGNORE); END""");
     assertRefused(INSERT, "needs the condition WHEN last_insert_rowid()");
     site.execute("DROP TRIGGER skip; INSERT INTO invoice VALUES(9223372036854775807, 2)");
-    assertRefused(INSERT, "no 63-bit key is left");
+    assertRefused(INSERT, "no key is left");
     assertAssignedKeysAreOwn(0);
   }
 
@@ -118,8 +118,8 @@ class AssignedKeysTest extends CapturedSiteTestBase {
   private void assertAssignedKeysAreOwn(int expectedCount) {
     assertThat(
             site.database.queryList(
-                "SELECT id >> 13 & 262143 FROM invoice WHERE cents = 1", row -> row.getInt(0)))
+                "SELECT id FROM invoice WHERE cents = 1", row -> row.getLong(0)))
         .hasSize(expectedCount)
-        .allMatch(siteId -> siteId == CapturedSite.SITE_ID);
+        .allMatch(key -> key < 1L << 53 && KeyLayout.isKeyOfSite(key, CapturedSite.SITE_ID));
   }
 }

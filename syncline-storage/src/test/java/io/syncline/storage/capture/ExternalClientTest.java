@@ -59,8 +59,10 @@ class ExternalClientTest extends CapturedSiteTestBase {
 
   private void assertWritesCaptured() {
     assertThat(site.outbox.getEditCount()).isEqualTo(11);
-    assertThat(site.dumpRows("SELECT id >> 13 & 262143, serial FROM meter ORDER BY id"))
-        .containsExactly("[7, 's3']", "[7, 'S1']");
+    assertThat(site.dumpRows("SELECT serial FROM meter ORDER BY id"))
+        .containsExactly("['s3']", "['S1']");
+    assertThat(site.database.queryList("SELECT id FROM meter", row -> row.getLong(0)))
+        .allMatch(key -> KeyLayout.isKeyOfSite(key, CapturedSite.SITE_ID));
     site.assertEditsReproduceTables();
   }
 
