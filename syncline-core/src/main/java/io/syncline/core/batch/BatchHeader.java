@@ -57,6 +57,24 @@ public record BatchHeader(
     return new ChainHead(sequence - 1, predecessor, predecessorClock);
   }
 
+  /** Returns the header of the same body after {@code head}. */
+  public BatchHeader withPredecessor(ChainHead head) {
+    return new BatchHeader(
+        formatVersion,
+        siteId,
+        head.sequence() + 1,
+        head.hash(),
+        head.maxClock(),
+        schemaVersion,
+        schemaHash,
+        requiredVersion,
+        editCount,
+        cellCount,
+        decodedByteCount,
+        minClock,
+        maxClock);
+  }
+
   public byte[] encode() {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(formatVersion);

@@ -47,6 +47,16 @@ public final class SealedBatches {
         metadata.getLong("head_clock"));
   }
 
+  /** Returns false if this file's chain ends before {@code head}, or has another batch there. */
+  public boolean canContain(ChainHead head) {
+    return getChainHead().sequence() >= head.sequence()
+        && database.queryLong(
+                "SELECT hash != ? FROM _syncline_sealed WHERE sequence = ?",
+                head.hash(),
+                head.sequence())
+            == 0;
+  }
+
   /** Returns the number of sealed edits that no depot has confirmed. */
   public long getUnacknowledgedEditCount() {
     return database.queryLong(

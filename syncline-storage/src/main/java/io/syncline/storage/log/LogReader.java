@@ -71,7 +71,7 @@ public final class LogReader {
   }
 
   /** Returns {@code heads} without the records that arrived last, up to {@code maxByteCount}. */
-  VersionVector findRecentStart(long maxByteCount, VersionVector heads) {
+  public VersionVector findRecentStart(long maxByteCount, VersionVector heads) {
     VersionVector start = heads.createCopy();
     try (Statement row =
         database.prepare(

@@ -10,10 +10,22 @@ import org.sqlite.SQLiteErrorCode;
 public final class StorageException extends SynclineException {
   private static final long serialVersionUID = 1;
   private final int primaryCode;
+  private final String fileName;
 
   public StorageException(Path file, SQLException cause) {
     super(Text.format("%s: %s%s", file, cause.getMessage(), describeRemedy(cause)), cause);
     primaryCode = cause.getErrorCode() & 0xFF;
+    fileName = file.toString();
+  }
+
+  /** Returns the failure for a {@code defect} that an integrity check has found. */
+  public static StorageException forCorruptFile(Path file, String defect) {
+    return new StorageException(
+        file, new SQLException(defect, null, SQLiteErrorCode.SQLITE_CORRUPT.code));
+  }
+
+  public boolean isCorruptionOf(Path file) {
+    return isCorrupt() && fileName.equals(file.toString());
   }
 
   /** Returns whether another connection held the lock until the timeout. */

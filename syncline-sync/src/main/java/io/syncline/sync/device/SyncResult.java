@@ -1,5 +1,6 @@
 package io.syncline.sync.device;
 
+import io.syncline.sync.runtime.Address;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SyncResult(
     String depotName,
+    Address depotAddress,
     boolean isIsolated,
     long pushedEditCount,
     long pulledEditCount,

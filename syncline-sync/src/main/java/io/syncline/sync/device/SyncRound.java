@@ -173,6 +173,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     collectCounts();
     return new SyncResult(
         agreement.link().getPeer().name(),
+        agreement.address(),
         agreement.welcome().getIsIsolated(),
         pushedEditCount,
         services.getApplier().getMergedEditCount() - initialMergedEditCount,

@@ -24,6 +24,7 @@ public final class OutboundHandshake implements Link.Listener {
   private final NodeServices services;
   private final CompletableFuture<Hello.Builder> helloTemplate;
   private final Link link;
+  private final Address address;
   private final CompletableFuture<Agreement> result = new CompletableFuture<>();
   private final CompletableFuture<Boolean> opening = new CompletableFuture<>();
   private VersionVector sentVector = new VersionVector();
@@ -40,6 +41,7 @@ public final class OutboundHandshake implements Link.Listener {
    */
   public record Agreement(
       Link link,
+      Address address,
       Welcome welcome,
       VersionVector sentVector,
       VersionVector peerVector,
@@ -50,6 +52,7 @@ public final class OutboundHandshake implements Link.Listener {
   public OutboundHandshake(
       NodeServices services, Address address, CompletableFuture<Hello.Builder> helloTemplate) {
     this.services = services;
+    this.address = address;
     this.helloTemplate = helloTemplate;
     clockSteps = new ClockStepDetector(services.getClock());
     link = new Link(services.getClock(), services.getCounters(), MAX_PENDING_BYTES, this);
@@ -117,7 +120,7 @@ public final class OutboundHandshake implements Link.Listener {
     VersionVector peerVector =
         VectorCodec.applyDifference(sentVector, welcome.getVectorDifference());
     Agreement agreement =
-        new Agreement(link, welcome, sentVector, peerVector, offsetMillis, clockSteps);
+        new Agreement(link, address, welcome, sentVector, peerVector, offsetMillis, clockSteps);
     link.suspendUntil(
         services.getControl().awaitExchange(link.getConnection()),
         unused -> result.complete(agreement));

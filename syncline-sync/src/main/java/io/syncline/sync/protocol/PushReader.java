@@ -7,7 +7,6 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.Replica;
-import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.Fragment;
@@ -66,7 +65,7 @@ final class PushReader {
    */
   Page readPage(Replica replica, boolean seals, boolean listsAlways, long maxByteCount) {
     boolean hasSealed = seals && sealNewEdits(replica, !listsAlways);
-    if ((hasSealed || listsAlways) && !isInChain(replica, listedHead)) {
+    if ((hasSealed || listsAlways) && !replica.getSealedBatches().canContain(listedHead)) {
       throw Link.createUnreachableError("data.db was restored during the connection");
     }
     if (unreadBatches.isEmpty() && (hasSealed || listsAlways)) {
@@ -79,20 +78,6 @@ final class PushReader {
       byteCount += push.byteCount();
     }
     return new Page(pushes, listedByteCount);
-  }
-
-  /**
-   * Returns false if a restore of the file has removed the batch at {@code head}, or reused its
-   * sequence number.
-   */
-  static boolean isInChain(Replica replica, ChainHead head) {
-    SealedBatches batches = replica.getSealedBatches();
-    return batches.getChainHead().sequence() >= head.sequence()
-        && batches.listBatches(head.sequence() - 1, 1).stream()
-            .allMatch(
-                batch ->
-                    batch.header().sequence() > head.sequence()
-                        || batch.hash().equals(head.hash()));
   }
 
   private boolean sealNewEdits(Replica replica, boolean isPoll) {
