@@ -23,6 +23,7 @@ import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.merge.SealPreparer;
 import io.syncline.storage.merge.StorageExecutors;
+import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
@@ -59,6 +60,7 @@ public final class Replica implements AutoCloseable {
   private final WriteScheduler scheduler;
   private final SealPreparer sealPreparer;
   private @Nullable Merger merger;
+  private WriterMode writerMode = WriterMode.readProperty();
   private StorageExecutors executors = StorageExecutors.PARALLEL;
 
   private Replica(Database database, Clock clock) {
@@ -147,7 +149,9 @@ public final class Replica implements AutoCloseable {
     return this;
   }
 
-  public Replica setServer(boolean unused) {
+  /** Overrides {@link WriterMode#readProperty}. Call it before any merge or seal. */
+  public Replica setWriterMode(WriterMode writerMode) {
+    this.writerMode = writerMode;
     return this;
   }
 
@@ -353,7 +357,7 @@ public final class Replica implements AutoCloseable {
 
   private Merger getMerger() {
     if (merger == null) {
-      merger = new Merger(database.getFile(), siteId, clock, scheduler);
+      merger = new Merger(database.getFile(), siteId, clock, scheduler, executors, writerMode);
     }
     merger.refreshSchema();
     return merger;

@@ -85,6 +85,10 @@ public final class Section {
     return tableId;
   }
 
+  public int getRowCount() {
+    return rowCount;
+  }
+
   /** Decodes the rows lazily, in ascending key order. */
   public Iterator<RowState> readRows() {
     return new RowReader();

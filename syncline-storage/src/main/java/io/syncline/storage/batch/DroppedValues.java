@@ -7,6 +7,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ public final class DroppedValues {
       " (SELECT *, 'dropped' AS reason FROM _syncline_dropped"
           + " UNION ALL SELECT *, 'missed_migration' FROM _syncline_missed) ";
 
-  private static final String DROPPED_TABLE = "_syncline_dropped";
+  public static final String DROPPED_TABLE = "_syncline_dropped";
   private static final String MISSED_TABLE = "_syncline_missed";
   private static final List<String> TABLES = List.of(DROPPED_TABLE, MISSED_TABLE);
   private static final String COUNTER_NAME = "dropped_value_count";
@@ -67,16 +68,34 @@ public final class DroppedValues {
 
   /** Stores the values, given per table in key order, inside the caller's transaction. */
   public void storeValues(Table table, List<RowState> rows, long nowMillis) {
-    long storedCount = 0;
+    addToValueCount(
+        formatRows(table, rows, nowMillis).stream()
+            .mapToLong(values -> insertRow(DROPPED_TABLE, values))
+            .sum());
+  }
+
+  /**
+   * Like {@link #storeValues}. The caller passes the count of new rows to {@link #addToValueCount}.
+   */
+  public static void writeValues(
+      Table table, List<RowState> rows, long nowMillis, InternalRowWriter writer) {
+    formatRows(table, rows, nowMillis).forEach(values -> writer.putRow(DROPPED_TABLE, values));
+  }
+
+  public void addToValueCount(long count) {
+    metadata.addToCounter(COUNTER_NAME, count);
+  }
+
+  private static List<Object[]> formatRows(Table table, List<RowState> rows, long nowMillis) {
+    List<Object[]> formattedRows = new ArrayList<>();
     for (RowState row : rows) {
       for (Cell cell : row.cells()) {
         int droppedVersion =
             Math.min(table.getDroppedVersion(), table.getLineage().getEndVersion(cell.columnId()));
-        storedCount +=
-            insertRow(DROPPED_TABLE, formatRow(table, row, cell, droppedVersion, nowMillis));
+        formattedRows.add(formatRow(table, row, cell, droppedVersion, nowMillis));
       }
     }
-    metadata.addToCounter(COUNTER_NAME, storedCount);
+    return formattedRows;
   }
 
   /** Stores the edits in {@code row} as missed by migration {@code version}. */

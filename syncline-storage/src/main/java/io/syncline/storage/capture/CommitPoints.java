@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import io.syncline.core.Text;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -85,6 +86,13 @@ final class CommitPoints {
 
   void recordClock(long sequence, long clock) {
     database.execute(RECORD_CLOCK_SQL, sequence, clock);
+  }
+
+  /** Like {@link #recordClock(long, long)}, with the point passed to {@code writer}. */
+  void recordClock(long sequence, long clock, InternalRowWriter writer) {
+    Point point = openCursor(sequence).findPrecedingPoint(sequence + 1);
+    writer.putRow(
+        "_syncline_commit_point", sequence, Math.max(point.clock(), clock), point.schemaVersion());
   }
 
   void recordSchemaVersion(int schemaVersion) {

@@ -8,6 +8,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -111,8 +112,10 @@ public final class Outbox {
     if (reconciledSequence == getLastSequence()) {
       return 0;
     }
+    // Appended edits take the last wall time, so that wall times do not run backward.
+    EditAppender appender = new EditAppender(database, getLastEditMillis());
     int appendedCount =
-        new Reconciler(database, catalog, reconciledSequence, getLastEditMillis()).repairRows();
+        new Reconciler(database, catalog, reconciledSequence, appender).repairRows();
     if (appendedCount > 0) {
       commitPoints.removeAfter(
           reconciledSequence); // A repair belongs to one of those transactions.
@@ -216,6 +219,24 @@ public final class Outbox {
   public void recordEdit(Table table, RowState change, long wallMillis) {
     long minMillis = Math.min(clockEvidence.getLastReadingMillis(), clock.getEpochMillis());
     new EditAppender(database, Math.max(wallMillis, minMillis)).appendEdit(table, change);
+  }
+
+  /**
+   * Returns whether {@link #reconcileRows} would append nothing for the writes after {@code
+   * sequence}.
+   */
+  public boolean isCompleteAfter(long sequence, Catalog catalog) {
+    return new Reconciler(database, catalog, sequence, null).repairRows() == 0;
+  }
+
+  /**
+   * Passes to {@code writer} what {@link #reconcileRows} and {@link #recordReceivedClock} write for
+   * a complete outbox.
+   */
+  public void recordPageMerge(long receivedClock, InternalRowWriter writer) {
+    long lastSequence = getLastSequence();
+    writer.putRow("_syncline_outbox_state", lastSequence);
+    commitPoints.recordClock(lastSequence, receivedClock, writer);
   }
 
   /** Sets the version of later edits. Call it inside each migration transaction. */

@@ -32,14 +32,15 @@ final class Reconciler {
   private final Database database;
   private final Catalog catalog;
   private final long afterSequence;
-  private final EditAppender appender;
+  private final @Nullable EditAppender appender;
 
-  /** Appended edits take {@code lastEditMillis}, so that wall times do not run backward. */
-  Reconciler(Database database, Catalog catalog, long afterSequence, long lastEditMillis) {
+  /** Without an {@code appender}, repairs are only counted. */
+  Reconciler(
+      Database database, Catalog catalog, long afterSequence, @Nullable EditAppender appender) {
     this.database = database;
     this.catalog = catalog;
     this.afterSequence = afterSequence;
-    appender = new EditAppender(database, lastEditMillis);
+    this.appender = appender;
   }
 
   /** Returns the number of appended edits. */
@@ -154,11 +155,11 @@ final class Reconciler {
     }
     if (stored.isEmpty()) {
       if (expected.isExpectedToExist()) {
-        appender.appendEdit(RecordKind.DELETE_END, table, key, List.of());
+        appendEdit(RecordKind.DELETE_END, table, key, List.of());
       }
       return expected.isExpectedToExist();
     } else if (expected.isInsertMissing()) {
-      appender.appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
       return true;
     }
     List<ColumnValue> unrecordedValues = expected.findUnrecordedValues(stored.get());
@@ -172,9 +173,9 @@ final class Reconciler {
                 column ->
                     unrecordedValues.stream().anyMatch(value -> value.columnId() == column.id()));
     if (isKeyRespelled) {
-      appender.appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
     } else {
-      appender.appendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
+      appendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
     }
     return true;
   }
@@ -185,5 +186,11 @@ final class Reconciler {
         .getCellColumns()
         .forEach(column -> values.add(new ColumnValue(column.id(), row.getValue(values.size()))));
     return values;
+  }
+
+  private void appendEdit(RecordKind kind, Table table, List<Value> key, List<ColumnValue> values) {
+    if (appender != null) {
+      appender.appendEdit(kind, table, key, values);
+    }
   }
 }

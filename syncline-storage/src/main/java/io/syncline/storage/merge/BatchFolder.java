@@ -5,6 +5,7 @@ import io.syncline.core.batch.Section;
 import io.syncline.core.schema.Catalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,27 @@ final class BatchFolder {
     }
   }
 
-  /** Gives the table a turn in this pass, and returns its sections. */
+  /** Decompresses all of {@code batches} at once, and returns their tables, the largest first. */
+  static List<TableInput> decodeTables(List<Batch> batches, Catalog catalog, Executor executor) {
+    BatchFolder folder = new BatchFolder(catalog, block -> {}, block -> {}, executor);
+    for (FoldPass pass :
+        FoldPass.planPasses(folder.smallRows.packSmallBatches(batches), Long.MAX_VALUE)) {
+      pass.decodeSections(
+          executor, section -> folder.scheduleTable(section.getTableId()).add(section));
+    }
+    folder.smallRows.getTableIds().forEach(folder::scheduleTable);
+    return folder.sectionsByTable.entrySet().stream()
+        .map(
+            entry ->
+                new TableInput(
+                    catalog.getTable(entry.getKey()),
+                    entry.getValue(),
+                    folder.smallRows.getBlocks(entry.getKey())))
+        .sorted(Comparator.comparingLong(TableInput::estimateRowCount).reversed())
+        .toList();
+  }
+
+  /** Includes {@code tableId} in this pass, and returns its sections. */
   private List<Section> scheduleTable(int tableId) {
     return sectionsByTable.computeIfAbsent(tableId, unused -> new ArrayList<>());
   }
@@ -117,8 +138,9 @@ final class BatchFolder {
           new TableFolder(
               catalog.getTable(tableId),
               entry.getValue(),
-              smallRows.takeSortedRows(tableId, MAX_SORTED_ROW_BYTES));
-      if (smallRows.getTableIds().contains(tableId)) {
+              SmallBatchRows.takeSortedRows(
+                  tableId, smallRows.getBlocks(tableId), MAX_SORTED_ROW_BYTES));
+      if (!smallRows.getBlocks(tableId).isEmpty()) {
         sectionsByTable.put(tableId, List.of());
       }
     }

@@ -1,10 +1,14 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Text;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +18,8 @@ import java.util.function.Supplier;
 final class MergeConnection implements AutoCloseable {
   /** Holds the pages that one large table dirties, so that none is spilled and changed again. */
   private static final int CACHE_KIBIBYTES = 128 << 10;
+
+  private static final String TRANSACTION_COUNT = "merge_transaction_count";
 
   static final long MMAP_BYTES = 1L << 40;
 
@@ -39,11 +45,30 @@ final class MergeConnection implements AutoCloseable {
     return database;
   }
 
+  /** Returns a value that changes with the schema, the row clocks and each merge or seal. */
+  String readChangeToken() {
+    return database.callInSnapshot(
+        () ->
+            Text.format(
+                "%d %d %s",
+                database.readSchemaCookie(),
+                new Metadata(database).getLong(TRANSACTION_COUNT),
+                new RowClockStore(database).readChangeToken()));
+  }
+
+  /** Returns the tables with a trigger named {@code local_*}. */
+  List<String> listTablesWithTriggers() {
+    return database.queryList(
+        "SELECT tbl_name FROM main.sqlite_schema WHERE type = 'trigger' AND name LIKE 'local!_%' ESCAPE '!'",
+        row -> row.getString(0));
+  }
+
   <T> T callInTransaction(boolean isDurable, Supplier<T> work) {
     database.setDurable(isDurable);
     return database.callInTransaction(
         () -> {
           triggerFilter.hideTriggers();
+          new Metadata(database).addToCounter(TRANSACTION_COUNT, 1);
           T value = work.get();
           triggerFilter.checkTriggersHidden();
           return value;

@@ -5,6 +5,7 @@ import io.syncline.core.row.RowState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ public final class MergeResult {
   private long appliedEditCount;
   private long heldEditCount;
   private long failedBatchCount;
+  private final Map<WriterChoice, Long> editCountsByWriter = new LinkedHashMap<>();
 
   public long getAppliedEditCount() {
     return appliedEditCount;
@@ -49,6 +51,19 @@ public final class MergeResult {
   public Optional<List<RowKey>> findChangedKeys(String tableName) {
     return Optional.of(changedKeys.getOrDefault(tableName, List.of()))
         .filter(keys -> keys.size() <= MAX_KEY_COUNT && !replacedTables.contains(tableName));
+  }
+
+  /** Returns the writer that applied the most edits; empty if no batch was applied. */
+  public Optional<WriterChoice> findWriterChoice() {
+    return editCountsByWriter.entrySet().stream()
+        .filter(entry -> entry.getValue() > 0)
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
+  }
+
+  /** Attributes the applied edits of one transaction to {@code choice}. */
+  void setWriterChoice(WriterChoice choice) {
+    editCountsByWriter.put(choice, appliedEditCount);
   }
 
   void addAppliedEdits(long editCount) {
@@ -85,6 +100,8 @@ public final class MergeResult {
     heldEditCount += other.heldEditCount;
     failedBatchCount += other.failedBatchCount;
     replacedTables.addAll(other.replacedTables);
+    other.editCountsByWriter.forEach(
+        (choice, editCount) -> editCountsByWriter.merge(choice, editCount, Long::sum));
     other.changedKeys.forEach((tableName, keys) -> addChangedKeys(tableName, keys.stream()));
   }
 }

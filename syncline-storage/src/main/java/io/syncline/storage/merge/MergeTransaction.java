@@ -5,16 +5,13 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
-import io.syncline.storage.sqlite.WalPreallocator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
@@ -22,18 +19,13 @@ final class MergeTransaction {
   /** From this size on, a transaction gains from its background threads. */
   private static final long MIN_LARGE_EDIT_COUNT = 50_000;
 
-  private static final long MIN_PREALLOCATED_FRAME_COUNT = 4_000;
-  private static final double FRAMES_PER_EDIT = 0.65;
-
   private final MergeStores stores;
   private final Catalog catalog;
   private final MergeResult result = new MergeResult();
   private final Map<Integer, Long> schemaHashes = new HashMap<>();
 
-  /** Rolls a transaction back so that a waiting application can write. */
-  static final class YieldException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
+  /** A batch that cannot apply yet. */
+  private record HeldBatch(Batch batch, boolean isBlocked, boolean isEarly, boolean isFit) {}
 
   MergeTransaction(MergeStores stores) {
     this.stores = stores;
@@ -51,6 +43,27 @@ final class MergeTransaction {
    * @param blockedSiteListener receives the sites whose batch waits only for a predecessor
    */
   List<Batch> selectApplicableBatches(List<Batch> batches, Consumer<Integer> blockedSiteListener) {
+    return selectBatches(
+        batches,
+        held -> {
+          BatchHeader header = held.batch().header();
+          if (stores.held.holdBatch(held.batch(), held.isBlocked(), held.isEarly())) {
+            result.addHeldEdits(header.editCount());
+            if (held.isFit()) {
+              blockedSiteListener.accept(header.siteId());
+            }
+          }
+        });
+  }
+
+  /** Returns the batches that {@link #selectApplicableBatches} would hold, and writes nothing. */
+  List<Batch> listInapplicableBatches(List<Batch> batches) {
+    List<Batch> inapplicable = new ArrayList<>();
+    selectBatches(batches, held -> inapplicable.add(held.batch()));
+    return inapplicable;
+  }
+
+  private List<Batch> selectBatches(List<Batch> batches, Consumer<HeldBatch> holder) {
     List<Batch> applicable = new ArrayList<>(batches.size());
     Set<Hash> selectedHashes = new HashSet<>();
 
@@ -67,11 +80,8 @@ final class MergeTransaction {
       if (isFit && !isBlocked) {
         applicable.add(batch);
         selectedHashes.add(batch.hash());
-      } else if (stores.held.holdBatch(batch, isBlocked, isEarly)) {
-        result.addHeldEdits(header.editCount());
-        if (isFit) {
-          blockedSiteListener.accept(header.siteId());
-        }
+      } else {
+        holder.accept(new HeldBatch(batch, isBlocked, isEarly, isFit));
       }
     }
     return applicable;
@@ -89,17 +99,26 @@ final class MergeTransaction {
     result.addFailedBatch();
   }
 
-  /**
-   * Merges whole batches and records them as applied.
-   *
-   * @throws YieldException if {@code shouldYield} turns true
-   */
-  void applyBatches(List<Batch> batches, BooleanSupplier shouldYield) {
+  /** Merges whole batches and records them as applied. */
+  void applyBatches(List<Batch> batches) {
     if (batches.isEmpty()) {
       return;
     }
+    checkSchemaHashes(batches);
+    writeRows(batches);
+    recordBatches(batches);
+  }
+
+  void checkSchemaHashes(List<Batch> batches) {
     batches.forEach(batch -> checkSchemaHash(batch.header()));
-    writeRows(batches, shouldYield);
+  }
+
+  /**
+   * Records {@code batches} as applied. For the page writer, this runs under a {@link
+   * SqlChangeRecorder}, so it must write only Syncline's own tables, and it does not see the merged
+   * rows or their clocks.
+   */
+  void recordBatches(List<Batch> batches) {
     stores.missed.checkBatches(batches, stores.schema);
     stores.applied.recordApplied(batches);
     boolean hasHeldBatches = !stores.held.isEmpty();
@@ -115,20 +134,16 @@ final class MergeTransaction {
     stores.advanceClock(maxClock);
   }
 
-  private void writeRows(List<Batch> batches, BooleanSupplier shouldYield) {
+  private void writeRows(List<Batch> batches) {
     long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
     boolean isLarge = editCount >= MIN_LARGE_EDIT_COUNT;
     try (ChangeWriter writer = new ChangeWriter(stores, catalog);
-        WalPreallocator unused = startPreallocator(editCount);
         PagePrefetcher prefetcher = new PagePrefetcher(stores.database.getFile(), stores.clock)) {
       writer.prepareMerge();
       BatchFolder.foldBatches(
           batches,
           catalog,
           changes -> {
-            if (shouldYield.getAsBoolean()) {
-              throw new YieldException();
-            }
             prefetcher.removeBlock(changes);
             writer.writeReceivedRows(changes);
             result.addChangedKeys(changes);
@@ -136,22 +151,6 @@ final class MergeTransaction {
           isLarge ? prefetcher::addBlock : block -> {});
       writer.flushWrites();
     }
-  }
-
-  /**
-   * A transaction below the large size fits the page cache, and writes all its frames at commit.
-   */
-  private @Nullable WalPreallocator startPreallocator(long editCount) {
-    if (editCount >= MIN_LARGE_EDIT_COUNT) {
-      return WalPreallocator.start(stores.database);
-    }
-    long frameCount =
-        Math.min(
-            (long) (editCount * FRAMES_PER_EDIT),
-            stores.database.queryLong("PRAGMA page_count") / 2);
-    return frameCount >= MIN_PREALLOCATED_FRAME_COUNT
-        ? WalPreallocator.start(stores.database, frameCount)
-        : null;
   }
 
   private void checkSchemaHash(BatchHeader header) {

@@ -6,10 +6,14 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.schema.Catalog;
+import io.syncline.storage.page.PageWriter;
+import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
+import io.syncline.storage.wal.WalManager;
 import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -21,21 +25,23 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
 public final class Merger implements AutoCloseable {
   private static final int MAX_REPLAY_BATCH_COUNT = 50_000;
 
-  /** The edits of one call, after which the site can seal and push again. */
-  private static final long MAX_SQL_EDIT_COUNT = 100_000;
-
   private static final int EDITS_PER_FRAME = 2;
 
   private final MergeStores stores;
   private final WriteScheduler scheduler;
+  private final StorageExecutors executors;
+  private final WriterSelector selector;
+  private final PageWriter pageWriter;
   private final TransactionSizer sizer = new TransactionSizer();
 
   /** The sites whose newest batch waits behind their own backlog; replay takes them first. */
@@ -43,9 +49,42 @@ public final class Merger implements AutoCloseable {
 
   private int liveSchemaVersion;
 
-  public Merger(Path file, int siteId, Clock clock, WriteScheduler scheduler) {
+  /**
+   * Batches to merge, each site's in chain order.
+   *
+   * @param streamOffsets the applied vector once all of them are applied or held
+   * @param isReplay whether they come from the quarantine
+   */
+  private record Request(List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
+    /**
+     * Passes consecutive parts, whose sizes {@code sizer} chooses. The last one has the offsets.
+     */
+    void forEachPart(ToIntFunction<List<Batch>> sizer, Consumer<Request> consumer) {
+      int start = 0;
+      do {
+        int end = start + sizer.applyAsInt(batches.subList(start, batches.size()));
+        consumer.accept(
+            new Request(
+                batches.subList(start, end),
+                end == batches.size() ? streamOffsets : Map.of(),
+                isReplay));
+        start = end;
+      } while (start < batches.size());
+    }
+  }
+
+  public Merger(
+      Path file,
+      int siteId,
+      Clock clock,
+      WriteScheduler scheduler,
+      StorageExecutors executors,
+      WriterMode mode) {
     stores = new MergeStores(new MergeConnection(file, clock, scheduler), siteId, clock);
     this.scheduler = scheduler;
+    this.executors = executors;
+    selector = new WriterSelector(stores, mode);
+    pageWriter = new PageWriter(file, clock, executors.compute());
   }
 
   public static void createTables(Database database) {
@@ -65,7 +104,7 @@ public final class Merger implements AutoCloseable {
   }
 
   public long getMaxEditCount() {
-    return MAX_SQL_EDIT_COUNT;
+    return selector.getMaxEditCount();
   }
 
   public List<BatchHeader> sealEdits(SealPreparer preparer, Runnable clockCheck) {
@@ -73,12 +112,14 @@ public final class Merger implements AutoCloseable {
   }
 
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    return mergeInOrder(sortChains(batches), streamOffsets, false);
+    return mergeInOrder(new Request(sortChains(batches), streamOffsets, false));
   }
 
   public MergeResult replayBatches() {
     List<Batch> batches = stores.database.callInSnapshot(this::selectReplayBatches);
-    return batches.isEmpty() ? new MergeResult() : mergeInOrder(batches, Map.of(), true);
+    return batches.isEmpty()
+        ? new MergeResult()
+        : mergeInOrder(new Request(batches, Map.of(), true));
   }
 
   public boolean compactRowClocks() {
@@ -110,21 +151,85 @@ public final class Merger implements AutoCloseable {
         .toList();
   }
 
-  /** Uses short transactions. The offsets are stored with the last one. */
-  private MergeResult mergeInOrder(
-      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
+  static long countEdits(List<Batch> batches) {
+    return batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
+  }
+
+  private MergeResult mergeInOrder(Request request) {
     MergeResult result = new MergeResult();
-    int start = 0;
-    do {
-      int end = start + sizer.countFittingBatches(batches.subList(start, batches.size()));
-      mergeOrSplit(
-          batches.subList(start, end),
-          end == batches.size() ? streamOffsets : Map.of(),
-          isReplay,
-          result);
-      start = end;
-    } while (start < batches.size());
+    request.forEachPart(
+        selector::countFittingBatches,
+        part ->
+            selector
+                .findSqlWriterReason(part.batches())
+                .or(() -> tryPageWriter(part, result))
+                .ifPresent(reason -> mergeWithSql(part, reason, result)));
     return result;
+  }
+
+  /** Returns why the SQL writer must take over, or empty if the request is done. */
+  private Optional<String> tryPageWriter(Request request, MergeResult result) {
+    try {
+      List<Batch> inapplicable =
+          request.isReplay()
+              ? List.of()
+              : stores.database.callInSnapshot(
+                  () -> new MergeTransaction(stores).listInapplicableBatches(request.batches()));
+      if (!inapplicable.isEmpty()) {
+        mergeWithSql(
+            new Request(inapplicable, Map.of(), false), "the edits cannot apply yet", result);
+      }
+      updateUnsealedIndex();
+      WalManager walManager = scheduler.getWalManager();
+      walManager.limitSize(countEdits(request.batches()) / EDITS_PER_FRAME);
+      result.addResult(walManager.callBeforeCheckpoint(() -> mergeWithPages(request, result)));
+      return Optional.empty();
+    } catch (SynclineException e) {
+      if (!(e instanceof PageWriteAbortedException) && !isCausedByBatch(e)) {
+        throw e;
+      }
+      return Optional.of("the page writer aborted: " + e.getMessage());
+    }
+  }
+
+  /** Adds batches that it holds to {@code heldResult}, because they stay held after an abort. */
+  private MergeResult mergeWithPages(Request request, MergeResult heldResult) {
+    List<Batch> batches = new ArrayList<>();
+    PageMerge merge =
+        stores.connection.callInTransaction(
+            false,
+            () -> {
+              MergeTransaction preparation = new MergeTransaction(stores);
+              batches.addAll(selectBatches(request, preparation));
+              preparation.checkSchemaHashes(batches);
+              Catalog catalog = stores.schema.getCatalog();
+              try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+                writer.prepareMerge();
+              }
+              heldResult.addResult(preparation.getResult());
+              return new PageMerge(stores, executors, catalog);
+            });
+    if (batches.isEmpty()) {
+      return runTransaction(request.streamOffsets(), transaction -> {});
+    }
+    MergeTransaction transaction = new MergeTransaction(stores);
+    Runnable bookkeeping =
+        () -> {
+          transaction.recordBatches(batches);
+          recordWriter(transaction, WriterChoice.ofPageWriter(selector.getPageWriterReason()));
+          stores.applied.advanceVector(request.streamOffsets());
+        };
+    merge.mergeBatches(
+        pageWriter,
+        scheduler.getWalManager().getInspector(),
+        batches,
+        bookkeeping,
+        transaction.getResult());
+    return transaction.getResult();
+  }
+
+  private void mergeWithSql(Request request, String reason, MergeResult result) {
+    request.forEachPart(sizer::countFittingBatches, part -> mergeOrSplit(part, reason, result));
   }
 
   /** Takes each site's batches in chain order, and the sites by timestamp. */
@@ -163,53 +268,68 @@ public final class Merger implements AutoCloseable {
   }
 
   /**
-   * Merges {@code batches} in one transaction if it can. After a failure it bisects down to the
-   * failing batch; a savepoint per batch would copy every page that the merge touches. The offsets
-   * are stored with the last part.
+   * Merges {@code request} in one transaction if it can. After a failure it bisects down to the
+   * failing batch; a savepoint per batch would copy every page that the merge touches.
    */
-  private void mergeOrSplit(
-      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay, MergeResult result) {
+  private void mergeOrSplit(Request request, String reason, MergeResult result) {
+    List<Batch> batches = request.batches();
     try {
-      result.addResult(mergeInOneTransaction(batches, streamOffsets, isReplay));
+      result.addResult(mergeInOneTransaction(request, reason));
     } catch (SynclineException e) {
       if (!isCausedByBatch(e) || batches.isEmpty()) {
         throw e;
       } else if (batches.size() == 1) {
         result.addResult(
             runTransaction(
-                streamOffsets,
+                request.streamOffsets(),
                 transaction ->
                     transaction.holdFailedBatch(batches.get(0), String.valueOf(e.getMessage()))));
       } else {
-        mergeOrSplit(batches.subList(0, batches.size() / 2), Map.of(), isReplay, result);
-        mergeOrSplit(
-            batches.subList(batches.size() / 2, batches.size()), streamOffsets, isReplay, result);
+        request.forEachPart(
+            remaining -> Math.min(remaining.size(), (batches.size() + 1) / 2),
+            half -> mergeOrSplit(half, reason, result));
       }
     }
   }
 
-  private MergeResult mergeInOneTransaction(
-      List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
-    long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
-    if (editCount > 0 && !stores.outbox.isEmpty()) {
-      stores.unsealedRows.updateIndex(stores.schema.getCatalog()); // Before the write lock.
+  private MergeResult mergeInOneTransaction(Request request, String reason) {
+    long editCount = countEdits(request.batches());
+    if (editCount > 0) {
+      updateUnsealedIndex();
     }
     scheduler.getWalManager().limitSize(editCount / EDITS_PER_FRAME);
     MergeResult result =
         runTransaction(
-            streamOffsets,
+            request.streamOffsets(),
             transaction -> {
-              trackSchemaVersion();
-              transaction.applyBatches(
-                  isReplay
-                      ? selectStillHeld(batches)
-                      : transaction.selectApplicableBatches(batches, liveSiteIds::add),
-                  () -> false);
+              transaction.applyBatches(selectBatches(request, transaction));
+              recordWriter(transaction, WriterChoice.ofSqlWriter(reason));
             });
     if (result.getAppliedEditCount() == editCount) {
-      sizer.recordTransaction(batches, scheduler.getLastLockMillis());
+      sizer.recordTransaction(request.batches(), scheduler.getLastLockMillis());
     }
     return result;
+  }
+
+  /** Leaves little to index under the write lock. */
+  private void updateUnsealedIndex() {
+    if (!stores.outbox.isEmpty()) {
+      stores.unsealedRows.updateIndex(stores.schema.getCatalog());
+    }
+  }
+
+  private List<Batch> selectBatches(Request request, MergeTransaction transaction) {
+    trackSchemaVersion();
+    return request.isReplay()
+        ? selectStillHeld(request.batches())
+        : transaction.selectApplicableBatches(request.batches(), liveSiteIds::add);
+  }
+
+  private void recordWriter(MergeTransaction transaction, WriterChoice choice) {
+    if (transaction.getResult().getAppliedEditCount() > 0) {
+      transaction.getResult().setWriterChoice(choice);
+      choice.storeChoice(stores.metadata);
+    }
   }
 
   /** Another process may have replayed a batch, and a predecessor may have failed since. */
@@ -247,6 +367,8 @@ public final class Merger implements AutoCloseable {
 
   @Override
   public void close() {
-    stores.connection.close();
+    try (stores.connection) {
+      pageWriter.close();
+    }
   }
 }

@@ -72,7 +72,7 @@ final class ReplicaRebuilder {
         .forEach(table -> new TableReplacer(stores.database, table).replaceRows(result));
     new RowClockStore(stores.database).copyClocks(stores.schema.getCatalog().getTables(), snapshot);
     MergeTransaction transaction = new MergeTransaction(stores);
-    transaction.applyBatches(ownBatches, () -> false);
+    transaction.applyBatches(ownBatches);
     result.addResult(transaction.getResult());
     ownBatches.forEach(batch -> sealedBatches.clearReceipt(batch.header().sequence()));
     return true;

@@ -62,15 +62,19 @@ final class SmallBatchRows {
     return largeBatches;
   }
 
+  Deque<byte[]> getBlocks(int tableId) {
+    return blocksByTable.getOrDefault(tableId, new ArrayDeque<>());
+  }
+
   /** Returns the tables that have rows left. */
   Set<Integer> getTableIds() {
+    blocksByTable.values().removeIf(Deque::isEmpty);
     return blocksByTable.keySet();
   }
 
   /** Removes about {@code maxHeapBytes} of a table's rows, and returns them in key order. */
-  List<RowState> takeSortedRows(int tableId, long maxHeapBytes) {
+  static List<RowState> takeSortedRows(int tableId, Deque<byte[]> blocks, long maxHeapBytes) {
     List<RowState> rows = new ArrayList<>();
-    Deque<byte[]> blocks = blocksByTable.getOrDefault(tableId, new ArrayDeque<>());
     int measuredCount = 0;
     for (long heapBytes = 0; heapBytes < maxHeapBytes && !blocks.isEmpty(); ) {
       Section.unpackSections(tableId, blocks.remove(), section -> section.forEachRow(rows::add));
@@ -78,9 +82,7 @@ final class SmallBatchRows {
         heapBytes += rows.get(measuredCount++).estimateHeapBytes();
       }
     }
-    if (blocks.isEmpty()) {
-      blocksByTable.remove(tableId);
-    }
+
     rows.sort(Comparator.comparing(RowState::key));
     return rows;
   }

@@ -7,14 +7,15 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqliteEvaluator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins changes into one table: looks up each row's clock, lets {@link RowResolver} decide, and
@@ -64,20 +65,25 @@ final class TableMerger implements AutoCloseable {
 
   /** Merges a change that the table does not show yet. */
   void mergeReceivedRow(RowState change, UnsealedRows unsealedRows) {
+    resolveRow(change, clocks.findClock(change.key()), unsealedRows);
+  }
+
+  /** Merges {@code change} into a row whose stored clock is {@code clock}. */
+  void resolveRow(RowState change, @Nullable RowState clock, UnsealedRows unsealedRows) {
     RowKey key = change.key();
     RowResolver.Resolution resolution =
-        resolver.resolveReceivedRow(
-            change, clocks.findClock(key), unsealedRows.findEdits(table, key));
+        resolver.resolveReceivedRow(change, clock, unsealedRows.findEdits(table, key));
     if (resolution.isShadowed()) {
       internalWriter.putRow(SHADOWED_TABLE, table.getId(), key.getBytes());
     }
-    writeResolution(resolution);
+    writeResolution(change, resolution);
   }
 
   /** Records the site's own edits, which the table already shows, as they are sealed. */
   void mergeSealedRow(RowState change) {
     RowKey key = change.key();
     writeResolution(
+        change,
         resolver.resolveSealedRow(
             change, clocks.findClock(key), hadShadowedRows && isShadowed(key)));
   }
@@ -87,7 +93,7 @@ final class TableMerger implements AutoCloseable {
     RowResolver.Resolution resolution =
         resolver.resolveShadowedRow(
             Objects.requireNonNull(clocks.findClock(key)), unsealedRows.findEdits(table, key));
-    writeResolution(resolution);
+    writeResolution(RowState.ofUpdate(key, List.of()), resolution);
     return resolution.isShadowed();
   }
 
@@ -96,14 +102,13 @@ final class TableMerger implements AutoCloseable {
     clocks.finish();
   }
 
-  private void writeResolution(RowResolver.Resolution resolution) {
-    RowOperation operation = resolution.operation();
-    if (operation != null && !writer.writeRow(operation)) {
+  private void writeResolution(RowState change, RowResolver.Resolution resolution) {
+    if (!writer.writeRow(change, resolution.operation())) {
       throw new ApplyException(
           Text.format(
               "cannot write key=%s of table %s: a local_* trigger or unique index rejected the write,"
                   + " or the row was removed while capture was disabled; remove the cause and retry the quarantine",
-              operation.key(), table.getName()));
+              change.key(), table.getName()));
     }
     clocks.putClock(resolution.clock(), resolution.hasValues());
   }

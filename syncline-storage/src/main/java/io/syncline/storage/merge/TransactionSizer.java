@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Sizes the SQL writer's transactions from their measured time under the write lock. */
 final class TransactionSizer {
@@ -19,9 +20,14 @@ final class TransactionSizer {
 
   /** Returns how many of the leading {@code batches} fit one transaction; at least one of them. */
   int countFittingBatches(List<Batch> batches) {
+    return countBatchesWithin(maxCost, batches, TransactionSizer::estimateCost);
+  }
+
+  static int countBatchesWithin(
+      long maxCost, List<Batch> batches, ToLongFunction<Batch> costFunction) {
     long cost = 0;
     for (int index = 0; index < batches.size(); index++) {
-      cost += estimateCost(batches.get(index));
+      cost += costFunction.applyAsLong(batches.get(index));
       if (cost > maxCost) {
         return Math.max(1, index);
       }

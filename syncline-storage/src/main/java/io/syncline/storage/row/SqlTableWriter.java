@@ -28,7 +28,10 @@ public final class SqlTableWriter implements TableWriter {
   }
 
   @Override
-  public boolean writeRow(RowOperation operation) {
+  public boolean writeRow(RowState change, @Nullable RowOperation operation) {
+    if (operation == null) {
+      return true;
+    }
     RowKey key = operation.key();
     return switch (operation.kind()) {
       case UPSERT ->

@@ -11,9 +11,14 @@ import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.ReadPosition;
 import io.syncline.storage.capture.UnsealedEdit;
 import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +37,21 @@ public final class UnsealedRows {
   /** Counts the changes of the index. The stored count differs after one was rolled back. */
   private long changeCount;
 
-  /** The greatest key that was looked up and the least indexed key at or after it, per table. */
-  private int cursorTableId = -1;
+  /** Counts how often the index was discarded. */
+  private long generation;
 
-  private RowKey cursorKey = RowKey.MINIMUM;
-  private @Nullable RowKey nextKey;
+  /** Per table, the last range of keys that a query has found to have no edit. */
+  private final Map<Integer, KeyGap> gapsByTableId = new ConcurrentHashMap<>();
+
+  /** The keys from {@code start} to {@code end}, exclusive. A null {@code end} is unbounded. */
+  private record KeyGap(RowKey start, @Nullable RowKey end) {
+    boolean containsKey(RowKey key) {
+      return key.compareTo(start) >= 0 && (end == null || key.compareTo(end) < 0);
+    }
+  }
+
+  /** The end of the index at some time. */
+  public record Mark(long generation, long rowid) {}
 
   public UnsealedRows(Database database, Outbox outbox) {
     this.database = database;
@@ -48,7 +63,7 @@ public final class UnsealedRows {
    * a transaction, it takes no write lock and leaves little for the next call.
    */
   public void updateIndex(Catalog catalog) {
-    cursorTableId = -1;
+    gapsByTableId.clear();
     position = database.callInSnapshot(() -> indexNewEdits(catalog));
   }
 
@@ -61,6 +76,7 @@ public final class UnsealedRows {
       recordChange();
       database.execute("DELETE FROM temp._syncline_unsealed");
       tableIds.clear();
+      generation++;
       current = outbox.createPosition(null);
     }
     position = null; // An error leaves the index incomplete.
@@ -108,26 +124,53 @@ public final class UnsealedRows {
         table.getId());
   }
 
-  /** Returns the join of the row's unsealed edits, or null. Ascending keys need few queries. */
+  public Mark getMark() {
+    return new Mark(
+        generation, database.queryLong("SELECT max(rowid) FROM temp._syncline_unsealed"));
+  }
+
+  /**
+   * Returns the sorted keys of the edits after {@code mark} by table id, or empty if earlier edits
+   * have changed.
+   */
+  public Optional<Map<Integer, List<RowKey>>> findKeysAfter(Mark mark) {
+    if (mark.generation() != generation) {
+      return Optional.empty();
+    }
+    Map<Integer, List<RowKey>> keysByTableId = new TreeMap<>();
+    database.forEachRow(
+        "SELECT DISTINCT table_id, row_key FROM temp._syncline_unsealed NOT INDEXED WHERE rowid > ? ORDER BY 1, 2",
+        row ->
+            keysByTableId
+                .computeIfAbsent(row.getInt(0), tableId -> new ArrayList<>())
+                .add(RowKey.fromBytes(row.getBytes(1))),
+        mark.rowid());
+    return Optional.of(keysByTableId);
+  }
+
+  /**
+   * Returns the join of the row's unsealed edits, or null. Ascending keys need few queries. Several
+   * threads may call it while nothing else uses the connection.
+   */
   public @Nullable RowState findEdits(Table table, RowKey key) {
     if (tableIds.isEmpty() || !tableIds.contains(table.getId())) {
       return null;
     }
-    if (cursorTableId != table.getId()
-        || key.compareTo(cursorKey) < 0
-        || (nextKey != null && key.compareTo(nextKey) > 0)) {
-      cursorTableId = table.getId();
-      cursorKey = key;
-      nextKey =
-          database
-              .queryFirst(
-                  "SELECT row_key FROM temp._syncline_unsealed WHERE table_id = ? AND row_key >= ? ORDER BY row_key LIMIT 1",
-                  row -> RowKey.fromBytes(row.getBytes(0)),
-                  table.getId(),
-                  key.getBytes())
-              .orElse(null);
-    }
+    KeyGap gap = gapsByTableId.get(table.getId());
+    return gap != null && gap.containsKey(key) ? null : queryEdits(table, key);
+  }
+
+  private synchronized @Nullable RowState queryEdits(Table table, RowKey key) {
+    RowKey nextKey =
+        database
+            .queryFirst(
+                "SELECT row_key FROM temp._syncline_unsealed WHERE table_id = ? AND row_key >= ? ORDER BY row_key LIMIT 1",
+                row -> RowKey.fromBytes(row.getBytes(0)),
+                table.getId(),
+                key.getBytes())
+            .orElse(null);
     if (!key.equals(nextKey)) {
+      gapsByTableId.put(table.getId(), new KeyGap(key, nextKey));
       return null;
     }
     RowState[] edits = {RowState.ofUpdate(key, List.of())};

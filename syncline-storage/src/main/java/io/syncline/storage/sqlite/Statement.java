@@ -204,7 +204,8 @@ public final class Statement implements AutoCloseable {
         file, DB.newSQLException(resultCode, NativeStatements.getErrorMessage(nativeDatabase)));
   }
 
-  private static Value toValue(@Nullable Object parameter) {
+  /** Converts a parameter of {@link #bindAll}. */
+  public static Value toValue(@Nullable Object parameter) {
     if (parameter == null) {
       return Value.NULL;
     } else if (parameter instanceof Value value) {

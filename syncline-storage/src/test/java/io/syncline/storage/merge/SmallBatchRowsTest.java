@@ -59,7 +59,9 @@ class SmallBatchRowsTest {
     expectedRows.forEach(
         (tableId, expected) -> {
           expected.sort(Comparator.comparing(RowState::key));
-          assertThat(rows.takeSortedRows(tableId, Long.MAX_VALUE)).isEqualTo(expected);
+          assertThat(
+                  SmallBatchRows.takeSortedRows(tableId, rows.getBlocks(tableId), Long.MAX_VALUE))
+              .isEqualTo(expected);
         });
     assertThat(rows.getTableIds()).isEmpty();
   }
@@ -73,7 +75,7 @@ class SmallBatchRowsTest {
 
     List<Integer> rowCounts = new ArrayList<>();
     while (rows.getTableIds().contains(tableId)) {
-      rowCounts.add(rows.takeSortedRows(tableId, 1).size());
+      rowCounts.add(SmallBatchRows.takeSortedRows(tableId, rows.getBlocks(tableId), 1).size());
     }
 
     assertThat(rowCounts).hasSizeGreaterThan(1);

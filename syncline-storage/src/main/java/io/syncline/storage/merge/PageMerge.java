@@ -1,0 +1,240 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.page.PageTransaction;
+import io.syncline.storage.page.PageWriter;
+import io.syncline.storage.page.file.PageCommit;
+import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.page.file.WalInspector;
+import io.syncline.storage.row.InternalTable;
+import io.syncline.storage.row.PageInternalRowWriter;
+import io.syncline.storage.row.PageTableWriter;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.SqlChangeRecorder;
+import io.syncline.storage.row.SqlTableWriter;
+import io.syncline.storage.row.TableWriter;
+import io.syncline.storage.row.UnsealedRows;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One merge through the page writer. Workers resolve the tables in parallel without the write lock,
+ * and one commit then carries the rows, their clocks and all bookkeeping.
+ *
+ * <p>Applications go on committing meanwhile. Their edits count as made before the merge: each row
+ * that both have changed is resolved again, under the write lock.
+ */
+final class PageMerge {
+  private final MergeStores stores;
+  private final StorageExecutors executors;
+  private final Catalog catalog;
+  private final String changeToken;
+  private final Map<String, InternalTable> internalTables;
+  private final RowClocks rowClocks;
+  private final Map<Integer, PageTableWriter> writersByTableId = new ConcurrentHashMap<>();
+  private final Queue<PageInternalRowWriter> internalWriters = new ConcurrentLinkedQueue<>();
+
+  /** SQL on Syncline's own tables that workers have left for {@link SqlChangeRecorder}. */
+  private final Queue<Runnable> deferredSql = new ConcurrentLinkedQueue<>();
+
+  private PageInternalRowWriter outboxRows;
+  private long reconciledSequence;
+  private UnsealedRows.@Nullable Mark resolvedMark;
+  private int precedingFrameCount;
+
+  /**
+   * Call it in the write transaction that has reconciled the outbox and refreshed shadowed rows.
+   */
+  PageMerge(MergeStores stores, StorageExecutors executors, Catalog catalog) {
+    this.stores = stores;
+    this.executors = executors;
+    this.catalog = catalog;
+    changeToken = stores.connection.readChangeToken();
+    reconciledSequence = stores.outbox.getLastSequence();
+    internalTables = InternalTable.readTables(stores.database);
+    rowClocks = new RowClocks(stores.database);
+    outboxRows = new PageInternalRowWriter(internalTables);
+  }
+
+  /**
+   * Commits the changes of {@code batches} together with what the SQL of {@code bookkeeping}
+   * writes.
+   *
+   * @throws PageWriteAbortedException if nothing was committed, and the SQL writer may succeed
+   */
+  void mergeBatches(
+      PageWriter pageWriter,
+      WalInspector inspector,
+      List<Batch> batches,
+      Runnable bookkeeping,
+      MergeResult result) {
+    Queue<TableInput> inputs =
+        new ConcurrentLinkedQueue<>(
+            BatchFolder.decodeTables(batches, catalog, executors.compute()));
+    long maxClock = batches.stream().mapToLong(batch -> batch.header().maxClock()).max().orElse(0);
+    try (PageTransaction transaction = pageWriter.beginTransaction(this::indexUnsealedEdits)) {
+      executors.runOnAllThreads(() -> resolveTables(inputs, transaction, result));
+      PageInternalRowWriter clockRows = new PageInternalRowWriter(internalTables);
+      rowClocks.writeChanges(clockRows);
+      clockRows.submitRows(transaction);
+      recordBookkeeping(bookkeeping, transaction);
+      PageCommit commit =
+          transaction.commit(
+              () -> {
+                precedingFrameCount = inspector.readPosition().frameCount();
+                stores.database.callInSnapshot(() -> rebaseRows(maxClock, transaction));
+              });
+      inspector.trustFrames(precedingFrameCount + commit.frameCount());
+    }
+  }
+
+  private void indexUnsealedEdits() {
+    if (!changeToken.equals(stores.connection.readChangeToken())) {
+      throw new PageWriteAbortedException(
+          "another connection sealed, merged or changed the schema");
+    }
+    stores.unsealedRows.updateIndex(catalog);
+    resolvedMark = stores.unsealedRows.getMark();
+  }
+
+  /** Runs on each worker. The change token covers everything that its connection reads. */
+  private void resolveTables(
+      Queue<TableInput> inputs, PageTransaction transaction, MergeResult result) {
+    TableInput input = inputs.poll();
+    if (input == null) {
+      return;
+    }
+    try (Database reader = Database.openReadOnly(stores.database.getFile())) {
+      reader.executeScript("BEGIN");
+      for (; input != null; input = inputs.poll()) {
+        resolveTable(input, reader, transaction, result);
+      }
+    } finally {
+      inputs.clear(); // Stops the other workers after a failure.
+    }
+  }
+
+  private void resolveTable(
+      TableInput input, Database reader, PageTransaction transaction, MergeResult result) {
+    Table table = input.table();
+    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables);
+    PageTableWriter writer =
+        table.isDropped() ? null : PageTableWriter.openTable(table, transaction);
+    try (TableMerger merger =
+        writer == null ? null : createMerger(table, reader, writer, internalRows)) {
+      for (TableFolder folder = input.openFolder(); folder.hasRows(); ) {
+        TableChanges changes = folder.foldNextBlock();
+        DroppedValues.writeValues(
+            table, changes.droppedRows(), stores.clock.getEpochMillis(), internalRows);
+        if (merger != null) {
+          changes.rows().forEach(row -> merger.mergeReceivedRow(row, stores.unsealedRows));
+        }
+        synchronized (this) {
+          result.addChangedKeys(changes);
+        }
+      }
+      if (merger != null && writer != null) {
+        merger.finishTable();
+        writersByTableId.put(table.getId(), writer);
+        transaction.putRows(writer);
+      }
+    }
+    internalRows.submitRows(transaction);
+    internalWriters.add(internalRows);
+  }
+
+  private TableMerger createMerger(
+      Table table, Database reader, TableWriter writer, InternalRowWriter internalRows) {
+    return new TableMerger(
+        reader,
+        table,
+        rowClocks.openCursor(table, reader),
+        writer,
+        internalRows,
+        (column, row) -> deferredSql.add(() -> stores.missed.recordFailure(table, column, row)));
+  }
+
+  private void recordBookkeeping(Runnable bookkeeping, PageTransaction transaction) {
+    // The commit point depends on the last commit, so rebaseRows writes it.
+    List<InternalTable> tables =
+        internalTables.values().stream()
+            .filter(table -> !table.name().equals("_syncline_commit_point"))
+            .toList();
+    try (SqlChangeRecorder recorder = new SqlChangeRecorder(stores.database, tables)) {
+      transaction.awaitRows();
+      long droppedCount =
+          internalWriters.stream()
+              .mapToLong(rows -> rows.countNewRows(DroppedValues.DROPPED_TABLE))
+              .sum();
+      deferredSql.add(() -> stores.dropped.addToValueCount(droppedCount));
+      deferredSql.add(bookkeeping);
+      recorder
+          .recordChanges(() -> deferredSql.forEach(Runnable::run))
+          .forEach(transaction::putRows);
+    }
+  }
+
+  /** Accounts for the commits of applications since the previous call. */
+  private boolean rebaseRows(long maxClock, PageTransaction transaction) {
+    UnsealedRows.Mark previousMark = Objects.requireNonNull(resolvedMark);
+    indexUnsealedEdits();
+    if (!stores.outbox.isCompleteAfter(reconciledSequence, catalog)) {
+      throw new PageWriteAbortedException("a concurrent write bypassed its capture trigger");
+    }
+    reconciledSequence = stores.outbox.getLastSequence();
+    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables);
+    stores
+        .unsealedRows
+        .findKeysAfter(previousMark)
+        .orElseThrow(
+            () -> new PageWriteAbortedException("the timestamps of unsealed edits changed"))
+        .forEach(
+            (tableId, keys) ->
+                resolveRowsAgain(catalog.getTable(tableId), keys, internalRows, transaction));
+    rowClocks.writeChanges(internalRows);
+    internalRows.submitRows(transaction);
+
+    outboxRows.cancelRows(transaction);
+    outboxRows = new PageInternalRowWriter(internalTables);
+    stores.outbox.recordPageMerge(maxClock, outboxRows);
+    outboxRows.submitRows(transaction);
+    return true;
+  }
+
+  private void resolveRowsAgain(
+      Table table, List<RowKey> keys, InternalRowWriter internalRows, PageTransaction transaction) {
+    PageTableWriter planned = writersByTableId.get(table.getId());
+    List<RowState> changes =
+        planned == null
+            ? List.of()
+            : keys.stream().flatMap(key -> Stream.ofNullable(planned.findChange(key))).toList();
+    if (changes.isEmpty()) {
+      return;
+    }
+    RowClocks.Cursor storedClocks = new RowClocks(stores.database).openCursor(table);
+    try (SqlTableWriter storedRows = new SqlTableWriter(stores.database, table)) {
+      PageTableWriter writer = new PageTableWriter(table, storedRows);
+      try (TableMerger merger = createMerger(table, stores.database, writer, internalRows)) {
+        changes.forEach(
+            change ->
+                merger.resolveRow(
+                    change, storedClocks.findClock(change.key()), stores.unsealedRows));
+        merger.finishTable();
+      }
+      transaction.putRows(writer);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.Chunk;
+import io.syncline.core.schema.Catalog;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Decides which batches the page writer may take. */
+final class WriterSelector {
+  /** Below this count, the page writer's fixed cost exceeds its gain. */
+  private static final long MIN_PAGE_EDIT_COUNT = 5_000;
+
+  /** The edits of one call, after which the site can seal and push again. */
+  private static final long MAX_SQL_EDIT_COUNT = 100_000;
+
+  /** A plan stays on the heap until its commit. */
+  private static final long MAX_PLAN_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 2);
+
+  private static final long PLAN_BYTES_PER_EDIT = 300;
+
+  private final MergeStores stores;
+  private final WriterMode mode;
+
+  WriterSelector(MergeStores stores, WriterMode mode) {
+    this.stores = stores;
+    this.mode = mode;
+  }
+
+  /** Returns how many edits one call should merge. */
+  long getMaxEditCount() {
+    return mode == WriterMode.SQL ? MAX_SQL_EDIT_COUNT : MAX_PLAN_BYTES / PLAN_BYTES_PER_EDIT;
+  }
+
+  /** Returns how many of the leading {@code batches} fit one plan; at least one of them. */
+  int countFittingBatches(List<Batch> batches) {
+    return TransactionSizer.countBatchesWithin(
+        MAX_PLAN_BYTES, batches, WriterSelector::estimatePlanBytes);
+  }
+
+  String getPageWriterReason() {
+    return mode == WriterMode.PAGE
+        ? WriterMode.PROPERTY + "=page"
+        : "the merge has " + MIN_PAGE_EDIT_COUNT + " edits or more";
+  }
+
+  /** Returns why {@code batches} need the SQL writer, or empty if they do not. */
+  Optional<String> findSqlWriterReason(List<Batch> batches) {
+    if (mode == WriterMode.SQL) {
+      return Optional.of(WriterMode.PROPERTY + "=sql");
+    } else if (Merger.countEdits(batches) < (mode == WriterMode.PAGE ? 1 : MIN_PAGE_EDIT_COUNT)) {
+      return Optional.of("the merge has fewer than " + MIN_PAGE_EDIT_COUNT + " edits");
+    } else if (estimatePlanBytes(batches.get(0)) > MAX_PLAN_BYTES) {
+      return Optional.of("one transaction is too large to plan in memory");
+    }
+    return findTableWithLocalTrigger(batches).map(name -> "table " + name + " has a local trigger");
+  }
+
+  private Optional<String> findTableWithLocalTrigger(List<Batch> batches) {
+    Catalog catalog = stores.schema.getCatalog();
+    Set<Integer> tableIds = new HashSet<>();
+    stores
+        .connection
+        .listTablesWithTriggers()
+        .forEach(
+            name -> catalog.findLiveTable(name).ifPresent(table -> tableIds.add(table.getId())));
+    if (tableIds.isEmpty()) {
+      return Optional.empty();
+    }
+    return batches.stream()
+        .<Chunk>mapMulti(Batch::forEachChunk)
+        .flatMap(chunk -> chunk.readSectionSizes().stream())
+        .filter(section -> tableIds.contains(section.tableId()))
+        .findFirst()
+        .map(section -> catalog.getTable(section.tableId()).getName());
+  }
+
+  /** The values are on the heap twice: decompressed, and as operations. */
+  private static long estimatePlanBytes(Batch batch) {
+    return batch.header().editCount() * PLAN_BYTES_PER_EDIT + 2 * batch.header().decodedByteCount();
+  }
+}

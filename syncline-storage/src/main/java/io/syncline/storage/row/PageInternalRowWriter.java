@@ -1,0 +1,147 @@
+package io.syncline.storage.row;
+
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.Value;
+import io.syncline.core.row.ValueCodec;
+import io.syncline.storage.page.PageTransaction;
+import io.syncline.storage.page.RowChanges;
+import io.syncline.storage.page.RowEditor;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects rows of Syncline's own tables as the input of the page writer. A table without a primary
+ * key must have exactly one row. Used by one thread at a time.
+ */
+public final class PageInternalRowWriter implements InternalRowWriter {
+  private final Map<String, InternalTable> tables;
+  private final Map<String, Rows> rowsByTable = new TreeMap<>();
+  private final ByteWriter record = new ByteWriter();
+  private volatile boolean isCancelled;
+
+  /** A record has two counted lists of values: the key, and the row, which a deletion lacks. */
+  private final class Rows implements RowChanges {
+    private final InternalTable table;
+    private final RecordArena records = new RecordArena();
+    private boolean[] isNewByIndex = new boolean[0];
+
+    Rows(InternalTable table) {
+      this.table = table;
+    }
+
+    @Override
+    public String getTableName() {
+      return table.name();
+    }
+
+    @Override
+    public List<String> getColumnNames() {
+      return table.columnNames();
+    }
+
+    @Override
+    public int getRowCount() {
+      return records.getRecordCount();
+    }
+
+    @Override
+    public List<Value> getKey(int rowIndex) {
+      return readValues(records.openRecord(rowIndex));
+    }
+
+    @Override
+    public void resolveRow(int rowIndex, RowEditor row) {
+      if (!isCancelled) {
+        ByteReader reader = records.openRecord(rowIndex);
+        readValues(reader);
+        isNewByIndex[rowIndex] = !row.isStored();
+        replaceRow(row, readValues(reader));
+      }
+    }
+  }
+
+  public PageInternalRowWriter(Map<String, InternalTable> tables) {
+    this.tables = tables;
+  }
+
+  /** Gives {@code row} one value per column, or deletes it if {@code values} is empty. */
+  static void replaceRow(RowEditor row, List<Value> values) {
+    for (int index = 0; index < values.size(); index++) {
+      row.setValue(index, values.get(index));
+    }
+    if (values.isEmpty()) {
+      row.deleteRow();
+    } else {
+      row.insertRow();
+    }
+  }
+
+  @Override
+  public void putRow(String tableName, @Nullable Object... values) {
+    Rows rows = getRows(tableName);
+    List<String> keyNames = rows.table.keyColumnNames();
+    @Nullable Object[] key = keyNames.isEmpty() ? new Object[] {1} : new Object[keyNames.size()];
+    for (int index = 0; index < keyNames.size(); index++) {
+      key[index] = values[rows.table.columnNames().indexOf(keyNames.get(index))];
+    }
+    addRecord(rows, key, values);
+  }
+
+  @Override
+  public void deleteRow(String tableName, Object... keyValues) {
+    addRecord(getRows(tableName), keyValues, new Object[0]);
+  }
+
+  /** Passes the rows to {@code transaction}. No row may be added afterwards. */
+  public void submitRows(PageTransaction transaction) {
+    for (Rows rows : rowsByTable.values()) {
+      rows.isNewByIndex = new boolean[rows.getRowCount()];
+      transaction.putRows(rows);
+    }
+  }
+
+  /** Makes the submitted rows stay as they are stored. */
+  public void cancelRows(PageTransaction transaction) {
+    isCancelled = true;
+    submitRows(transaction);
+  }
+
+  /** Returns how many keys of the table were not stored. Call it after the rows are resolved. */
+  public long countNewRows(String tableName) {
+    boolean[] isNewByIndex = getRows(tableName).isNewByIndex;
+    return IntStream.range(0, isNewByIndex.length).filter(index -> isNewByIndex[index]).count();
+  }
+
+  private Rows getRows(String tableName) {
+    return rowsByTable.computeIfAbsent(
+        tableName, name -> new Rows(Objects.requireNonNull(tables.get(name), name)));
+  }
+
+  private void addRecord(Rows rows, @Nullable Object[] key, @Nullable Object[] values) {
+    record.clear();
+    writeValues(key);
+    writeValues(values);
+    rows.records.addRecord(record);
+  }
+
+  private void writeValues(@Nullable Object[] values) {
+    record.writeVarint(values.length);
+    for (Object value : values) {
+      ValueCodec.writeValue(Statement.toValue(value), record);
+    }
+  }
+
+  private static List<Value> readValues(ByteReader reader) {
+    Value[] values = new Value[reader.readInt("valueCount")];
+    Arrays.setAll(values, index -> ValueCodec.readValue(reader));
+    return Arrays.asList(values);
+  }
+}
