@@ -23,7 +23,7 @@ final class IndexPlan implements EditResolver<IndexEdit> {
   final IndexLayout layout;
   private final Tree tree;
   private final TreePlan<IndexEdit> plan;
-  private boolean isChangedByClient;
+  private boolean needsUniquenessCheck;
 
   IndexPlan(IndexLayout layout, PageStore store, PageOwners owners, TaskPool tasks) {
     this.layout = layout;
@@ -46,23 +46,20 @@ final class IndexPlan implements EditResolver<IndexEdit> {
   }
 
   void validatePlan(BitSet changedPages) {
-    isChangedByClient |= tree.hasReadAny(changedPages);
+    needsUniquenessCheck |= tree.hasReadAny(changedPages);
     plan.validateRewrites(changedPages);
   }
 
   boolean needsPlanning() {
-    return isChangedByClient || plan.needsPlanning();
+    return plan.needsPlanning();
   }
 
-  void planEdits(boolean checksUniqueness) {
+  void planEdits() {
     plan.planEdits(
         replaced -> {
           throw createMismatchError(layout);
         });
-    if (checksUniqueness && layout.uniqueFieldCount() > 0) {
-      checkUniqueness();
-    }
-    isChangedByClient = false;
+    needsUniquenessCheck = true;
   }
 
   @Override
@@ -86,7 +83,11 @@ final class IndexPlan implements EditResolver<IndexEdit> {
   }
 
   /** Checks the final state, so two rows may exchange their values. */
-  private void checkUniqueness() {
+  void checkUniqueness() {
+    if (!needsUniquenessCheck || layout.uniqueFieldCount() == 0) {
+      return;
+    }
+    needsUniquenessCheck = false;
     TreeCursor cursor = new TreeCursor(tree);
     RecordReader reader = new RecordReader(layout.fieldSlots().length);
     RecordBuilder builder = new RecordBuilder();

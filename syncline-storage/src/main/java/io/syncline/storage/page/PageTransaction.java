@@ -142,16 +142,14 @@ public final class PageTransaction implements AutoCloseable {
     if (isRebasing) {
       throw new IllegalStateException("commit was already called");
     }
-    awaitRows();
-    putSequenceRows();
+    completePlans();
     isRebasing = true;
     PageCommit commit =
         store.commitPlan(
             changedPages -> {
               validatePlans(changedPages);
               onRebase.run();
-              awaitRows();
-              putSequenceRows();
+              completePlans();
             });
     isCommitted = true;
     return commit;
@@ -172,6 +170,17 @@ public final class PageTransaction implements AutoCloseable {
     awaitTasks();
   }
 
+  private void completePlans() {
+    awaitRows();
+    for (TableWorker worker : workers.values()) {
+      if (worker.plan != null) {
+        tasks.submitTask(worker.plan::checkUniqueness);
+      }
+    }
+    awaitTasks();
+    putSequenceRows();
+  }
+
   private void putSequenceRows() {
     Map<String, Long> maxRowidsByTable = new TreeMap<>();
     for (TableWorker worker : workers.values()) {
@@ -179,13 +188,13 @@ public final class PageTransaction implements AutoCloseable {
       if (plan != null && plan.layout.isAutoincrement) {
         plan.findMaxInsertedRowid()
             .ifPresent(rowid -> maxRowidsByTable.put(plan.layout.name, rowid));
-      } else if (plan != null && plan.layout.name.equals(SequenceChanges.TABLE_NAME)) {
+      } else if (plan != null && plan.layout.name.equals(SequenceCounters.TABLE_NAME)) {
         plan.cancelRows();
         worker.addChanges(List.of());
       }
     }
     if (!maxRowidsByTable.isEmpty()) {
-      putRows(new SequenceChanges(connection, maxRowidsByTable));
+      putRows(SequenceCounters.createChanges(connection, maxRowidsByTable));
     }
     awaitRows();
   }

@@ -50,6 +50,11 @@ public final class PageWriter implements AutoCloseable {
    * @throws PageWriteAbortedException if the database cannot be written this way at present
    */
   public PageTransaction beginTransaction(Runnable onSnapshot) {
+    PlatformSelfTest.checkPlatform(file);
+    return beginWithoutSelfTest(onSnapshot);
+  }
+
+  PageTransaction beginWithoutSelfTest(Runnable onSnapshot) {
     if (isInTransaction) {
       throw new IllegalStateException("the previous transaction is not closed: " + file);
     }

@@ -1,11 +1,13 @@
 package io.syncline.storage.page;
 
+import io.syncline.core.row.Value;
 import io.syncline.storage.page.btree.TreeEdit;
 import io.syncline.storage.page.btree.TreeKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One row of a {@link RowSource} as an edit of the table's B-tree, with its last resolution. */
-final class RowEdit extends TreeEdit {
+class RowEdit extends TreeEdit {
   final RowSource source;
   final int rowIndex;
 
@@ -22,6 +24,10 @@ final class RowEdit extends TreeEdit {
     this.source = source;
     this.rowIndex = rowIndex;
     this.hasNewRowid = hasNewRowid;
+  }
+
+  List<Value> getKeyValues() {
+    return source.changes.getKey(rowIndex);
   }
 
   void cancelIndexEdits() {

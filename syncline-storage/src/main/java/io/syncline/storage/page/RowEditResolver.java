@@ -87,7 +87,7 @@ final class RowEditResolver implements EditResolver<RowEdit>, RowEditor {
     if (isStored && !isKeySet) {
       return;
     }
-    List<Value> key = edit.source.changes.getKey(edit.rowIndex);
+    List<Value> key = edit.getKeyValues();
     for (int index = 0; !isStored && index < key.size(); index++) {
       int slot = layout.keySlots[index];
       if (slot < layout.columns.length && !editedRow.isChanged(slot)) {

@@ -1,141 +1,179 @@
 package io.syncline.storage.page;
 
+import io.syncline.core.row.Value;
+import io.syncline.storage.page.btree.RecordBuilder;
+import io.syncline.storage.page.btree.SortedLists;
 import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.btree.Tree;
 import io.syncline.storage.page.btree.TreeCursor;
 import io.syncline.storage.page.btree.TreeKey;
 import io.syncline.storage.page.btree.TreeNode;
 import io.syncline.storage.page.btree.TreePlan;
-import io.syncline.storage.page.file.PageStore;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the keys of a table whose key is not its rowid into edits by rowid. When a client takes a
- * rowid that was planned for a new row, the planned row moves.
+ * rowid that was planned for a new row, the planned row moves. Keys are encoded again when they are
+ * needed, because retaining them would lengthen every garbage collection.
  */
 final class RowidLocator {
+  private final TableLayout layout;
   private final IndexLayout index;
   private final Tree indexTree;
   private final TreePlan<RowEdit> tablePlan;
   private final TaskPool tasks;
-  private final List<KeyedRow> addedRows = new ArrayList<>();
-  private final List<KeyedRow> staleRows = new ArrayList<>();
-  private List<KeyedRow> rows = List.of();
+  private final RecordBuilder builder = new RecordBuilder();
+
+  /** The indexes in {@link #rows} whose rowid a client's commit may have changed or taken. */
+  private final BitSet staleRows = new BitSet();
+
+  /** In key order. */
+  private List<LocatedEdit> rows = List.of();
 
   /** The greatest rowid in the snapshot, and the greatest that is stored or assigned. */
   private long maxStoredRowid;
 
   private long maxUsedRowid;
 
-  private static final class KeyedRow extends TreeKey {
-    final RowSource source;
-    final int rowIndex;
-    boolean isReplaced;
-
+  private static final class LocatedEdit extends RowEdit {
     /** The leaf of the index in which the key was looked up. */
-    @Nullable TreeNode leaf;
+    TreeNode leaf;
 
-    @Nullable TreeKey storedRowid;
-    @Nullable RowEdit edit;
+    /** Set only while rows are sorted. */
+    @Nullable TreeKey sortKey;
 
-    KeyedRow(TreeKey key, RowSource source, int rowIndex) {
-      super(key);
-      this.source = source;
-      this.rowIndex = rowIndex;
+    LocatedEdit(long rowid, RowSource source, int rowIndex, boolean hasNewRowid, TreeNode leaf) {
+      super(new TreeKey(rowid), source, rowIndex, hasNewRowid);
+      this.leaf = leaf;
     }
   }
 
-  RowidLocator(IndexLayout index, PageStore store, TreePlan<RowEdit> tablePlan, TaskPool tasks) {
+  /** The rowids of some keys, looked up in parallel. */
+  private final class Lookup {
+    final TreeNode[] leaves;
+    final long[] rowids;
+    final boolean[] isStored;
+    volatile boolean isAscending = true;
+
+    Lookup(int count, IntFunction<List<Value>> keys) {
+      leaves = new TreeNode[count];
+      rowids = new long[count];
+      isStored = new boolean[count];
+      tasks.runRanges(count, (start, end) -> findRowids(keys, start, end));
+    }
+
+    private void findRowids(IntFunction<List<Value>> keys, int start, int end) {
+      RowidCursor cursor = new RowidCursor(index, indexTree);
+      RecordBuilder keyBuilder = new RecordBuilder();
+      TreeKey previousKey = start == 0 ? null : layout.encodeKey(keys.apply(start - 1), keyBuilder);
+      for (int keyIndex = start; keyIndex < end; keyIndex++) {
+        TreeKey key = layout.encodeKey(keys.apply(keyIndex), keyBuilder);
+        if (previousKey != null && isAscending && indexTree.compareKeys(previousKey, key) >= 0) {
+          isAscending = false;
+        }
+        previousKey = key;
+        leaves[keyIndex] = cursor.seekLeaf(key);
+        TreeKey rowid = cursor.findRowid(key, leaves[keyIndex]);
+        isStored[keyIndex] = rowid != null;
+        rowids[keyIndex] = rowid != null ? rowid.getRowid() : 0;
+      }
+    }
+  }
+
+  RowidLocator(
+      TableLayout layout,
+      IndexLayout index,
+      Tree indexTree,
+      TreePlan<RowEdit> tablePlan,
+      TaskPool tasks) {
+    this.layout = layout;
     this.index = index;
+    this.indexTree = indexTree;
     this.tablePlan = tablePlan;
     this.tasks = tasks;
-    indexTree = new Tree(store, index.rootPageNumber(), index.keyOrder());
     readMaxRowid();
   }
 
-  void addRow(TreeKey key, RowSource source, int rowIndex) {
-    addedRows.add(new KeyedRow(key, source, rowIndex));
+  /** Gives the table's plan an edit for each row of {@code source}. */
+  void addRows(RowSource source) {
+    relocateStaleRows(); // The new rows will shift their indexes.
+    int rowCount = source.changes.getRowCount();
+    Lookup lookup = new Lookup(rowCount, source.changes::getKey);
+    List<LocatedEdit> added = new ArrayList<>(rowCount);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      added.add(addEdit(source, rowIndex, lookup, rowIndex));
+    }
+    if (!lookup.isAscending) {
+      added.forEach(edit -> edit.sortKey = getKey(edit));
+      SortedLists.sortDistinct(added, this::compareKeys, this::cancelEdit);
+      added.forEach(edit -> edit.sortKey = null);
+    }
+    rows = SortedLists.mergeLists(rows, added, this::compareKeys, this::cancelEdit);
   }
 
-  /** Selects the rows whose rowid a client's commit may have changed or taken. */
   void validateRows(BitSet changedPages) {
     long oldMaxRowid = maxStoredRowid;
     if (tablePlan.getTree().hasReadAny(changedPages)) {
       readMaxRowid();
     }
-    if (maxStoredRowid <= oldMaxRowid && !indexTree.hasReadAny(changedPages)) {
-      return;
-    }
-    for (KeyedRow row : rows) {
-      if ((row.leaf != null && row.leaf.isPathIn(changedPages))
-          || (row.edit != null && isRowidTaken(row.edit))) {
-        staleRows.add(row);
+    if (maxStoredRowid > oldMaxRowid || indexTree.hasReadAny(changedPages)) {
+      for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+        if (rows.get(rowIndex).leaf.isPathIn(changedPages) || isRowidTaken(rows.get(rowIndex))) {
+          staleRows.set(rowIndex);
+        }
       }
     }
   }
 
-  /** Gives the table's plan an edit for each added or stale row. */
-  void locateRows() {
-    if (!addedRows.isEmpty()) {
-      rows =
-          indexTree.mergeKeys(
-              rows,
-              addedRows,
-              replaced -> {
-                replaced.isReplaced = true;
-                cancelEdit(replaced);
-              });
-      staleRows.addAll(addedRows);
-      addedRows.clear();
-    }
-    tasks.runRanges(staleRows.size(), this::lookUpRowids);
-    for (KeyedRow row : staleRows) {
-      if (!row.isReplaced) {
-        updateEdit(row);
-      }
-      row.storedRowid = null;
-    }
+  /** Replaces the edits whose rowid is no longer right. */
+  void relocateStaleRows() {
+    int[] rowIndexes = staleRows.stream().toArray();
     staleRows.clear();
-  }
-
-  private void lookUpRowids(int start, int end) {
-    RowidCursor cursor = new RowidCursor(index, indexTree);
-    for (KeyedRow row : staleRows.subList(start, end)) {
-      row.leaf = cursor.seekLeaf(row);
-      row.storedRowid = cursor.findRowid(row, row.leaf);
+    Lookup lookup =
+        new Lookup(rowIndexes.length, keyIndex -> rows.get(rowIndexes[keyIndex]).getKeyValues());
+    for (int keyIndex = 0; keyIndex < rowIndexes.length; keyIndex++) {
+      LocatedEdit edit = rows.get(rowIndexes[keyIndex]);
+      edit.leaf = lookup.leaves[keyIndex];
+      if (lookup.isStored[keyIndex]
+          ? edit.hasNewRowid || edit.getRowid() != lookup.rowids[keyIndex]
+          : !edit.hasNewRowid || isRowidTaken(edit)) {
+        cancelEdit(edit);
+        rows.set(rowIndexes[keyIndex], addEdit(edit.source, edit.rowIndex, lookup, keyIndex));
+      }
     }
   }
 
-  private void updateEdit(KeyedRow row) {
-    TreeKey rowid = row.storedRowid;
-    RowEdit edit = row.edit;
-    if (edit != null
-        && edit.hasNewRowid == (rowid == null)
-        && (rowid == null ? !isRowidTaken(edit) : rowid.getRowid() == edit.getRowid())) {
-      return;
+  private LocatedEdit addEdit(RowSource source, int rowIndex, Lookup lookup, int keyIndex) {
+    boolean isNew = !lookup.isStored[keyIndex];
+    if (isNew && maxUsedRowid == Long.MAX_VALUE) {
+      throw new PageWriteAbortedException("table " + layout.name + " has the greatest rowid");
     }
-    cancelEdit(row);
-    if (rowid == null && maxUsedRowid == Long.MAX_VALUE) {
-      throw new PageWriteAbortedException("no rowid is left for a key of index " + index.name());
-    }
-    TreeKey key = rowid != null ? rowid : new TreeKey(++maxUsedRowid);
-    row.edit = new RowEdit(key, row.source, row.rowIndex, rowid == null);
-    tablePlan.addEdit(row.edit);
+    long rowid = isNew ? ++maxUsedRowid : lookup.rowids[keyIndex];
+    LocatedEdit edit = new LocatedEdit(rowid, source, rowIndex, isNew, lookup.leaves[keyIndex]);
+    tablePlan.addEdit(edit);
+    return edit;
+  }
+
+  private void cancelEdit(LocatedEdit edit) {
+    edit.cancelIndexEdits();
+    tablePlan.cancelEdit(edit);
+  }
+
+  private int compareKeys(LocatedEdit left, LocatedEdit right) {
+    return indexTree.compareKeys(getKey(left), getKey(right));
+  }
+
+  private TreeKey getKey(LocatedEdit edit) {
+    return edit.sortKey != null ? edit.sortKey : layout.encodeKey(edit.getKeyValues(), builder);
   }
 
   private boolean isRowidTaken(RowEdit edit) {
     return edit.hasNewRowid && edit.getRowid() <= maxStoredRowid;
-  }
-
-  private void cancelEdit(KeyedRow row) {
-    if (row.edit != null) {
-      row.edit.cancelIndexEdits();
-      tablePlan.cancelEdit(row.edit);
-    }
   }
 
   private void readMaxRowid() {

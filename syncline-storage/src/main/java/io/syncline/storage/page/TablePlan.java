@@ -29,20 +29,28 @@ final class TablePlan {
     Tree tree = new Tree(store, layout.rootPageNumber, layout.tableOrder);
     rowPlan = new TreePlan<>(tree, owners, tasks, () -> new RowEditResolver(layout, plans));
     IndexLayout rowidIndex = layout.findRowidIndex();
-    locator = rowidIndex == null ? null : new RowidLocator(rowidIndex, store, rowPlan, tasks);
+    locator =
+        rowidIndex == null
+            ? null
+            : new RowidLocator(
+                layout,
+                rowidIndex,
+                new Tree(store, rowidIndex.rootPageNumber(), rowidIndex.keyOrder()),
+                rowPlan,
+                tasks);
   }
 
   void addRows(RowChanges changes) {
     RowSource source = new RowSource(changes, layout);
+    if (locator != null) {
+      locator.addRows(source);
+      return;
+    }
     RecordBuilder builder = new RecordBuilder();
     int rowCount = changes.getRowCount();
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       TreeKey key = layout.encodeKey(changes.getKey(rowIndex), builder);
-      if (locator != null) {
-        locator.addRow(key, source, rowIndex);
-      } else {
-        rowPlan.addEdit(new RowEdit(key, source, rowIndex, false));
-      }
+      rowPlan.addEdit(new RowEdit(key, source, rowIndex, false));
     }
   }
 
@@ -62,19 +70,20 @@ final class TablePlan {
 
   void planRows() {
     if (locator != null) {
-      locator.locateRows();
+      locator.relocateStaleRows();
     }
     rowPlan.planEdits(this::removeReplacedRow);
     List<IndexPlan> stalePlans = indexPlans.stream().filter(IndexPlan::needsPlanning).toList();
-    tasks.runRanges(
-        stalePlans.size(),
-        1,
-        (start, end) -> {
-          IndexPlan index = stalePlans.get(start);
-          index.planEdits(
-              layout.keyIndex == null
-                  || index.layout.rootPageNumber() != layout.keyIndex.rootPageNumber());
-        });
+    tasks.runRanges(stalePlans.size(), 1, (start, end) -> stalePlans.get(start).planEdits());
+  }
+
+  /** The key's index needs no check, because each key was looked up. */
+  void checkUniqueness() {
+    for (IndexPlan index : indexPlans) {
+      if (layout.keyIndex == null || !index.layout.name().equals(layout.keyIndex.name())) {
+        index.checkUniqueness();
+      }
+    }
   }
 
   OptionalLong findMaxInsertedRowid() {

@@ -4,7 +4,6 @@ import static io.syncline.storage.page.RandomValues.chooseElement;
 import static io.syncline.storage.page.RandomValues.chooseSize;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
 import io.syncline.core.row.Value;
 import io.syncline.storage.page.ObservedFile.Step;
 import io.syncline.storage.page.RowOperations.Operation;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Merges random operations into one random database beside stock clients. The oracle is SQL,
@@ -38,21 +36,6 @@ final class MergeFuzzer implements AutoCloseable {
   private Database oracle = Database.createInMemory();
   private int remainingClientActionCount;
   private int clientActionInterval = 1;
-
-  /** Advances with each call, so that a rebase times out at a reproducible point. */
-  private static final class CountingClock implements Clock {
-    private final AtomicLong nanos = new AtomicLong();
-
-    @Override
-    public long getEpochMillis() {
-      return 0;
-    }
-
-    @Override
-    public long getMonotonicNanos() {
-      return nanos.incrementAndGet();
-    }
-  }
 
   MergeFuzzer(Path directory, long seed, Executor executor, boolean usesProcesses)
       throws IOException {

@@ -32,6 +32,14 @@ final class RowOperations implements RowChanges {
     this.columnNames = List.copyOf(columnNames);
   }
 
+  /** Sets one column of the row with {@code rowid}. */
+  static RowOperations ofUpsert(String tableName, long rowid, String columnName, Value value) {
+    RowOperations changes = new RowOperations(tableName, List.of("rowid"), List.of(columnName));
+    changes.operations.add(
+        new Operation(Kind.UPSERT, List.of(Value.ofInteger(rowid)), Map.of(columnName, value)));
+    return changes;
+  }
+
   @Override
   public String getTableName() {
     return tableName;

@@ -3,6 +3,7 @@ package io.syncline.storage.page.btree;
 import io.syncline.storage.page.btree.Rewrite.Divider;
 import io.syncline.storage.page.file.BigEndian;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cells of any number of adjacent pages of one level, as references into other arrays. Among
@@ -65,8 +66,11 @@ final class CellList {
     totalSpace += TreeFormat.getCellSpace(size, isLeaf);
   }
 
-  void addCell(byte[] cell) {
-    addCell(cell, 0, cell.length, 0);
+  /** Adds a leaf cell, unless it is null. */
+  void addCell(byte @Nullable [] cell) {
+    if (cell != null) {
+      addCell(cell, 0, cell.length, 0);
+    }
   }
 
   void addDivider(Divider divider) {

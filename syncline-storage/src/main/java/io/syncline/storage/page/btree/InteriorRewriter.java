@@ -4,6 +4,7 @@ import io.syncline.storage.page.btree.Rewrite.Divider;
 import io.syncline.storage.page.btree.TreeCursor.Separator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites interior pages so that they refer to the new pages of the rewrites below. */
@@ -14,18 +15,22 @@ final class InteriorRewriter extends LevelRewriter {
     super(tree, owners, discardListener, /* isLeaf= */ false, /* isExclusive= */ true);
   }
 
+  void rewritePages(TreeNode node) {
+    childRewrites.clear();
+    addPageCells(node, Objects.requireNonNull(tryStartRewrite(node)), Side.FIRST);
+    finishOrAbandonRewrite();
+  }
+
   @Override
   void addPageCells(TreeNode node, TreePage page, Side side) {
-    if (side == Side.FIRST) {
-      childRewrites.clear();
-    }
+
     for (int childIndex = 0; childIndex <= page.cellCount; childIndex++) {
       int child = page.getChild(childIndex);
       Rewrite childRewrite = findChildRewrite(child);
-      boolean isKept = childRewrite == null || childRewrite.getLastNode().pageNumber == child;
-      if (childRewrite != null && childRewrite.nodes[0].pageNumber == child) {
+      boolean isKept = childRewrite == null || childRewrite.getLastPageNumber() == child;
+      if (childRewrite != null && childRewrite.getOldPageNumber(0) == child) {
         childRewrites.add(childRewrite);
-        hasRemovedCells |= childRewrite.dividers.size() < childRewrite.nodes.length - 1;
+        hasRemovedCells |= childRewrite.dividers.size() < childRewrite.getOldPageCount() - 1;
       }
       if (childRewrite != null && isKept) {
         for (Divider divider : childRewrite.dividers) {
@@ -51,7 +56,7 @@ final class InteriorRewriter extends LevelRewriter {
   @Override
   boolean isUpperSeparatorEdited() {
     Rewrite childRewrite = findChildRewrite(cells.rightChild);
-    return childRewrite != null && childRewrite.getLastNode().pageNumber != cells.rightChild;
+    return childRewrite != null && childRewrite.getLastPageNumber() != cells.rightChild;
   }
 
   @Override

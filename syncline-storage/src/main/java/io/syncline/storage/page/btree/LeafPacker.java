@@ -62,7 +62,9 @@ final class LeafPacker<E extends TreeEdit> {
         }
       }
       if (packed == null) {
-        unpackedSpace += addEntry(edits.get(index++), cells, output);
+        byte[] cell = resolveAbsentEntry(edits.get(index++), output);
+        cells.addCell(cell);
+        unpackedSpace += cell == null ? 0 : cell.length;
         unpackedCount++;
       } else {
         packed.parent = output.getRewrite();
@@ -88,7 +90,7 @@ final class LeafPacker<E extends TreeEdit> {
     packed.parent = null;
     cells.removeLastCell();
     for (E edit : edits.subList(start, start + packed.editCount)) {
-      addEntry(edit, cells, output);
+      cells.addCell(resolveAbsentEntry(edit, output));
     }
   }
 
@@ -116,7 +118,7 @@ final class LeafPacker<E extends TreeEdit> {
               > format.getCapacity(true)) {
         return finishLeaf(start, index, payload);
       }
-      addCell(edit, payload, packedCells, packedOutput);
+      packedCells.addCell(createCell(edit, payload, packedOutput));
     }
     unpackedEnd = index;
     packedOutput.abandonRewrite();
@@ -130,7 +132,7 @@ final class LeafPacker<E extends TreeEdit> {
       surplusEdit = edits.get(surplusIndex);
       surplusPayload = payload;
     } else {
-      addCell(edits.get(end++), payload, packedCells, packedOutput);
+      packedCells.addCell(createCell(edits.get(end++), payload, packedOutput));
     }
     int pageNumber = packedOutput.takePage();
     packedOutput.writePage(packedCells, 0, cellCount, pageNumber);
@@ -141,18 +143,14 @@ final class LeafPacker<E extends TreeEdit> {
     return packed;
   }
 
-  /** Returns the space that the entry takes. */
-  private int addEntry(E edit, CellList cells, RewriteOutput output) {
-    byte[] payload = resolveEdit(edit);
-    addCell(edit, payload, cells, output);
-    return payload == null ? 0 : cells.getSpace(cells.getCount() - 1);
+  /** Returns the cell to insert, if any. */
+  byte @Nullable [] resolveAbsentEntry(E edit, RewriteOutput output) {
+    return createCell(edit, resolveEdit(edit), output);
   }
 
-  private void addCell(E edit, byte @Nullable [] payload, CellList cells, RewriteOutput output) {
+  private byte @Nullable [] createCell(E edit, byte @Nullable [] payload, RewriteOutput output) {
     edit.rewrite = output.getRewrite();
-    if (payload != null) {
-      cells.addCell(output.createCell(edit, payload));
-    }
+    return payload == null ? null : output.createCell(edit, payload);
   }
 
   private byte @Nullable [] resolveEdit(E edit) {

@@ -2,6 +2,7 @@ package io.syncline.storage.page.btree;
 
 import io.syncline.storage.page.btree.TreeCursor.Separator;
 import io.syncline.storage.page.file.IntList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ final class LeafRewriter<E extends TreeEdit> extends LevelRewriter {
   private final List<E> edits;
   private final EditResolver<E> resolver;
   private final LeafPacker<E> packer;
+  private final LeafPatch patch;
   private final IntList overflowPages = new IntList();
 
   /** The range of {@link #edits} that the current rewrite covers. */
@@ -32,6 +34,7 @@ final class LeafRewriter<E extends TreeEdit> extends LevelRewriter {
     super(tree, owners, discardListener, /* isLeaf= */ true, isExclusive);
     this.edits = edits;
     this.resolver = resolver;
+    patch = new LeafPatch(tree.format);
     packer = new LeafPacker<>(tree, owners, discardListener, edits, resolver);
   }
 
@@ -46,16 +49,60 @@ final class LeafRewriter<E extends TreeEdit> extends LevelRewriter {
       }
       TreeNode leaf = cursor.seekLeaf(edits.get(index));
       editStart = index;
-      editEnd = index;
-      if (!tryRewritePages(leaf)) {
-        editEnd = findEditEnd(editEnd, cursor.findUpperSeparator(leaf));
+      selectEdits(leaf, Side.FIRST);
+      TreePage page = tryStartRewrite(leaf);
+      if (page != null) {
+        rewriteLeaf(leaf, page);
       }
       index = Math.max(index + 1, editEnd);
     }
   }
 
+  private void rewriteLeaf(TreeNode leaf, TreePage page) {
+    if (editEnd - editStart > LeafPatch.MAX_CHANGE_COUNT
+        || leaf.parent == null
+        || !page.isCompact()) {
+      mergeEdits(page, editStart, upperSeparator == null);
+    } else {
+      collectPatch(page);
+      if (patch.getCellCount() > 0
+          && patch.getSpace() <= tree.format.getCapacity(true)
+          && !shouldBalance(patch.getSpace())
+          && !isUpperSeparatorEdited()) {
+        output.writePatchedLeaf(patch, page);
+        output.getRewrite().setNodes(leaf);
+        linkInputs(output.finishRewrite());
+        return;
+      }
+      patch.addCellsTo(page, cells);
+    }
+    finishOrAbandonRewrite();
+  }
+
+  private void collectPatch(TreePage page) {
+    patch.startPatch(page);
+    int cellIndex = 0;
+    for (int editIndex = editStart; editIndex < editEnd; editIndex++) {
+      E edit = edits.get(editIndex);
+      cellIndex = cursor.searchCells(edit, page, cellIndex);
+      int cellOffset = cellIndex < page.cellCount ? page.getCellOffset(cellIndex) : 0;
+      if (cellOffset != 0 && cursor.compareKey(edit, page, cellOffset) == 0) {
+        patch.addChange(page, cellIndex++, true, resolveStoredEntry(edit, page, cellOffset));
+      } else {
+        isAppend |= cellOffset == 0 && upperSeparator == null;
+        patch.addChange(page, cellIndex, false, packer.resolveAbsentEntry(edit, output));
+      }
+    }
+  }
+
   @Override
   void addPageCells(TreeNode node, TreePage page, Side side) {
+    int start = selectEdits(node, side);
+    mergeEdits(page, start, side != Side.LEFT && upperSeparator == null);
+  }
+
+  /** Adds the edits of {@code node} to the rewrite's range, and returns the index of the first. */
+  private int selectEdits(TreeNode node, Side side) {
     Separator separator = cursor.findUpperSeparator(node);
     if (side != Side.RIGHT) {
       editStart = findEditStart(editStart, cursor.findLowerSeparator(node));
@@ -66,7 +113,11 @@ final class LeafRewriter<E extends TreeEdit> extends LevelRewriter {
       editEnd = pageEditEnd;
       upperSeparator = separator;
     }
+    return start;
+  }
 
+  /** Appends the cells of {@code page}, merged with its edits from {@code start} on. */
+  private void mergeEdits(TreePage page, int start, boolean isLastLeaf) {
     int cellIndex = 0;
     int editIndex = start;
     while (editIndex < pageEditEnd) {
@@ -77,11 +128,11 @@ final class LeafRewriter<E extends TreeEdit> extends LevelRewriter {
       int insertEnd = pageEditEnd;
       if (cellIndex < page.cellCount) {
         insertEnd = searchEdits(editIndex, pageEditEnd, page, page.getCellOffset(cellIndex), 0);
-      } else if (separator == null) {
-        isAppend = true;
+      } else {
+        isAppend |= isLastLeaf;
       }
       if (insertEnd == editIndex) {
-        resolveStoredEntry(edit, page, page.getCellOffset(cellIndex++));
+        cells.addCell(resolveStoredEntry(edit, page, page.getCellOffset(cellIndex++)));
         editIndex++;
       } else {
         hasPackedLeaves |= packer.addAbsentEntries(editIndex, insertEnd, cells, output);
@@ -95,7 +146,8 @@ final class LeafRewriter<E extends TreeEdit> extends LevelRewriter {
   void addSeparator(Separator separator, Side side) {
     int editIndex = side == Side.RIGHT ? editEnd : pageEditEnd;
     if (isEditOf(editIndex, separator)) {
-      resolveStoredEntry(edits.get(editIndex), separator.page(), separator.cellOffset());
+      cells.addCell(
+          resolveStoredEntry(edits.get(editIndex), separator.page(), separator.cellOffset()));
       editEnd = Math.max(editEnd, editIndex + 1);
     } else if (!tree.format.isTable) {
       cells.addStoredCell(separator.page(), separator.cellOffset(), 0);
@@ -118,7 +170,8 @@ final class LeafRewriter<E extends TreeEdit> extends LevelRewriter {
         && cursor.compareKey(edits.get(editIndex), separator) == 0;
   }
 
-  private void resolveStoredEntry(E edit, TreePage page, int cellOffset) {
+  /** Returns the cell that replaces a stored one, or null if it is deleted. */
+  private byte @Nullable [] resolveStoredEntry(E edit, TreePage page, int cellOffset) {
     owners.discardRewrite(edit.rewrite);
     edit.rewrite = output.getRewrite();
     int cellSize = page.getCellSize(cellOffset);
@@ -140,13 +193,13 @@ final class LeafRewriter<E extends TreeEdit> extends LevelRewriter {
       for (int index = 0; index < overflowPages.getSize(); index++) {
         output.addSparePage(overflowPages.getValue(index));
       }
+      return null;
     } else if (payload == source) {
-      cells.addCell(page.bytes, cellOffset, cellSize, 0);
-    } else {
-      byte[] cell = output.createCell(edit, payload, source, overflowPages);
-      hasRemovedCells |= cell.length < cellSize;
-      cells.addCell(cell);
+      return Arrays.copyOfRange(page.bytes, cellOffset, cellOffset + cellSize);
     }
+    byte[] cell = output.createCell(edit, payload, source, overflowPages);
+    hasRemovedCells |= cell.length < cellSize;
+    return cell;
   }
 
   /** Returns the first edit after {@code lowerSeparator}, which is at most {@code index}. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the rewrites of one level, on one thread. A rewrite starts with one page and takes in its
@@ -22,6 +23,12 @@ abstract class LevelRewriter {
   final PageOwners owners;
   final TreeCursor cursor;
   final RewriteOutput output;
+
+  /**
+   * These keep their pages until the parallel tasks have ended, so no two threads share an edit.
+   */
+  final List<Rewrite> abandonedRewrites = new ArrayList<>();
+
   CellList cells;
 
   /** Whether the current rewrite has added cells after the last one of the level. */
@@ -68,8 +75,8 @@ abstract class LevelRewriter {
   /** Links the inputs of the current rewrite to it. */
   abstract void linkInputs(Rewrite rewrite);
 
-  /** Plans the rewrite around {@code node}, and returns false if it needs another thread's page. */
-  final boolean tryRewritePages(TreeNode node) {
+  /** Starts a rewrite and returns the page of {@code node}, or null if another thread owns it. */
+  final @Nullable TreePage tryStartRewrite(TreeNode node) {
     nodes.clear();
     separators.clear();
     cells.clearCells();
@@ -78,30 +85,37 @@ abstract class LevelRewriter {
     hasRemovedCells = false;
     hasPackedLeaves = false;
     if (claimNode(node, true) == 0) {
-      return false;
+      return null;
     }
     nodes.add(node);
-    loadCells(node, Side.FIRST);
+    TreePage page = loadPage(node);
+    usedBufferCount++;
+    return page;
+  }
+
+  /**
+   * Ends a rewrite whose first page is in {@link #cells}, unless it needs another thread's page.
+   */
+  final void finishOrAbandonRewrite() {
     do {
       if (!tryAddRequiredPages()) {
-        output.abandonRewrite();
-        return false;
+        abandonedRewrites.add(output.finishRewrite());
+        return;
       }
-    } while (shouldBalance() && tryAddOptionalPage());
+    } while (shouldBalance(cells.getTotalSpace()) && tryAddOptionalPage());
 
     Rewrite rewrite = output.getRewrite();
     rewrite.isRoot = !hasNeighbor(Side.LEFT) && !hasNeighbor(Side.RIGHT);
-    if (rewrite.isRoot && !isExclusive && node.parent != null) {
-      output.abandonRewrite();
-      return false;
+    if (rewrite.isRoot && !isExclusive && nodes.getFirst().parent != null) {
+      abandonedRewrites.add(output.finishRewrite());
+      return;
     }
-    rewrite.nodes = nodes.toArray(new TreeNode[nodes.size()]);
+    rewrite.setNodes(nodes.toArray(new TreeNode[nodes.size()]));
     if (!separators.isEmpty()) {
       rewrite.separators = List.copyOf(separators);
     }
     writeCells(rewrite);
     linkInputs(output.finishRewrite());
-    return true;
   }
 
   /** An edited separator needs both of its pages, and only the root may be empty. */
@@ -121,9 +135,9 @@ abstract class LevelRewriter {
     }
   }
 
-  private boolean shouldBalance() {
+  final boolean shouldBalance(long space) {
     long capacity = tree.format.getCapacity(cells.isLeaf);
-    long space = cells.getTotalSpace();
+
     if (hasPackedLeaves || isAppend) {
       return false;
     } else if (space > capacity) {
@@ -178,7 +192,7 @@ abstract class LevelRewriter {
     }
     owners.discardRewrite(owner);
     output.claimPage(node.pageNumber);
-    return Math.max(1, owner.nodes.length);
+    return owner.getOldPageCount();
   }
 
   private void appendNode(TreeNode node) {
@@ -202,12 +216,17 @@ abstract class LevelRewriter {
     cells.addAll(laterCells);
   }
 
-  private void loadCells(TreeNode node, Side side) {
+  private TreePage loadPage(TreeNode node) {
     if (usedBufferCount == pageBuffers.size()) {
       pageBuffers.add(new TreePage(tree.store, tree.format));
     }
     TreePage page = pageBuffers.get(usedBufferCount);
     cursor.loadPage(node, page, cells.isLeaf);
+    return page;
+  }
+
+  private void loadCells(TreeNode node, Side side) {
+    TreePage page = loadPage(node);
     int oldCount = cells.getCount();
     addPageCells(node, page, side);
     if (cells.getCount() > oldCount) {
@@ -222,8 +241,8 @@ abstract class LevelRewriter {
   }
 
   private void writeCells(Rewrite rewrite) {
-    int lastPageNumber = rewrite.isRoot ? tree.rootPageNumber : rewrite.getLastNode().pageNumber;
-    for (TreeNode node : rewrite.nodes) {
+    int lastPageNumber = rewrite.isRoot ? tree.rootPageNumber : rewrite.getLastPageNumber();
+    for (TreeNode node : nodes) {
       if (node.pageNumber != lastPageNumber) {
         output.addSparePage(node.pageNumber);
       }

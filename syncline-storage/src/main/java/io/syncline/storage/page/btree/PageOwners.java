@@ -4,14 +4,17 @@ import io.syncline.storage.page.file.PageStore;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The one rewrite that owns each page, across all trees of a transaction. Thread-safe. */
 public final class PageOwners {
-  private static final int BLOCK_SIZE = 1024;
+  private static final int BLOCK_SIZE = 4096;
 
   private final PageStore store;
-  private Rewrite[][] blocks = new Rewrite[0][];
+  private volatile Block[] blocks = new Block[0];
+
+  private record Block(AtomicReferenceArray<@Nullable Rewrite> owners) {}
 
   public PageOwners(PageStore store) {
     this.store = store;
@@ -26,30 +29,17 @@ public final class PageOwners {
     }
   }
 
-  synchronized @Nullable Rewrite findOwner(int pageNumber) {
-    int blockIndex = pageNumber / BLOCK_SIZE;
-    return blockIndex < blocks.length && blocks[blockIndex] != null
-        ? blocks[blockIndex][pageNumber % BLOCK_SIZE]
-        : null;
+  @Nullable Rewrite findOwner(int pageNumber) {
+    Block block = findBlock(pageNumber / BLOCK_SIZE);
+    return block == null ? null : block.owners().get(pageNumber % BLOCK_SIZE);
   }
 
   /** Makes {@code rewrite} the owner unless the page has one, and returns the previous owner. */
-  synchronized @Nullable Rewrite claimIfUnowned(int pageNumber, Rewrite rewrite) {
+  @Nullable Rewrite claimIfUnowned(int pageNumber, Rewrite rewrite) {
     if (pageNumber < 2) {
       throw PageWriteAbortedException.ofCorruptPage(pageNumber, "a B-tree refers to it");
     }
-    Rewrite owner = findOwner(pageNumber);
-    if (owner == null) {
-      int blockIndex = pageNumber / BLOCK_SIZE;
-      if (blockIndex >= blocks.length) {
-        blocks = Arrays.copyOf(blocks, 2 * blockIndex + 1);
-      }
-      if (blocks[blockIndex] == null) {
-        blocks[blockIndex] = new Rewrite[BLOCK_SIZE];
-      }
-      blocks[blockIndex][pageNumber % BLOCK_SIZE] = rewrite;
-    }
-    return owner;
+    return getOwners(pageNumber).compareAndExchange(pageNumber % BLOCK_SIZE, null, rewrite);
   }
 
   /** Undoes {@code rewrite} and the rewrites above it that refer to its pages. */
@@ -64,10 +54,32 @@ public final class PageOwners {
       return false;
     }
     rewrite.isDiscarded = true;
-    for (int pageNumber : rewrite.ownedPages) {
-      blocks[pageNumber / BLOCK_SIZE][pageNumber % BLOCK_SIZE] = null;
+    for (int pageNumber : rewrite.getOwnedPages()) {
+      // A reverted page can be allocated at once, and must have no owner by then.
+      getOwners(pageNumber).set(pageNumber % BLOCK_SIZE, null);
       store.revertPage(pageNumber);
     }
     return true;
+  }
+
+  private @Nullable Block findBlock(int blockIndex) {
+    Block[] currentBlocks = blocks;
+    return blockIndex < currentBlocks.length ? currentBlocks[blockIndex] : null;
+  }
+
+  private AtomicReferenceArray<@Nullable Rewrite> getOwners(int pageNumber) {
+    Block block = findBlock(pageNumber / BLOCK_SIZE);
+    return (block != null ? block : addBlock(pageNumber / BLOCK_SIZE)).owners();
+  }
+
+  private synchronized Block addBlock(int blockIndex) {
+    Block block = findBlock(blockIndex);
+    if (block == null) {
+      block = new Block(new AtomicReferenceArray<>(BLOCK_SIZE));
+      Block[] newBlocks = Arrays.copyOf(blocks, Math.max(blocks.length, blockIndex + 1));
+      newBlocks[blockIndex] = block;
+      blocks = newBlocks;
+    }
+    return block;
   }
 }

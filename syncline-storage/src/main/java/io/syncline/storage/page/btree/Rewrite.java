@@ -1,5 +1,6 @@
 package io.syncline.storage.page.btree;
 
+import io.syncline.storage.page.file.IntList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +33,19 @@ final class Rewrite {
   /** Called when this rewrite is discarded. */
   final Runnable discardListener;
 
-  TreeNode[] nodes = NO_NODES;
+  /** The first old page, or 0, and its parent. Most rewrites need no object besides this one. */
+  private int firstPageNumber;
+
+  private @Nullable TreeNode firstParent;
+
+  /** The old pages, if there are several. */
+  private TreeNode[] nodes = NO_NODES;
 
   /** The separators between {@link #nodes}, which ancestors hold. */
   List<byte[]> separators = List.of();
 
-  /** The replaced, allocated and freed pages, and the overflow pages of the resolved entries. */
-  int[] ownedPages = NO_PAGES;
+  /** Empty if the only owned page is the old one. */
+  private int[] ownedPages = NO_PAGES;
 
   List<Divider> dividers = List.of();
 
@@ -59,15 +66,44 @@ final class Rewrite {
   }
 
   boolean isPackedLeaf() {
-    return nodes.length == 0 && !dividers.isEmpty();
+    return firstPageNumber == 0 && !dividers.isEmpty();
   }
 
   boolean changesParent() {
     return !isRoot && (nodes.length > 1 || !dividers.isEmpty());
   }
 
-  TreeNode getLastNode() {
-    return nodes[nodes.length - 1];
+  void setNodes(TreeNode... oldNodes) {
+    firstPageNumber = oldNodes[0].pageNumber;
+    firstParent = oldNodes[0].parent;
+    nodes = oldNodes.length > 1 ? oldNodes : NO_NODES;
+  }
+
+  int getOldPageCount() {
+    return Math.max(1, nodes.length);
+  }
+
+  int getOldPageNumber(int index) {
+    return index == 0 ? firstPageNumber : nodes[index].pageNumber;
+  }
+
+  int getLastPageNumber() {
+    return getOldPageNumber(getOldPageCount() - 1);
+  }
+
+  @Nullable TreeNode getParentNode(int index) {
+    return index == 0 ? firstParent : nodes[index].parent;
+  }
+
+  /** Returns the old and the allocated pages, and the overflow pages of the resolved entries. */
+  int[] getOwnedPages() {
+    return firstPageNumber != 0 && ownedPages.length == 0
+        ? new int[] {firstPageNumber}
+        : ownedPages;
+  }
+
+  void setOwnedPages(IntList pages) {
+    ownedPages = firstPageNumber != 0 && pages.getSize() == 1 ? NO_PAGES : pages.toArray();
   }
 
   void setEdits(List<? extends TreeEdit> edits, int start, int end) {
@@ -84,8 +120,9 @@ final class Rewrite {
   }
 
   boolean hasAncestorIn(BitSet pages) {
-    for (TreeNode node : nodes) {
-      if (node.hasAncestorIn(pages)) {
+    for (int index = 0; index < getOldPageCount(); index++) {
+      TreeNode parentNode = getParentNode(index);
+      if (parentNode != null && parentNode.isPathIn(pages)) {
         return true;
       }
     }

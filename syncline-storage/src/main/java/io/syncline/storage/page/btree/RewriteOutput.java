@@ -155,13 +155,18 @@ final class RewriteOutput {
     store.writePage(pageNumber, page);
   }
 
+  void writePatchedLeaf(LeafPatch patch, TreePage oldPage) {
+    patch.formatPage(oldPage, page);
+    store.writePage(oldPage.pageNumber, page);
+  }
+
   /** Frees the spare pages, returns the rewrite and starts the next one. */
   Rewrite finishRewrite() {
     for (int index = reusedCount; index < sparePages.getSize(); index++) {
       store.freePage(sparePages.getValue(index));
     }
     Rewrite finished = rewrite;
-    finished.ownedPages = ownedPages.toArray();
+    finished.setOwnedPages(ownedPages);
     ownedPages.clearValues();
     sparePages.clearValues();
     reusedCount = 0;

@@ -35,7 +35,7 @@ final class RewriteValidator {
         if (nodes == null) {
           owners.discardRewrite(rewrite);
         } else {
-          rewrite.nodes = nodes;
+          rewrite.setNodes(nodes);
         }
       }
     }
@@ -44,13 +44,13 @@ final class RewriteValidator {
   private TreeNode @Nullable [] findNewNodes(Rewrite rewrite) {
     TreeNode node = cursor.seekLeaf(Objects.requireNonNull(rewrite.firstEdit));
     int firstEditPageNumber = node.pageNumber;
-    for (int index = 0; rewrite.nodes[index].pageNumber != firstEditPageNumber; index++) {
+    for (int index = 0; rewrite.getOldPageNumber(index) != firstEditPageNumber; index++) {
       node = cursor.findNeighbor(node, false);
-      if (node == null || index == rewrite.nodes.length - 1) {
+      if (node == null || index == rewrite.getOldPageCount() - 1) {
         return null;
       }
     }
-    TreeNode[] nodes = new TreeNode[rewrite.nodes.length];
+    TreeNode[] nodes = new TreeNode[rewrite.getOldPageCount()];
     Separator separator = null;
     for (int index = 0; index < nodes.length; index++) {
       if (index > 0) {
@@ -60,7 +60,7 @@ final class RewriteValidator {
         }
         node = Objects.requireNonNull(cursor.findNeighbor(node, true));
       }
-      if (node.pageNumber != rewrite.nodes[index].pageNumber) {
+      if (node.pageNumber != rewrite.getOldPageNumber(index)) {
         return null;
       }
       nodes[index] = node;

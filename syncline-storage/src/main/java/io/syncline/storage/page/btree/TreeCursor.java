@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Navigates one snapshot of a B-tree. Ascending keys are fastest. Not thread-safe. */
 public final class TreeCursor {
-  private static final int CACHED_PAGE_COUNT = 61;
+  /** Two pages per level, so that a page and its sibling stay cached. */
+  private static final int CACHED_PAGE_COUNT = 2 * TreeNode.MAX_DEPTH;
 
   private final Tree tree;
   private final TreeNode root;
@@ -14,10 +15,7 @@ public final class TreeCursor {
   private final TreePage lookupLeaf;
   private int leafDepth = -1;
 
-  /** The parent of the leaf found last, for {@link #lastKey}. */
-  private @Nullable TreeNode lastParent;
-
-  private @Nullable Separator lastParentBound;
+  private @Nullable TreeNode lastLeaf;
   private @Nullable TreeKey lastKey;
 
   /** An interior cell. Keys in the subtree before it are at most its key. */
@@ -35,13 +33,19 @@ public final class TreeCursor {
 
   /** Returns the first leaf whose keys, with the separator after it, can include {@code key}. */
   public TreeNode seekLeaf(TreeKey key) {
-    TreeNode node = root;
-    if (lastParent != null
-        && lastKey != null
-        && tree.compareKeys(lastKey, key) <= 0
-        && (lastParentBound == null || compareKey(key, lastParentBound) <= 0)) {
-      node = lastParent;
+    TreeNode node = lastLeaf;
+    boolean isAscending = lastKey != null && tree.compareKeys(lastKey, key) <= 0;
+    lastKey = key;
+    if (isAscending && node != null && node.parent != null) {
+      TreePage page = getPage(node.parent);
+      int childIndex = searchNearbyCells(key, page, node.childIndex);
+      Separator bound = childIndex < page.cellCount ? null : findUpperSeparator(node.parent);
+      if (bound == null || compareKey(key, bound) <= 0) {
+        lastLeaf = childIndex == node.childIndex ? node : getChild(node.parent, page, childIndex);
+        return lastLeaf;
+      }
     }
+    node = root;
     while (node.depth != leafDepth) {
       TreePage page = getPage(node);
       if (page.isLeaf) {
@@ -50,11 +54,7 @@ public final class TreeCursor {
         node = getChild(node, page, searchCells(key, page, 0));
       }
     }
-    if (node.parent != lastParent && node.parent != null) {
-      lastParent = node.parent;
-      lastParentBound = findUpperSeparator(node.parent);
-    }
-    lastKey = key;
+    lastLeaf = node;
     return node;
   }
 
@@ -64,6 +64,7 @@ public final class TreeCursor {
   public byte @Nullable [] findRecord(TreeKey key, TreeNode leaf) {
     if (lookupLeaf.pageNumber != leaf.pageNumber) {
       loadPage(leaf, lookupLeaf, true);
+      tree.recordRead(leaf.pageNumber);
     }
     int cellIndex = searchCells(key, lookupLeaf, 0);
     Separator cell =
@@ -90,8 +91,12 @@ public final class TreeCursor {
    * Returns the index of the first cell from {@code start} on whose key is at least {@code key}.
    */
   int searchCells(TreeKey key, TreePage page, int start) {
+    return searchCells(key, page, start, page.cellCount);
+  }
+
+  private int searchCells(TreeKey key, TreePage page, int start, int end) {
     int low = start;
-    int high = page.cellCount;
+    int high = end;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (compareKey(key, page, page.getCellOffset(middle)) > 0) {
@@ -101,6 +106,17 @@ public final class TreeCursor {
       }
     }
     return low;
+  }
+
+  /** Like {@link #searchCells}, but faster if the result is near {@code start}. */
+  private int searchNearbyCells(TreeKey key, TreePage page, int start) {
+    int low = start;
+    int probe = start;
+    while (probe < page.cellCount && compareKey(key, page, page.getCellOffset(probe)) > 0) {
+      low = probe + 1;
+      probe = low + (low - start);
+    }
+    return searchCells(key, page, low, Math.min(probe, page.cellCount));
   }
 
   int compareKey(TreeKey key, Separator separator) {
@@ -160,7 +176,6 @@ public final class TreeCursor {
 
   void loadPage(TreeNode node, TreePage page, boolean isLeaf) {
     page.loadPage(node.pageNumber);
-    tree.recordRead(node.pageNumber);
     checkLevel(page, isLeaf);
   }
 
@@ -177,7 +192,7 @@ public final class TreeCursor {
 
   /** Returns a page whose buffer is never reused, so callers may keep it. */
   private TreePage getPage(TreeNode node) {
-    int slot = Math.floorMod(node.pageNumber, CACHED_PAGE_COUNT);
+    int slot = 2 * node.depth + (node.childIndex & 1);
     TreePage page = cachedPages[slot];
     if (page == null || page.pageNumber != node.pageNumber) {
       page = new TreePage(tree.store, tree.format);

@@ -10,8 +10,10 @@ import io.syncline.storage.page.file.BigEndian;
  * interior pages. A long payload continues in a chain of overflow pages.
  */
 final class TreeFormat {
+  static final int FIRST_FREEBLOCK_OFFSET = 1;
   static final int CELL_COUNT_OFFSET = 3;
   static final int CONTENT_START_OFFSET = 5;
+  static final int FRAGMENT_SIZE_OFFSET = 7;
   static final int RIGHT_CHILD_OFFSET = 8;
   static final int PAGE_NUMBER_SIZE = 4;
   static final int CELL_POINTER_SIZE = 2;

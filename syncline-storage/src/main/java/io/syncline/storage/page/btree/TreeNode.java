@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The position of a page in a snapshot's B-tree. Immutable. */
 public final class TreeNode {
   /** SQLite's BTCURSOR_MAX_DEPTH, which also ends a descent through a cycle. */
-  private static final int MAX_DEPTH = 20;
+  static final int MAX_DEPTH = 20;
 
   final int pageNumber;
   final @Nullable TreeNode parent;
@@ -26,10 +26,6 @@ public final class TreeNode {
 
   /** Returns whether {@code pages} has this page or one of its ancestors. */
   public boolean isPathIn(BitSet pages) {
-    return pages.get(pageNumber) || hasAncestorIn(pages);
-  }
-
-  boolean hasAncestorIn(BitSet pages) {
-    return parent != null && parent.isPathIn(pages);
+    return pages.get(pageNumber) || (parent != null && parent.isPathIn(pages));
   }
 }

@@ -40,6 +40,18 @@ final class TreePage {
     }
   }
 
+  /** Returns whether the cells fill the page from {@link #getContentStart} on without a gap. */
+  boolean isCompact() {
+    return BigEndian.readUnsignedShort(bytes, TreeFormat.FIRST_FREEBLOCK_OFFSET) == 0
+        && bytes[TreeFormat.FRAGMENT_SIZE_OFFSET] == 0
+        && getContentStart() >= minCellOffset
+        && getContentStart() <= format.usableSize;
+  }
+
+  int getContentStart() {
+    return BigEndian.readUnsignedShort(bytes, TreeFormat.CONTENT_START_OFFSET);
+  }
+
   int getCellOffset(int cellIndex) {
     int offset =
         BigEndian.readUnsignedShort(

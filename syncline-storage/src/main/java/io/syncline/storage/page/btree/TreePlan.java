@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -20,7 +22,7 @@ public final class TreePlan<E extends TreeEdit> {
   private final PageOwners owners;
   private final TaskPool tasks;
   private final Supplier<EditResolver<E>> resolverFactory;
-  private final List<E> addedEdits = new ArrayList<>();
+  private List<E> addedEdits = new ArrayList<>();
   private final List<E> cancelledEdits = new ArrayList<>();
   private List<E> edits = List.of();
   private volatile boolean hasUnplannedEdits;
@@ -74,7 +76,15 @@ public final class TreePlan<E extends TreeEdit> {
     }
     // Parallel tasks skip the edits that need another task's page.
     if (tasks.shouldSplit(edits.size())) {
-      tasks.runRanges(edits.size(), (start, end) -> createRewriter(false).planEdits(start, end));
+      Queue<Rewrite> abandonedRewrites = new ConcurrentLinkedQueue<>();
+      tasks.runRanges(
+          edits.size(),
+          (start, end) -> {
+            LeafRewriter<E> rangeRewriter = createRewriter(false);
+            rangeRewriter.planEdits(start, end);
+            abandonedRewrites.addAll(rangeRewriter.abandonedRewrites);
+          });
+      abandonedRewrites.forEach(owners::discardRewrite);
     }
     LeafRewriter<E> rewriter = createRewriter(true);
     for (int passCount = 0; hasUnplannedEdits; passCount++) {
@@ -107,15 +117,14 @@ public final class TreePlan<E extends TreeEdit> {
     }
     if (!addedEdits.isEmpty()) {
       hasUnplannedEdits = true;
-      edits =
-          tree.mergeKeys(
-              edits,
-              addedEdits,
-              replaced -> {
-                owners.discardRewrite(replaced.rewrite);
-                replacementListener.accept(replaced);
-              });
-      addedEdits.clear();
+      Consumer<E> listener =
+          replaced -> {
+            owners.discardRewrite(replaced.rewrite);
+            replacementListener.accept(replaced);
+          };
+      SortedLists.sortDistinct(addedEdits, tree::compareKeys, listener);
+      edits = SortedLists.mergeLists(edits, addedEdits, tree::compareKeys, listener);
+      addedEdits = new ArrayList<>();
     }
   }
 
@@ -135,7 +144,7 @@ public final class TreePlan<E extends TreeEdit> {
       for (Rewrite rewrite : rewrites) {
         if (rewrite.parent == null || rewrite.parent.isDiscarded) {
           isComplete = false;
-          rewriter.tryRewritePages(Objects.requireNonNull(rewrite.nodes[0].parent));
+          rewriter.rewritePages(Objects.requireNonNull(rewrite.getParentNode(0)));
         } else if (parents.isEmpty() || parents.get(parents.size() - 1) != rewrite.parent) {
           parents.add(rewrite.parent);
         }

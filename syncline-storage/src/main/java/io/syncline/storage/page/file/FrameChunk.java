@@ -1,13 +1,18 @@
 package io.syncline.storage.page.file;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
-/** Consecutive frames in native memory, for one write call. Not thread-safe. */
+/**
+ * Consecutive frames in native memory, for one write call. Only {@link #setPage} is thread-safe.
+ */
 final class FrameChunk {
   private final ByteBuffer buffer;
   private final int frameSize;
   private final int[] pageNumbers;
   private final long[] pageChecksums;
+  private final AtomicInteger filledCount = new AtomicInteger();
   private int frameCount;
 
   FrameChunk(int pageSize, int maxFrameCount) {
@@ -31,13 +36,24 @@ final class FrameChunk {
 
   void clearFrames() {
     frameCount = 0;
+    filledCount.set(0);
+  }
+
+  /** Returns the index of a new frame, for {@link #setPage}. */
+  int reserveFrame() {
+    return frameCount++;
   }
 
   /** Adds {@code page}, whose checksum from a seed of zero is {@code pageChecksum}. */
   void addPage(int pageNumber, byte[] page, long pageChecksum) {
-    buffer.put(frameCount * frameSize + WalFormat.FRAME_HEADER_SIZE, page);
-    pageNumbers[frameCount] = pageNumber;
-    pageChecksums[frameCount++] = pageChecksum;
+    setPage(reserveFrame(), pageNumber, page, pageChecksum);
+  }
+
+  void setPage(int frameIndex, int pageNumber, byte[] page, long pageChecksum) {
+    buffer.put(frameIndex * frameSize + WalFormat.FRAME_HEADER_SIZE, page);
+    pageNumbers[frameIndex] = pageNumber;
+    pageChecksums[frameIndex] = pageChecksum;
+    filledCount.incrementAndGet();
   }
 
   /**
@@ -45,6 +61,9 @@ final class FrameChunk {
    * frame unless {@code commitPageCount} is 0.
    */
   long writeHeaders(WalChecksum checksums, long salts, long seed, int commitPageCount) {
+    while (filledCount.get() < frameCount) {
+      LockSupport.parkNanos(1); // Another thread is copying a page.
+    }
     long checksum = seed;
     for (int index = 0; index < frameCount; index++) {
       int offset = index * frameSize;

@@ -24,15 +24,20 @@ final class FrameQueue {
   /** Returns the number of queued chunks if {@code page} completed one, and otherwise 0. */
   int addPage(int pageNumber, byte[] page) {
     long pageChecksum = WalChecksum.addBytes(0, page, 0, pageSize);
+    FrameChunk chunk;
+    int frameIndex;
+    int chunkCount;
     synchronized (this) {
-      FrameChunk chunk = chunks.peekLast();
+      chunk = chunks.peekLast();
       if (chunk == null || chunk.isFull()) {
         chunk = takeEmptyChunk();
         chunks.addLast(chunk);
       }
-      chunk.addPage(pageNumber, page, pageChecksum);
-      return chunk.isFull() ? chunks.size() : 0;
+      frameIndex = chunk.reserveFrame();
+      chunkCount = chunk.isFull() ? chunks.size() : 0;
     }
+    chunk.setPage(frameIndex, pageNumber, page, pageChecksum);
+    return chunkCount;
   }
 
   synchronized int getChunkCount() {

@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  * (LOCKED). Otherwise the planning threads write them in short holds of the lock (STAGED).
  */
 final class FrameWriter {
-  private static final int MIN_HOLD_CHUNK_COUNT = 4;
+  private static final int MIN_HOLD_CHUNK_COUNT = 2;
+  private static final int MAX_HOLD_CHUNK_COUNT = 8;
+
+  /**
+   * A longer hold was lengthened by garbage collection, and an equal pause would stall planning.
+   */
+  private static final long MAX_PAUSE_NANOS = 8_000_000;
 
   /** A client's fsync also waits for these chunks, so they are bounded. */
   private static final int MAX_UNSYNCED_CHUNK_COUNT = 3 * FrameQueue.MAX_CHUNK_COUNT;
@@ -33,6 +39,9 @@ final class FrameWriter {
 
   /** Whether the write lock stays held until the commit, so that no gap is needed. */
   private volatile boolean isLockRetained;
+
+  /** Whether the last write ran within a longer hold, which a sync would prolong. */
+  private volatile boolean wasLockHeld;
 
   private Protocol protocol = Protocol.LOCKED;
 
@@ -74,7 +83,7 @@ final class FrameWriter {
     } finally {
       stagingMutex.unlock();
     }
-    if (!isLockRetained) {
+    if (!wasLockHeld) {
       syncStagedFrames();
     }
   }
@@ -158,7 +167,7 @@ final class FrameWriter {
   private void stageQueuedChunks() throws IOException {
     runStagingStep(
         (staged, state) -> {
-          int chunkCount = queue.getChunkCount();
+          int chunkCount = Math.min(MAX_HOLD_CHUNK_COUNT, queue.getChunkCount());
           staged.appendQueuedChunks(chunkCount);
           unsyncedChunkCount.addAndGet(chunkCount);
         });
@@ -168,6 +177,7 @@ final class FrameWriter {
   private void runStagingStep(StagingStep step) throws IOException {
     synchronized (lock) {
       boolean wasHeld = lock.isHeld();
+      wasLockHeld = wasHeld;
       if (!wasHeld) {
         lock.acquireLock();
       }
@@ -181,7 +191,7 @@ final class FrameWriter {
       } finally {
         isOverwritten = !isWritten;
         if (!wasHeld) {
-          lock.releaseLock();
+          lock.releaseLock(MAX_PAUSE_NANOS);
         }
       }
     }

@@ -1,6 +1,7 @@
 package io.syncline.storage.page.file;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
@@ -8,9 +9,8 @@ import java.nio.ByteOrder;
  * so threads can checksum frames from a seed of zero and chain them when their order is known.
  */
 final class WalChecksum {
-  private static final int MAX_PAGE_SIZE = 1 << 16;
-  private static final ThreadLocal<long[]> WORDS =
-      ThreadLocal.withInitial(() -> new long[MAX_PAGE_SIZE / Long.BYTES]);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The columns of the matrix by which one page multiplies the seed. */
   private final long firstColumn;
@@ -23,18 +23,12 @@ final class WalChecksum {
     secondColumn = addBytes(packWords(0, 1), zeros, 0, pageSize);
   }
 
-  /** Continues {@code seed} over {@code length} bytes, a multiple of 8 and at most one page. */
+  /** Continues {@code seed} over {@code length} bytes, a multiple of 8. */
   static long addBytes(long seed, byte[] bytes, int offset, int length) {
-    long[] words = WORDS.get();
-    int wordCount = length / Long.BYTES;
-    ByteBuffer.wrap(bytes, offset, length)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asLongBuffer()
-        .get(words, 0, wordCount);
     int first = (int) seed;
     int second = (int) (seed >>> 32);
-    for (int index = 0; index < wordCount; index++) {
-      long word = words[index];
+    for (int index = offset; index < offset + length; index += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, index);
       first = first + (int) word + second;
       second = second + (int) (word >>> 32) + first;
     }

@@ -79,13 +79,17 @@ final class WriteLock {
   }
 
   /** Releases the lock if it is held. */
-  synchronized void releaseLock() {
+  void releaseLock() {
+    releaseLock(Long.MAX_VALUE);
+  }
+
+  synchronized void releaseLock(long maxPauseNanos) {
     if (isHeld) {
       isHeld = false;
       connection.execute("COMMIT");
       long nowNanos = clock.getMonotonicNanos();
       maxHoldNanos = Math.max(maxHoldNanos, nowNanos - acquireNanos);
-      pauseEndNanos = nowNanos + (nowNanos - acquireNanos);
+      pauseEndNanos = nowNanos + Math.min(maxPauseNanos, nowNanos - acquireNanos);
     }
   }
 

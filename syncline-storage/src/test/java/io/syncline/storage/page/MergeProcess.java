@@ -1,0 +1,71 @@
+package io.syncline.storage.page;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.syncline.storage.page.ObservedFile.Step;
+import io.syncline.storage.page.file.PageCommit.Protocol;
+import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.sqlite.Database;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+
+/** A page writer in another process, which runs one merge and which closing kills with SIGKILL. */
+final class MergeProcess implements AutoCloseable {
+  static final String PAUSED = "paused";
+  static final String COMMITTED = "committed";
+
+  private final Process process;
+
+  MergeProcess(Path file) throws IOException {
+    process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-XX:-UsePerfData",
+                "-Dorg.sqlite.tmpdir=" + file.getParent(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                MergeProcess.class.getName(),
+                file.toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+  }
+
+  /** Merges until the write or sync with {@code pauseStepIndex}, and returns the state reached. */
+  String mergeGeneration(Protocol protocol, long generation, int pauseStepIndex)
+      throws IOException {
+    process.outputWriter(UTF_8).write(protocol + "\n" + generation + "\n" + pauseStepIndex + "\n");
+    process.outputWriter(UTF_8).flush();
+    return process.inputReader(UTF_8).readLine();
+  }
+
+  @Override
+  public void close() {
+    process.toHandle().destroyForcibly();
+    process.onExit().join();
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Database.createInMemory().close();
+    BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    Protocol protocol = Protocol.valueOf(input.readLine());
+    long generation = Long.parseLong(input.readLine());
+    int[] remainingStepCount = {Integer.parseInt(input.readLine())};
+    ObservedFile.Observer observer =
+        (step, position) -> {
+          if (step != Step.READ && remainingStepCount[0]-- == 0) {
+            System.out.println(PAUSED);
+            input.readLine();
+          }
+        };
+    try (PageWriter writer = Ledger.createWriter(Path.of(arguments[0]), protocol, observer)) {
+      Ledger.mergeGeneration(writer, generation);
+      System.out.println(COMMITTED);
+    } catch (PageWriteAbortedException e) {
+      System.out.println(e.getMessage());
+    }
+  }
+}
