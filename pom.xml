@@ -15,6 +15,7 @@
     <module>syncline-jdbc</module>
     <module>syncline-cli</module>
     <module>syncline-sim</module>
+    <module>syncline-distribution</module>
   </modules>
 
   <properties>

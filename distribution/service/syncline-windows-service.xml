@@ -7,5 +7,6 @@
   <arguments>sync "%ProgramData%\Syncline\site" --watch</arguments>
   <onfailure action="restart" delay="5 sec"/>
   <delayedAutoStart>true</delayedAutoStart>
+  <logpath>%ProgramData%\Syncline\site\logs</logpath>
   <log mode="roll-by-size"/>
 </service>

@@ -7,6 +7,7 @@ import io.syncline.cli.command.RootCommand;
 import io.syncline.cli.input.EnrolmentRow;
 import io.syncline.cli.process.Preloading;
 import io.syncline.cli.process.ProcessContext;
+import io.syncline.cli.process.WindowsArguments;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
@@ -22,7 +23,8 @@ import picocli.CommandLine.TypeConversionException;
 public final class Main {
   private Main() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] jvmArguments) {
+    String[] arguments = WindowsArguments.resolveArguments(jvmArguments);
     CompletableFuture<Void> logging = Preloading.startPreloading(getCommandName(arguments));
     ProcessContext context = ProcessContext.createForSystem();
     CommandLine commandLine = new CommandLine(new RootCommand(context));

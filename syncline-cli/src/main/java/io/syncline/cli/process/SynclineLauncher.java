@@ -17,6 +17,9 @@ public final class SynclineLauncher {
   /** Saves the CPU time of the optimizing compiler in a process that handles little data. */
   public static final List<String> SHORT_RUN_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
+  /** Names the startup cache's options file, if this process uses it. */
+  public static final String CACHE_OPTIONS_PROPERTY = "syncline.cacheOptions";
+
   private static final String HOME_PROPERTY = "syncline.home";
   private static final String MAIN_CLASS = "io.syncline.cli.Main";
 
@@ -73,7 +76,7 @@ public final class SynclineLauncher {
   }
 
   /** Returns the installation directory, or empty if no launcher script started this process. */
-  static Optional<Path> findHomeDirectory() {
+  public static Optional<Path> findHomeDirectory() {
     return Optional.ofNullable(System.getProperty(HOME_PROPERTY)).map(Path::of);
   }
 
@@ -84,7 +87,7 @@ public final class SynclineLauncher {
     if (arguments.indexOf("sync") == 0 && !arguments.contains("--watch")) {
       names.add("conf/one-shot.options");
     }
-    names.add("cache/jvm.options");
+    Optional.ofNullable(System.getProperty(CACHE_OPTIONS_PROPERTY)).ifPresent(names::add);
     List<String> options = new ArrayList<>();
     for (String name : names) {
       if (Files.exists(home.resolve(name))) {

@@ -20,6 +20,7 @@ import java.nio.file.attribute.AclEntryPermission;
 import java.nio.file.attribute.AclEntryType;
 import java.nio.file.attribute.AclFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -64,8 +65,13 @@ public final class DurableFiles {
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     } else {
       Files.createDirectories(directory);
-      restrictAcl(directory, EnumSet.of(AclEntryFlag.FILE_INHERIT, AclEntryFlag.DIRECTORY_INHERIT));
+      restrictDirectoryAcl(directory);
     }
+  }
+
+  /** On Windows, grants access to {@code directory} only to its owner and the current user. */
+  public static void restrictDirectoryAcl(Path directory) throws IOException {
+    restrictAcl(directory, EnumSet.of(AclEntryFlag.FILE_INHERIT, AclEntryFlag.DIRECTORY_INHERIT));
   }
 
   /** Refuses to let a command replace a file with content, unless it starts with {@code magic}. */
@@ -132,14 +138,23 @@ public final class DurableFiles {
   private static void restrictAcl(Path path, Set<AclEntryFlag> flags) throws IOException {
     AclFileAttributeView view = Files.getFileAttributeView(path, AclFileAttributeView.class);
     if (!isPosix(path) && view != null) {
-      AclEntry ownerEntry =
-          AclEntry.newBuilder()
-              .setType(AclEntryType.ALLOW)
-              .setPrincipal(view.getOwner())
-              .setPermissions(EnumSet.allOf(AclEntryPermission.class))
-              .setFlags(flags)
-              .build();
-      view.setAcl(List.of(ownerEntry));
+      // The files of an elevated process belong to the Administrators group, not to its user.
+      UserPrincipal user =
+          path.getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName(System.getProperty("user.name"));
+      view.setAcl(
+          Stream.of(view.getOwner(), user)
+              .distinct()
+              .map(
+                  principal ->
+                      AclEntry.newBuilder()
+                          .setType(AclEntryType.ALLOW)
+                          .setPrincipal(principal)
+                          .setPermissions(EnumSet.allOf(AclEntryPermission.class))
+                          .setFlags(flags)
+                          .build())
+              .toList());
     }
   }
 

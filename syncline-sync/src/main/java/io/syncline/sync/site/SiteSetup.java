@@ -75,6 +75,7 @@ public final class SiteSetup implements AutoCloseable {
     PosixFileAttributeView view =
         Files.getFileAttributeView(directory, PosixFileAttributeView.class);
     if (view == null) {
+      DurableFiles.restrictDirectoryAcl(directory);
       return;
     }
     Set<PosixFilePermission> permissions = view.readAttributes().permissions();

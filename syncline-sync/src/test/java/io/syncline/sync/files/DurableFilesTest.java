@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import io.syncline.sync.site.SiteSetup;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.AclEntry;
 import java.nio.file.attribute.AclEntryFlag;
 import java.nio.file.attribute.AclFileAttributeView;
 import org.junit.jupiter.api.Test;
@@ -19,20 +19,22 @@ class DurableFilesTest {
   @TempDir Path root;
 
   @Test
-  void grantsAccessToOwnerOnlyOnFileSystemWithAccessControlLists() throws IOException {
+  void grantsAccessOnlyToOwnerAndUserOnFileSystemWithAccessControlLists() throws IOException {
     Configuration windows =
         Configuration.windows().toBuilder().setAttributeViews("basic", "owner", "acl").build();
     try (FileSystem fileSystem = Jimfs.newFileSystem(windows)) {
       Path file = fileSystem.getPath("C:\\site\\identity");
-      DurableFiles.createPrivateDirectory(file.getParent());
+      SiteSetup.beginSetup(Files.createDirectory(file.getParent())).close();
       AclFileAttributeView directoryView =
           Files.getFileAttributeView(file.getParent(), AclFileAttributeView.class);
       assertThat(directoryView.getAcl())
-          .singleElement()
-          .satisfies(entry -> assertThat(entry.flags()).contains(AclEntryFlag.FILE_INHERIT));
+          .hasSize(2)
+          .allSatisfy(entry -> assertThat(entry.flags()).contains(AclEntryFlag.FILE_INHERIT));
       DurableFiles.writePrivateFile(file, output -> output.write(1));
       AclFileAttributeView view = Files.getFileAttributeView(file, AclFileAttributeView.class);
-      assertThat(view.getAcl()).extracting(AclEntry::principal).containsExactly(view.getOwner());
+      assertThat(view.getAcl())
+          .extracting(entry -> entry.principal().getName())
+          .containsExactly(view.getOwner().getName(), System.getProperty("user.name"));
     }
   }
 

@@ -1,8 +1,11 @@
-package io.syncline.cli.process;
+package io.syncline.distribution;
 
 import io.syncline.cli.InProcessCommand;
 import io.syncline.cli.Main;
 import io.syncline.cli.cluster.LocalCluster;
+import io.syncline.cli.process.Preloading;
+import io.syncline.cli.process.ProcessContext;
+import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

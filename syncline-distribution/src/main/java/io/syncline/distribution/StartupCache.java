@@ -1,10 +1,12 @@
-package io.syncline.cli.process;
+package io.syncline.distribution;
 
 import com.github.luben.zstd.util.ZstdVersion;
 import io.netty.util.internal.PlatformDependent;
+import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,15 +15,17 @@ import java.util.stream.Stream;
 import org.sqlite.util.LibraryLoaderUtil;
 
 /**
- * Fills the installation's {@code cache} directory, which the launcher scripts use once {@code
- * jvm.options} exists. It holds the extracted native libraries and a class-data sharing archive of
- * what {@link StartupTraining} loads. The JVM ignores an archive of another JVM or class path.
+ * Fills the installation's {@code cache} directory, which the launcher scripts use while its files
+ * have the recorded paths and sizes. It holds the extracted native libraries and a class-data
+ * sharing archive of what {@link StartupTraining} loads. The JVM ignores an archive of another JVM
+ * or class path.
  */
 public final class StartupCache {
   private StartupCache() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    Path directory = SynclineLauncher.findHomeDirectory().orElseThrow().resolve("cache");
+    Path home = SynclineLauncher.findHomeDirectory().orElseThrow();
+    Path directory = Files.createDirectory(home.resolve("cache/files"));
     List<String> options = extractNativeLibraries(directory);
     Path archive = directory.resolve("classes.jsa");
     // A static archive, because a dynamic one omits picocli's Java 5 class files.
@@ -32,9 +36,25 @@ public final class StartupCache {
             options, "-Xshare:dump", "-XX:SharedClassListFile=" + classList, archiveOption)) {
       options.add(archiveOption);
     }
-    Path temporaryFile = directory.resolve("jvm.options.tmp");
-    Files.write(temporaryFile, options.stream().map(StartupCache::quoteOption).toList());
-    DurableFiles.publishFile(temporaryFile, directory.resolve("jvm.options"));
+    Files.deleteIfExists(classList);
+    Path optionsFile = directory.resolve("jvm.options");
+    options.add("-D" + SynclineLauncher.CACHE_OPTIONS_PROPERTY + "=" + optionsFile);
+    // The JVM's launcher reads an options file in the platform's encoding.
+    Files.write(
+        optionsFile,
+        options.stream().map(StartupCache::quoteOption).toList(),
+        Charset.forName(System.getProperty("native.encoding")));
+    List<Path> files = DurableFiles.listDirectory(directory);
+    for (Path file : files) {
+      DurableFiles.publishFile(file, file);
+    }
+    if (PlatformDependent.isWindows()) {
+      for (Path file : files) {
+        Files.write(
+            directory.resolveSibling(home.toString().replaceAll("[:\\\\]", "_") + Files.size(file)),
+            new byte[0]);
+      }
+    }
   }
 
   private static boolean runTraining(List<String> options, String... sharingOptions)
