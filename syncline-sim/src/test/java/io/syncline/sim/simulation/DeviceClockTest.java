@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.protocol.ClockSkewException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,6 +156,95 @@ class DeviceClockTest extends SimulatedFleetTestBase {
 
     assertThat(readJobs(depot)).containsExactly("pump=after sleep");
     assertThat(tablet.getReplica().getOutbox().listRestampings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void smallCorrectionDoesNotMoveEditByDays(boolean isWatching) {
+    if (isWatching) {
+      watchOffline();
+    }
+    commitEarlierEditOnLaptop(Duration.ofDays(3));
+    commitSql(tablet, "UPDATE job SET state = 'late'");
+    setClockOffset(tablet, Duration.ofMinutes(-6));
+    commitSql(tablet, "INSERT INTO job VALUES ('vent', 'set back')");
+    fleet.stopSite(tablet);
+    rebootTablet(Duration.ofMinutes(-4));
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late", "vent=set back");
+  }
+
+  @Test
+  void editUnderMeasuredSlowClockBeatsAnEarlierEdit() {
+    commitEarlierEditOnLaptop(Duration.ofDays(1));
+    rebootTablet(Duration.ofDays(-12 * 365));
+    commitSql(tablet, "UPDATE job SET state = 'late'");
+    assertRefused(tablet);
+    rebootTablet(Duration.ZERO);
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late");
+  }
+
+  @Test
+  void editAfterPauseOfVirtualMachineBeatsAnEarlierEdit() {
+    watchOffline();
+    fleet.getSites().forEach(site -> site.getHost().pause());
+    fleet.getScheduler().runFor(Duration.ofHours(4).toMillis());
+    commitSql(laptop, "UPDATE job SET state = 'early'");
+    fleet.getScheduler().runFor(Duration.ofHours(4).toMillis());
+    tablet.getHost().resumeFromSuspend();
+    fleet.getSites().forEach(site -> site.getHost().resume());
+    commitSql(tablet, "UPDATE job SET state = 'late'");
+    rebootTablet(Duration.ZERO);
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 24 * 40})
+  void restoredEditCountsOnce(int hoursUntilRestore) {
+    setClockOffset(tablet, TWO_HOURS);
+    commitSql(tablet, "UPDATE job SET state = 'early'");
+    Path image = directory.resolve("image");
+    tablet.writeImage(image);
+    commitSql(tablet, "INSERT INTO job VALUES ('vent', 'after backup')");
+    setClockOffset(tablet, Duration.ZERO);
+    settleFleet();
+    commitLaterEditOnLaptop();
+    fleet.skipTime(Duration.ofHours(hoursUntilRestore));
+
+    fleet.stopSite(tablet);
+    tablet.restoreImage(image);
+    fleet.startSite(tablet);
+    commitSql(laptop, "INSERT INTO job VALUES ('valve', 'early')");
+    commitSql(tablet, "INSERT INTO job VALUES ('valve', 'after restore')");
+    settleFleet();
+
+    assertThat(readJobs(depot))
+        .containsExactly("pump=late", "valve=after restore", "vent=after backup");
+  }
+
+  private void watchOffline() {
+    fleet.awaitResult(tablet.watch());
+    fleet.getNetwork().blockLink("tablet", depot.getName());
+    fleet.getScheduler().runFor(10_000);
+  }
+
+  private void rebootTablet(Duration clockOffset) {
+    fleet.stopSite(tablet);
+    tablet.getHost().reboot();
+    setClockOffset(tablet, clockOffset);
+    fleet.getNetwork().unblockAllLinks();
+    fleet.startSite(tablet);
+  }
+
+  private void commitEarlierEditOnLaptop(Duration age) {
+    fleet.skipTime(Duration.ofDays(1));
+    commitSql(laptop, "UPDATE job SET state = 'early'");
+    fleet.skipTime(age);
   }
 
   private void commitLaterEditOnLaptop() {

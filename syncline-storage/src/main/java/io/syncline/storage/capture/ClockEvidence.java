@@ -163,7 +163,7 @@ final class ClockEvidence {
         editTimes.createHistory(
             database.queryList(SELECT_SQL + "ORDER BY sequence, id", ClockEvidence::readEvent));
     history.addEvent(new ClockEvent(getLastSequence(), Kind.READING, ClockSample.read(clock), 0));
-    return history.computeCorrections();
+    return new RestampedRanges(database).overrideCorrections(history.computeCorrections());
   }
 
   long getLastSequence() {

@@ -6,6 +6,7 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The latest record of each kind about each site, opaque to this class. Every change gets a higher
@@ -77,6 +78,11 @@ public final class SiteRecordStore {
       }
     }
     return records;
+  }
+
+  public Optional<StoredRecord> findRecord(int kind, int siteId) {
+    return database.queryFirst(
+        COLUMNS + " WHERE kind = ? AND site_id = ?", SiteRecordStore::readRecord, kind, siteId);
   }
 
   /** Returns the records of one kind, by site id. */

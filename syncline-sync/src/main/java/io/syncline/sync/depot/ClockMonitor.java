@@ -1,9 +1,14 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.Clock;
+import io.syncline.core.clock.ClockEvent;
+import io.syncline.core.clock.ClockSample;
+import io.syncline.sync.protocol.ClockComparison;
 import io.syncline.sync.protocol.ClockStepDetector;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.security.Role;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,12 +16,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges this depot's clock by the clocks of the depots that it reaches.
+ * Judges this depot's clock by its uptime and by the clocks of the sites that it reaches.
  *
- * <p>The clock is <em>verified</em> from when a majority, this depot included, agrees with it until
- * it steps or is outvoted. It is <em>outvoted</em> while more peers agree with each other on
- * another time. Only a verified clock is evidence for restamping, and an outvoted depot does not
- * serve.
+ * <p>The clock is <em>verified</em> from when a majority of depots, this one included, agrees with
+ * it until it steps or is outvoted. It is <em>outvoted</em> while more peers agree with each other
+ * on another time. Only a verified clock is evidence for restamping, and an outvoted depot does not
+ * serve. A depot that is neither accepts pushes while its clock is <em>plausible</em>.
+ *
+ * <p>A clock that has stepped since its own last check has no vote, so that sites which take one
+ * wrong time from a common source do not confirm each other.
  */
 final class ClockMonitor {
   /** Longer than the longest delay between two attempts to reach a neighbour. */
@@ -24,40 +32,87 @@ final class ClockMonitor {
 
   private static final long MAX_UNVERIFIED_MILLIS = Duration.ofDays(35).toMillis();
 
+  /** The weight of one steady clock, or of two whose machines have restarted. */
+  private static final int SUFFICIENT_WEIGHT = 2;
+
+  private static final int MAX_WITNESS_COUNT = 32;
+
   private final Clock clock;
+  private final AgreedClock agreedClock;
   private final Map<Integer, Disagreement> disagreements = new TreeMap<>();
+  private final Map<Integer, Disagreement> deviceDisagreements = new TreeMap<>();
+  private final Map<Integer, Integer> weightsByWitness = new TreeMap<>();
   private ClockStepDetector stepsSinceReset;
-  private ClockStepDetector stepsSinceAgreement;
+
+  /** The last check that another site took part in, or else the start of this process. */
+  private ClockEvent reference;
+
   private long agreementMillis;
   private long tickCount;
   private boolean isVerified;
-  private boolean hasWitness;
-  private boolean hasDepotWitness;
+  private boolean isOnlyDepot;
+  private boolean hasJumpedInProcess;
   private @Nullable Disagreement majority;
 
-  /** A peer's refusal. The offset is this depot's time minus the peer's. */
-  record Disagreement(long offsetMillis, boolean isPeerVerified, long tickCount) {}
+  /** A site with another time. The offset is this depot's time minus that site's. */
+  record Disagreement(long offsetMillis, boolean isPeerVerified, int weight, long tickCount) {}
 
-  /** Takes when the clock last agreed with the peers in an earlier process, or 0. */
-  ClockMonitor(Clock clock, long agreementMillis) {
+  /**
+   * What earlier processes have stored.
+   *
+   * @param agreementMillis when the clock last agreed with the peers, or 0
+   */
+  record StoredState(long agreementMillis, @Nullable ClockEvent lastCheck) {}
+
+  /**
+   * The state of the links to other depots.
+   *
+   * @param leadsByDepot for each connected depot, its time minus this depot's
+   * @param isComplete whether the first attempts to reach the neighbours have ended
+   * @param hasFailure whether a neighbour cannot be reached
+   */
+  record Neighbours(
+      boolean isOnlyDepot,
+      Map<Integer, Long> leadsByDepot,
+      boolean isComplete,
+      boolean hasFailure) {}
+
+  ClockMonitor(Clock clock, StoredState stored) {
     this.clock = clock;
-    this.agreementMillis = agreementMillis;
+    agreedClock = new AgreedClock(clock);
+    agreementMillis = stored.agreementMillis();
     stepsSinceReset = new ClockStepDetector(clock);
-    stepsSinceAgreement = stepsSinceReset;
+    ClockSample start = ClockSample.read(clock);
+    ClockEvent check = stored.lastCheck();
+    reference =
+        check != null && check.predictOffset(start).isPresent()
+            ? check
+            : new ClockEvent(0, ClockEvent.Kind.READING, start, 0);
+    followUptime();
   }
 
-  void recordDisagreement(int depotId, long offsetMillis, boolean isPeerVerified) {
-    disagreements.put(depotId, new Disagreement(offsetMillis, isPeerVerified, tickCount));
+  void recordDisagreement(
+      int depotId, long offsetMillis, boolean isPeerVerified, ClockContinuity continuity) {
+    weightsByWitness.remove(depotId);
+    disagreements.put(
+        depotId, new Disagreement(offsetMillis, isPeerVerified, getWeight(continuity), tickCount));
   }
 
-  void recordAgreement(int depotId) {
-    disagreements.remove(depotId);
+  void recordDeviceDisagreement(int siteId, long offsetMillis, ClockContinuity continuity) {
+    if (deviceDisagreements.size() < MAX_WITNESS_COUNT) {
+      deviceDisagreements.put(
+          siteId, new Disagreement(offsetMillis, false, getWeight(continuity), tickCount));
+    }
   }
 
-  /** Notes a site, other than a neighbour, whose clock agrees. It may be the only outside check. */
-  void recordWitness(Role role) {
-    hasWitness = true;
-    hasDepotWitness |= role.isDepot();
+  /** Notes a site whose clock agrees. One depot suffices unless its clock has stepped. */
+  void recordWitness(int siteId, Role role, ClockContinuity continuity) {
+    disagreements.remove(siteId);
+    deviceDisagreements.remove(siteId);
+    if (role.isDepot() || sumWitnessWeights() < MAX_WITNESS_COUNT * SUFFICIENT_WEIGHT) {
+      weightsByWitness.put(
+          siteId, getWeight(continuity) * (role.isDepot() ? SUFFICIENT_WEIGHT : 1));
+    }
   }
 
   void runHeartbeat() {
@@ -74,39 +129,49 @@ final class ClockMonitor {
     }
     stepsSinceReset = new ClockStepDetector(clock);
     disagreements.clear();
+    deviceDisagreements.clear();
+    weightsByWitness.clear();
     isVerified = false;
-    hasWitness = false;
-    hasDepotWitness = false;
     majority = null;
+    followUptime();
+    hasJumpedInProcess = getContinuity() == ClockContinuity.STEPPED;
     return true;
   }
 
-  /**
-   * Updates the verdict.
-   *
-   * @param agreeingCount the connected depots, whose clocks agree
-   * @param isComplete whether the attempts to reach the neighbours have ended
-   */
-  void updateVerdict(boolean isOnlyDepot, int agreeingCount, boolean isComplete) {
-    List<Disagreement> group = findLargestGroup();
+  void updateVerdict(Neighbours neighbours) {
+    isOnlyDepot = neighbours.isOnlyDepot();
+    List<Disagreement> group = findLargestGroup(disagreements.values());
     Optional<Disagreement> verifiedPeer =
         group.stream().filter(Disagreement::isPeerVerified).findFirst();
-    int ownVoteCount = agreeingCount + 1;
+    long ownVoteCount =
+        1
+            + neighbours.leadsByDepot().keySet().stream()
+                .filter(depotId -> weightsByWitness.getOrDefault(depotId, 0) > 0)
+                .count();
     boolean losesTie = group.size() == ownVoteCount && !isVerified && verifiedPeer.isPresent();
     majority = group.size() > ownVoteCount || losesTie ? verifiedPeer.orElse(group.get(0)) : null;
+    boolean isCompared = !neighbours.leadsByDepot().isEmpty() && neighbours.isComplete();
+    // Clocks that have all stepped are right for lack of any other, if no neighbour is missing.
     boolean isConfirmed =
         isOnlyDepot
-            ? hasWitness || !hasJumpedSinceAgreement()
-            : agreeingCount > 0 && ownVoteCount > group.size() && isComplete;
-    isVerified = majority == null && (isVerified || isConfirmed);
+            ? isSupportedAsOnlyDepot()
+            : isCompared
+                && ownVoteCount > group.size()
+                && (isVerified || !neighbours.hasFailure() || isSupported());
+    isVerified = majority == null && (isConfirmed || (isVerified && !isOnlyDepot));
     if (isVerified && isConfirmed && !stepsSinceReset.hasStepped()) {
-      agreementMillis = clock.getEpochMillis();
-      stepsSinceAgreement = new ClockStepDetector(clock);
+      agreedClock.adoptMedian(neighbours.leadsByDepot().values());
+      recordAgreement();
     }
   }
 
   boolean isVerified() {
     return isVerified && !stepsSinceReset.hasStepped();
+  }
+
+  /** Returns whether retention may use the clock. An only depot trusts the time of its start. */
+  boolean allowsRetention() {
+    return isVerified() || (isOnlyDepot && !hasJumpedInProcess && deviceDisagreements.isEmpty());
   }
 
   /** Returns a member of the majority that outvotes this depot, or null if there is none. */
@@ -118,36 +183,96 @@ final class ClockMonitor {
     return agreementMillis;
   }
 
+  AgreedClock getAgreedClock() {
+    return agreedClock;
+  }
+
   ClockStepDetector getStepDetector() {
     return stepsSinceReset;
   }
 
-  /**
-   * Returns whether the clock is verified, or near enough to the last agreed time for new batches.
-   */
+  ClockContinuity getContinuity() {
+    return ClockComparison.classifyContinuity(reference, clock);
+  }
+
+  /** Returns whether the clock is verified, or has enough witnesses for new batches. */
   boolean isPlausible() {
-    long elapsedMillis = clock.getEpochMillis() - agreementMillis;
-    boolean isNear =
-        elapsedMillis >= -Clock.MAX_SKEW_MILLIS && elapsedMillis <= MAX_UNVERIFIED_MILLIS;
-    return isVerified()
-        || (majority == null && (agreementMillis == 0 || isNear) && !hasJumpedSinceAgreement());
+    return isVerified() || (majority == null && isSupported());
   }
 
   /** Returns whether another site has checked the clock, so the depot may seal its own edits. */
   boolean isChecked() {
     return isVerified()
-        || ((hasDepotWitness || (hasWitness && isPlausible())) && disagreements.isEmpty());
+        || (!weightsByWitness.isEmpty() && disagreements.isEmpty() && isPlausible());
   }
 
-  private boolean hasJumpedSinceAgreement() {
-    return Math.abs(stepsSinceAgreement.getStepMillis()) > Clock.MAX_SKEW_MILLIS;
+  private boolean isSupported() {
+    int ownWeight = getOwnWeight();
+    int weight = ownWeight + sumWitnessWeights();
+    return ownWeight >= SUFFICIENT_WEIGHT
+        || (weight >= SUFFICIENT_WEIGHT && weight > sumOpposingWeights());
   }
 
-  private List<Disagreement> findLargestGroup() {
+  /** No other depot can ever confirm the clock, so any agreeing site does unless others oppose. */
+  private boolean isSupportedAsOnlyDepot() {
+    if (isVerified && deviceDisagreements.isEmpty()) {
+      return true;
+    }
+    int ownWeight = getWeight(getContinuity());
+    return isSupported()
+        || ((ownWeight > 0 || !weightsByWitness.isEmpty())
+            && ownWeight + sumWitnessWeights() >= sumOpposingWeights());
+  }
+
+  /** After a restart of the machine, only a time near the last agreed one counts. */
+  private int getOwnWeight() {
+    ClockContinuity continuity = getContinuity();
+    long elapsedMillis = clock.getEpochMillis() - agreementMillis;
+    boolean isNear =
+        agreementMillis == 0
+            || (elapsedMillis >= -Clock.MAX_SKEW_MILLIS && elapsedMillis <= MAX_UNVERIFIED_MILLIS);
+    return continuity == ClockContinuity.STEADY || isNear ? getWeight(continuity) : 0;
+  }
+
+  private int sumWitnessWeights() {
+    return weightsByWitness.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  private int sumOpposingWeights() {
+    return findLargestGroup(deviceDisagreements.values()).stream()
+        .mapToInt(Disagreement::weight)
+        .sum();
+  }
+
+  private void recordAgreement() {
+    agreementMillis = clock.getEpochMillis();
+    if (!weightsByWitness.isEmpty()) {
+      reference =
+          new ClockEvent(
+              0, ClockEvent.Kind.ACCEPTANCE, ClockSample.read(clock), agreedClock.getLeadMillis());
+    }
+  }
+
+  /** Until the peers answer, the agreed time continues by the uptime. */
+  private void followUptime() {
+    agreedClock.setLeadMillis(reference.predictOffset(ClockSample.read(clock)).orElse(0));
+  }
+
+  private static int getWeight(ClockContinuity continuity) {
+    return switch (continuity) {
+      case STEADY -> SUFFICIENT_WEIGHT;
+      case STEPPED -> 0;
+      case UNMEASURED, UNRECOGNIZED -> 1;
+    };
+  }
+
+  /** Returns the most sites with a vote that agree with each other. */
+  private static List<Disagreement> findLargestGroup(Collection<Disagreement> candidates) {
     List<Disagreement> largest = List.of();
-    for (Disagreement center : disagreements.values()) {
+    for (Disagreement center : candidates) {
       List<Disagreement> group =
-          disagreements.values().stream()
+          candidates.stream()
+              .filter(item -> item.weight() > 0)
               .filter(
                   item ->
                       Math.abs(item.offsetMillis() - center.offsetMillis())

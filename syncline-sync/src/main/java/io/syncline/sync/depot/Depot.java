@@ -64,13 +64,12 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private @Nullable CompletableFuture<DigestReply> digest;
   private boolean isRunning;
 
-  /** Takes when the depot's clock last agreed with its peers, or 0. */
-  Depot(NodeServices services, long agreementMillis) {
+  Depot(NodeServices services, ClockMonitor.StoredState clockState) {
     this.services = services;
     Site site = services.getSite();
-    clockMonitor = new ClockMonitor(services.getClock(), agreementMillis);
+    clockMonitor = new ClockMonitor(services.getClock(), clockState);
     gossip = new Gossip(services, clockMonitor, this);
-    intake = new Intake(services);
+    intake = new Intake(services, clockMonitor.getAgreedClock(), gossip);
     localWriter = new LocalWriter(services, intake);
     gapFiller = new GapFiller(services, gossip, this::handleRaisedFloor);
     readiness = new Readiness(this, services, clockMonitor, gossip, gapFiller);
@@ -244,7 +243,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     localWriter.pushAllBatches();
     services.getApplier().requestStep();
     statistics.measureLog(statsPublisher::requestRun);
-    if (readiness.getUnavailableReason() == null && clockMonitor.isVerified()) {
+    if (readiness.getUnavailableReason() == null && clockMonitor.allowsRetention()) {
       retention.runHeartbeat();
     }
     runInBackground(statusSchedule.pollStatus().thenCompose(this::publishOwnStatus));

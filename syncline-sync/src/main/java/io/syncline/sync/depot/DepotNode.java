@@ -117,7 +117,16 @@ public final class DepotNode implements AutoCloseable {
           .thenCompose(unused -> services.alignLog(false))
           .thenCompose(unused -> services.getApplier().readState())
           .thenCompose(unused -> services.getLog().submitRead(StreamLog::getClockAgreementMillis))
-          .thenCompose(agreementMillis -> listen(services, new Depot(services, agreementMillis)));
+          .thenCompose(
+              agreementMillis ->
+                  services
+                      .getReplica()
+                      .submit(
+                          replica ->
+                              new ClockMonitor.StoredState(
+                                  agreementMillis,
+                                  replica.getOutbox().findLastClockCheck().orElse(null))))
+          .thenCompose(clockState -> listen(services, new Depot(services, clockState)));
     }
 
     @Override

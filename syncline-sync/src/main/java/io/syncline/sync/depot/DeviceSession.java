@@ -69,7 +69,13 @@ final class DeviceSession implements Link.Listener {
     link.suspendUntil(
         services
             .getLog()
-            .submitRead(log -> PullPlan.readPlan(log, services, siteId, backlog, snapshotUse)),
+            .submitRead(log -> PullPlan.readPlan(log, services, siteId, backlog, snapshotUse))
+            .thenCombine(
+                services
+                    .getLog()
+                    .submitRead(log -> RestampRecords.readRanges(log, siteId))
+                    .thenApply(welcome::setRestampedRanges),
+                (plan, unused) -> plan),
         plan -> {
           sendWelcome(welcome, plan, deviceVector);
           if (!plan.isSnapshotNeeded()) {

@@ -11,6 +11,7 @@ import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.Throttle;
 import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Vector;
 import io.syncline.sync.runtime.Address;
@@ -167,6 +168,16 @@ final class Gossip implements NeighbourDialer.Network {
     return listDistinctSessions().size();
   }
 
+  ClockMonitor.Neighbours describeNeighbours() {
+    Map<Integer, Long> leadsByDepot = new TreeMap<>();
+    sessions.forEach(
+        session -> leadsByDepot.put(session.getDepotId(), session.getLink().getPeerLeadMillis()));
+    boolean hasFailure =
+        dialer.isNeighbourMissing()
+            || leadsByDepot.size() < Math.min(peerAddresses.size(), REQUIRED_COPY_COUNT - 1);
+    return new ClockMonitor.Neighbours(isOnlyDepot(), leadsByDepot, !isConnecting(), hasFailure);
+  }
+
   /** Returns the highest offset of a stream that this depot or a neighbour has. */
   long getReachableOffset(long streamId) {
     long offset = services.getLog().getHeads().getOffset(streamId);
@@ -200,7 +211,7 @@ final class Gossip implements NeighbourDialer.Network {
     GossipSession session = new GossipSession(link, services, this, peerVector, isOutbound);
     link.setListener(session);
     sessions.add(session);
-    clockMonitor.recordAgreement(session.getDepotId());
+
     session.announceHeads(VectorCodec.encodeDifference(sentVector, services.getLog().getHeads()));
     scheduler.scheduleStreams(peerVector.getStreamIds());
     session.sendSiteRecords();
@@ -236,11 +247,25 @@ final class Gossip implements NeighbourDialer.Network {
             });
   }
 
-  /** Dates a record about {@code siteId} and spreads it. */
-  CompletableFuture<Void> publishSiteRecord(int siteId, SiteRecord.Builder item) {
+  /** Adds {@code ranges} to the record of the site's restampings, and spreads it. */
+  CompletableFuture<Void> publishRestampedRanges(int siteId, RestampedRanges ranges) {
+    SiteRecord.Builder update = SiteRecord.newBuilder().setRestampedRanges(ranges);
+    dateSiteRecord(siteId, update);
+    return services
+        .getLog()
+        .submitWrite(log -> RestampRecords.addRanges(log, update))
+        .thenRun(recordSender::requestRun);
+  }
+
+  private void dateSiteRecord(int siteId, SiteRecord.Builder item) {
     item.setSiteId(siteId)
         .setDepotId(services.getSiteId())
-        .setEpochMillis(services.getClock().getEpochMillis());
+        .setEpochMillis(clockMonitor.getAgreedClock().getEpochMillis());
+  }
+
+  /** Dates a record about {@code siteId} and spreads it. */
+  CompletableFuture<Void> publishSiteRecord(int siteId, SiteRecord.Builder item) {
+    dateSiteRecord(siteId, item);
     return mergeSiteRecords(List.of(item.build()), services.getSiteId());
   }
 
@@ -252,7 +277,10 @@ final class Gossip implements NeighbourDialer.Network {
   @Override
   public void dialDepot(int depotId) {
     Hello.Builder hello =
-        Hello.newBuilder().setMode(Hello.Mode.GOSSIP).setInstanceId(instances.getInstanceId());
+        Hello.newBuilder()
+            .setMode(Hello.Mode.GOSSIP)
+            .setClockContinuity(clockMonitor.getContinuity())
+            .setInstanceId(instances.getInstanceId());
     OutboundHandshake handshake =
         new OutboundHandshake(
             services,
@@ -278,6 +306,8 @@ final class Gossip implements NeighbourDialer.Network {
       throw Link.createUnreachableError("its address now belongs to " + agreement.link().getPeer());
     }
     dialer.recordSuccess(depotId);
+    agreement.link().setPeerLeadMillis(-agreement.offsetMillis());
+    clockMonitor.recordWitness(depotId, Role.DEPOT, agreement.welcome().getClockContinuity());
     instances.recordLink(agreement.link(), agreement.welcome().getInstanceId());
     addSession(agreement.link(), agreement.sentVector(), agreement.peerVector(), true);
   }
@@ -285,7 +315,8 @@ final class Gossip implements NeighbourDialer.Network {
   private void failDial(int depotId, RuntimeException failure) {
     LOGGER.debug("cannot reach depot siteId={}: {}", depotId, failure.getMessage());
     if (failure instanceof ClockSkewException skew) {
-      clockMonitor.recordDisagreement(depotId, skew.getOffsetMillis(), skew.isPeerVerified());
+      clockMonitor.recordDisagreement(
+          depotId, skew.getOffsetMillis(), skew.isPeerVerified(), skew.getPeerContinuity());
     }
     if (failure instanceof DuplicateServerException) {
       instances.getRefusal().complete(failure);

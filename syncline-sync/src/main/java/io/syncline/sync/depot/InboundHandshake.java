@@ -77,7 +77,6 @@ final class InboundHandshake implements Link.Listener {
       return;
     }
     if (hello.getMode() == Hello.Mode.CLOCK_PROBE) {
-      depot.getClockMonitor().recordWitness(link.getPeer().role());
       depot.updateState();
       link.close();
     } else {
@@ -115,10 +114,22 @@ final class InboundHandshake implements Link.Listener {
 
   /** The peer judges the result itself, since it knows how long the exchange took. */
   private boolean checkClock(Hello hello) {
-    long nowMillis = services.getClock().getEpochMillis();
+    link.setClock(selectClock(hello));
+    long nowMillis = selectClock(hello).getEpochMillis();
     long offsetMillis = ClockComparison.checkEpochMillis(hello.getEpochMillis()) - nowMillis;
     if (Math.abs(offsetMillis) <= Clock.MAX_SKEW_MILLIS) {
+      link.setPeerLeadMillis(offsetMillis);
+      if (!isGossip(hello)) {
+        recordWitness(hello);
+      }
       return true;
+    }
+    if (!isGossip(hello)) {
+      depot
+          .getClockMonitor()
+          .recordDeviceDisagreement(
+              link.getPeer().siteId(), -offsetMillis, hello.getClockContinuity());
+      depot.updateState();
     }
     if (!isGossip(hello) && depot.getClockMonitor().getMajority() != null) {
       refuseDevice();
@@ -133,6 +144,7 @@ final class InboundHandshake implements Link.Listener {
                     "the Hello is dated %s the depot's clock",
                     ClockComparison.describeOffset(offsetMillis)))
             .setEpochMillis(nowMillis)
+            .setClockContinuity(depot.getClockMonitor().getContinuity())
             .setIsClockVerified(depot.getClockMonitor().isVerified()));
     return false;
   }
@@ -155,8 +167,24 @@ final class InboundHandshake implements Link.Listener {
             });
   }
 
+  /** Depots compare their own clocks, and judge devices by the time that results. */
+  private Clock selectClock(Hello hello) {
+    return isGossip(hello) ? services.getClock() : depot.getClockMonitor().getAgreedClock();
+  }
+
+  /** A round on a depot's directory can come from this depot's own machine. */
+  private void recordWitness(Hello hello) {
+    Role role =
+        isGossip(hello) || hello.getMode() == Hello.Mode.CLOCK_PROBE
+            ? link.getPeer().role()
+            : Role.DEVICE;
+    depot
+        .getClockMonitor()
+        .recordWitness(link.getPeer().siteId(), role, hello.getClockContinuity());
+  }
+
   private CompletableFuture<Void> prepareForDevice() {
-    depot.getClockMonitor().recordWitness(Role.DEVICE);
+
     depot.getReadiness().notifyWhenReady(ready);
     return ready.thenCompose(
         isReady ->
@@ -182,7 +210,8 @@ final class InboundHandshake implements Link.Listener {
     }
     Welcome.Builder welcome =
         Welcome.newBuilder()
-            .setEpochMillis(services.getClock().getEpochMillis())
+            .setEpochMillis(selectClock(hello).getEpochMillis())
+            .setClockContinuity(depot.getClockMonitor().getContinuity())
             .setIsClockVerified(depot.getClockMonitor().isVerified())
             .setIsIsolated(depot.getGossip().isIsolated())
             .setVectorDifference(VectorCodec.encodeDifference(peerVector.get(), heads));
@@ -191,6 +220,7 @@ final class InboundHandshake implements Link.Listener {
       instances.recordLink(link, hello.getInstanceId());
       welcome.setInstanceId(instances.getInstanceId());
       link.send(Message.newBuilder().setWelcome(welcome));
+      recordWitness(hello);
       depot.getGossip().addSession(link, heads, peerVector.get(), false);
     } else {
       new DeviceSession(depot, services, link).start(hello, welcome, peerVector.get());

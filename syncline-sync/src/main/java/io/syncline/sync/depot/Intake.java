@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.Clock;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.wire.Push;
@@ -8,20 +9,23 @@ import java.util.concurrent.CompletableFuture;
 /** The way into a depot's own stream, for devices' pushes and the depot's own edits. */
 final class Intake {
   private final LogService log;
+  private final Gossip gossip;
   private final OwnStream ownStream;
   private final BatchChecker checker;
   private long acceptedBatchCount;
   private long acceptedEditCount;
   private long rejectedBatchCount;
 
-  Intake(NodeServices services) {
+  /** Takes the clock by which timestamps are judged. */
+  Intake(NodeServices services, Clock clock, Gossip gossip) {
+    this.gossip = gossip;
     log = services.getLog();
     ownStream =
         new OwnStream(
             services.getSite().getCredentials(),
             services.getEnvironment().getRandom(),
             services.getSettings());
-    checker = new BatchChecker(services.getSite().getControlStore(), services.getClock());
+    checker = new BatchChecker(services.getSite().getControlStore(), clock);
   }
 
   /** Returns the state of one connection's pushes. */
@@ -31,6 +35,10 @@ final class Intake {
 
   /** Passes {@code push} to {@code receiver} and counts the outcome. */
   CompletableFuture<PushReceiver.Outcome> receivePush(PushReceiver receiver, Push push) {
+    if (push.hasRestampedRanges()) { // Queued before the batches, so it is durable no later.
+      Depot.runInBackground(
+          gossip.publishRestampedRanges(receiver.getAuthorId(), push.getRestampedRanges()));
+    }
     return receiver
         .receivePush(push)
         .thenApply(

@@ -36,15 +36,24 @@ final class LocalWriter {
   }
 
   /** Starts sealing, if it has not started. The depot's clock is checked and it has caught up. */
-  void start(ClockStepDetector clockSteps) {
+  void start(ClockMonitor clockMonitor) {
     if (session == null) {
+      ClockStepDetector clockSteps = clockMonitor.getStepDetector();
+      long leadMillis = clockMonitor.getAgreedClock().getLeadMillis();
       Session started = new Session(clockSteps);
       session = started;
       Futures.handleOutcome(
-          services.getClockRecorder().recordAcceptance(0, clockSteps),
-          unused -> {},
+          services
+              .getLog()
+              .submitRead(log -> RestampRecords.readRanges(log, services.getSiteId()))
+              .thenCompose(
+                  ranges ->
+                      services.getClockRecorder().recordAcceptance(leadMillis, clockSteps, ranges)),
+          unused -> {
+            started.isClockCheckStored = true;
+            pushAllBatches();
+          },
           started::onPushFailure);
-      started.sender.pushAllBatches();
       outboxReader.executeAhead(replica -> {}); // The first device need not wait for it to open.
     }
   }
@@ -62,14 +71,14 @@ final class LocalWriter {
   }
 
   void pushNewEdits() {
-    if (session != null && waiters.isEmpty()) {
+    if (session != null && session.isClockCheckStored && waiters.isEmpty()) {
       session.sender.pushNewEdits();
     }
   }
 
   /** Also finds batches that a snapshot or another process has sealed. */
   void pushAllBatches() {
-    if (session != null) {
+    if (session != null && session.isClockCheckStored) {
       session.sender.pushAllBatches();
     }
   }
@@ -116,6 +125,8 @@ final class LocalWriter {
   private final class Session implements PushSender.Target {
     final PushSender sender;
     final PushReceiver receiver = intake.createReceiver(services.getSiteId());
+
+    boolean isClockCheckStored;
 
     Session(ClockStepDetector clockSteps) {
       sender = new PushSender(services, services.getLog().getHeads(), List.of(), clockSteps, this);

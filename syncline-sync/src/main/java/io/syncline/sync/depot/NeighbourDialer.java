@@ -79,6 +79,12 @@ final class NeighbourDialer {
     return attemptsByDepot.values().stream().anyMatch(attempts -> isRecent(attempts, maxTickCount));
   }
 
+  /** Returns whether the nearest successor on some ring is not connected. */
+  boolean isNeighbourMissing() {
+    return rings.stream()
+        .anyMatch(successors -> !successors.isEmpty() && !network.isConnected(successors.get(0)));
+  }
+
   void dialNeighbours() {
     Set<Integer> neighbourIds = new HashSet<>();
     for (List<Integer> successors : rings) {

@@ -60,6 +60,10 @@ final class PushReceiver {
     this.checker = checker;
   }
 
+  int getAuthorId() {
+    return authorId;
+  }
+
   /** Completes after the fsync, in the order of the calls. */
   CompletableFuture<Outcome> receivePush(Push push) {
     CompletableFuture<Submission> submission =

@@ -108,8 +108,11 @@ final class Readiness {
     if (isCaughtUp) {
       services.getControl().enableVoting();
     }
-    if (isCaughtUp && clockMonitor.isChecked()) {
-      depot.getLocalWriter().start(clockMonitor.getStepDetector());
+    // A neighbour that connects late can know of edits that an earlier copy of this depot
+    // restamped.
+    boolean hasNeighboursRecords = gossip.isCaughtUp() || gapFiller.getProblem() != null;
+    if (isCaughtUp && hasNeighboursRecords && clockMonitor.isChecked()) {
+      depot.getLocalWriter().start(clockMonitor);
     }
     releaseDecidedWaiters();
   }
@@ -134,8 +137,7 @@ final class Readiness {
   }
 
   private void evaluateClock() {
-    clockMonitor.updateVerdict(
-        gossip.isOnlyDepot(), gossip.countConnectedDepots(), !gossip.isConnecting());
+    clockMonitor.updateVerdict(gossip.describeNeighbours());
     ClockMonitor.Disagreement majority = clockMonitor.getMajority();
     if (majority != null
         && (recordedMajority == null

@@ -246,11 +246,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
           Link.createUnreachableError(PeerText.sanitizeText(agreement.welcome().getPushRefusal()));
       return;
     }
-    link.continueWith(
-        services
-            .getClockRecorder()
-            .recordAcceptance(agreement.offsetMillis(), agreement.clockSteps()),
-        unused -> {});
+    link.continueWith(services.getClockRecorder().recordAcceptance(agreement), unused -> {});
     services.migrateWhileSealIsPrepared();
     isPushing = true;
     pushSender.pushAllBatches();

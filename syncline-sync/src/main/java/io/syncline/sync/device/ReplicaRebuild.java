@@ -92,7 +92,7 @@ final class ReplicaRebuild {
         contactedDepotIds.stream().filter(view::isDistrusted).collect(Collectors.toSet());
     return services
         .getClockRecorder()
-        .recordAcceptance(agreement.offsetMillis(), agreement.clockSteps())
+        .recordAcceptance(agreement)
         .thenCompose(
             unused -> services.getReplica().execute(replica -> prepareReplica(replica, agreement)))
         .thenCompose(unused -> services.getControl().downloadSnapshot(connection, file, progress))

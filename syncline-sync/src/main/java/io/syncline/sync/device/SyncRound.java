@@ -85,6 +85,8 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
             .thenCombine(
                 services.getReplica().submit(SchemaState::read),
                 (unused, schema) -> createHello(schema))
+            .thenCombine(
+                services.getClockRecorder().readContinuity(), Hello.Builder::setClockContinuity)
             .thenCombine(rebuild.readState(), (created, unused) -> created);
     services.getReplica().executeAhead(Replica::prepareSeal);
     return hello;

@@ -2,7 +2,11 @@ package io.syncline.sync.protocol;
 
 import io.syncline.core.Clock;
 import io.syncline.core.Text;
+import io.syncline.core.clock.ClockEvent;
+import io.syncline.core.clock.ClockSample;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
  * Bounds this site's clock offset from one request and its reply, however long either was delayed.
@@ -34,6 +38,17 @@ public record ClockComparison(long sentMillis, long peerMillis, long receivedMil
   /** Returns whether one clock is certainly more than five minutes ahead of the other. */
   public boolean isSkewed() {
     return Math.abs(getOffsetMillis()) > Clock.MAX_SKEW_MILLIS;
+  }
+
+  /** Returns what the uptime says about {@code clock} since {@code reference}. */
+  public static ClockContinuity classifyContinuity(ClockEvent reference, Clock clock) {
+    OptionalLong offsetMillis = reference.predictOffset(ClockSample.read(clock));
+    if (Math.abs(offsetMillis.orElse(0)) > Clock.MAX_SKEW_MILLIS) {
+      return ClockContinuity.STEPPED;
+    }
+    return offsetMillis.isEmpty() || reference.kind() == ClockEvent.Kind.READING
+        ? ClockContinuity.UNMEASURED
+        : ClockContinuity.STEADY;
   }
 
   /** Formats the size of an offset for messages, such as {@code 2 h 0 min 5 s}. */

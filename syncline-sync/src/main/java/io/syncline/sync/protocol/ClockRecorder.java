@@ -2,6 +2,8 @@ package io.syncline.sync.protocol;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.Replica;
+import io.syncline.sync.protocol.wire.ClockContinuity;
+import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -23,13 +25,44 @@ public final class ClockRecorder {
     this.replica = replica;
   }
 
-  /** Fails if the clock has stepped. {@code offsetMillis} is this site's time minus the peer's. */
-  public CompletableFuture<Boolean> recordAcceptance(long offsetMillis, ClockStepDetector steps) {
+  /** Fails if the clock has stepped since the handshake. */
+  public CompletableFuture<Boolean> recordAcceptance(OutboundHandshake.Agreement agreement) {
+    return recordAcceptance(
+        agreement.offsetMillis(), agreement.clockSteps(), agreement.welcome().getRestampedRanges());
+  }
+
+  /**
+   * Fails if the clock has stepped.
+   *
+   * @param offsetMillis this site's time minus the peer's
+   * @param ranges what the depots know of this site's earlier restampings
+   */
+  public CompletableFuture<Boolean> recordAcceptance(
+      long offsetMillis, ClockStepDetector steps, RestampedRanges ranges) {
     return replica.execute(
-        opened -> {
-          steps.checkNoStep();
-          opened.getOutbox().recordClockAccepted(offsetMillis);
-        });
+        opened ->
+            opened
+                .getDatabase()
+                .runInTransaction(
+                    () -> {
+                      opened.getOutbox().recordClockAccepted(offsetMillis);
+                      steps.checkNoStep();
+                      opened
+                          .getOutbox()
+                          .getRestampedRanges()
+                          .addRanges(RestampCodec.decodeRanges(ranges));
+                    }));
+  }
+
+  /** Returns what the uptime says about the clock since its last check. */
+  public CompletableFuture<ClockContinuity> readContinuity() {
+    return replica.submit(
+        opened ->
+            opened
+                .getOutbox()
+                .findLastClockCheck()
+                .map(check -> ClockComparison.classifyContinuity(check, clock))
+                .orElse(ClockContinuity.UNMEASURED));
   }
 
   /** Only the refusal of a verified depot moves edits; any other is only shown. */
@@ -42,7 +75,7 @@ public final class ClockRecorder {
                 .recordClockRefusal(offsetMillis, isPeerVerified && !steps.hasStepped()));
   }
 
-  /** Compares the wall clock with the monotonic clock. Call once per heartbeat. */
+  /** Compares the wall clock with the uptime. Call once per heartbeat. */
   public void recordSample() {
     if (!isSampling) {
       isSampling = true;

@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.SynclineException;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 
 /** This site's clock, or a batch that it stamped, is more than five minutes from a peer's clock. */
 public final class ClockSkewException extends SynclineException {
@@ -9,9 +10,16 @@ public final class ClockSkewException extends SynclineException {
   private final long offsetMillis;
 
   private final boolean isPeerVerified;
+  private final ClockContinuity peerContinuity;
 
   public ClockSkewException(String message, long offsetMillis, boolean isPeerVerified) {
+    this(message, offsetMillis, isPeerVerified, ClockContinuity.UNMEASURED);
+  }
+
+  ClockSkewException(
+      String message, long offsetMillis, boolean isPeerVerified, ClockContinuity peerContinuity) {
     super(message);
+    this.peerContinuity = peerContinuity;
     this.isPeerVerified = isPeerVerified;
     this.offsetMillis = offsetMillis;
   }
@@ -24,5 +32,9 @@ public final class ClockSkewException extends SynclineException {
   /** Returns whether the peer is a depot whose clock has agreed with the other depots. */
   public boolean isPeerVerified() {
     return isPeerVerified;
+  }
+
+  public ClockContinuity getPeerContinuity() {
+    return peerContinuity;
   }
 }

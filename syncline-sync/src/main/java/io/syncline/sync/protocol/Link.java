@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.syncline.core.Clock;
 import io.syncline.core.Text;
+import io.syncline.core.clock.ClockSample;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.PeerVersion;
 import io.syncline.sync.protocol.wire.Message;
@@ -37,10 +38,11 @@ public final class Link implements ConnectionHandler {
 
   private static final int MAX_IDLE_HANDSHAKE_TICKS = 60;
 
-  private final Clock clock;
   private final TrafficCounters counters;
   private final long maxPendingByteCount;
   private final Deque<Message> heldMessages = new ArrayDeque<>();
+  private Clock clock;
+  private long peerLeadMillis;
   private Listener listener;
   private @Nullable Connection connection;
   private boolean isOpen;
@@ -199,6 +201,21 @@ public final class Link implements ConnectionHandler {
     }
   }
 
+  /** Replaces the clock that heartbeats report and are compared with. */
+  public void setClock(Clock newClock) {
+    clock = newClock;
+  }
+
+  /** Returns the peer's time minus this site's. A delayed heartbeat lowers it only slightly. */
+  public long getPeerLeadMillis() {
+    return peerLeadMillis;
+  }
+
+  /** Takes the result of the handshake's clock check. */
+  public void setPeerLeadMillis(long leadMillis) {
+    peerLeadMillis = leadMillis;
+  }
+
   /** Throws if a handshake has long carried nothing but heartbeats. Call it on each tick. */
   public void checkHandshakeProgress() {
     if (idleTickCount > MAX_IDLE_HANDSHAKE_TICKS) {
@@ -317,6 +334,8 @@ public final class Link implements ConnectionHandler {
 
   /** Only a lead is conclusive: a time that is behind may have waited in a queue. */
   private void checkPeerClock(long peerMillis) {
+    long leadMillis = ClockComparison.checkEpochMillis(peerMillis) - clock.getEpochMillis();
+    peerLeadMillis = Math.max(leadMillis, peerLeadMillis - ClockSample.MIN_STEP_MILLIS);
     if (peerMillis > clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
       throw createUnreachableError("the peer's clock is more than five minutes ahead");
     }

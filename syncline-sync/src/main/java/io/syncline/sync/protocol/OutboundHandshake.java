@@ -2,6 +2,7 @@ package io.syncline.sync.protocol;
 
 import io.syncline.core.Text;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
@@ -116,7 +117,9 @@ public final class OutboundHandshake implements Link.Listener {
   }
 
   private void receiveWelcome(Welcome welcome) {
-    long offsetMillis = checkClock(welcome.getEpochMillis(), welcome.getIsClockVerified());
+    long offsetMillis =
+        checkClock(
+            welcome.getEpochMillis(), welcome.getIsClockVerified(), welcome.getClockContinuity());
     VersionVector peerVector =
         VectorCodec.applyDifference(sentVector, welcome.getVectorDifference());
     Agreement agreement =
@@ -133,13 +136,14 @@ public final class OutboundHandshake implements Link.Listener {
       return;
     }
     if (refusal.getReason() == Refusal.Reason.CLOCK_SKEW) {
-      checkClock(refusal.getEpochMillis(), refusal.getIsClockVerified());
+      checkClock(
+          refusal.getEpochMillis(), refusal.getIsClockVerified(), refusal.getClockContinuity());
     }
     throw Handshakes.toFailure(refusal);
   }
 
   /** Returns this site's offset. A comparison across a step of its own clock proves nothing. */
-  private long checkClock(long peerMillis, boolean isPeerVerified) {
+  private long checkClock(long peerMillis, boolean isPeerVerified, ClockContinuity continuity) {
     ClockComparison comparison =
         new ClockComparison(sentMillis, peerMillis, services.getClock().getEpochMillis());
     clockSteps.checkNoStep();
@@ -158,7 +162,8 @@ public final class OutboundHandshake implements Link.Listener {
               link.getPeer().name(),
               isPeerVerified ? "this site's clock" : "the clock that is wrong"),
           offsetMillis,
-          isPeerVerified);
+          isPeerVerified,
+          continuity);
     }
     return comparison.getOffsetMillis();
   }

@@ -7,6 +7,7 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.Replica;
+import io.syncline.storage.capture.RestampedRange;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.Fragment;
@@ -32,6 +33,7 @@ final class PushReader {
   private final Runnable clockCheck;
   private final Deque<Batch> unreadBatches = new ArrayDeque<>();
   private ChainHead listedHead = ChainHead.EMPTY;
+  private List<RestampedRange> sentRanges = List.of();
   private long listedByteCount;
   private long sealedOutboxSequence = -1;
 
@@ -77,7 +79,22 @@ final class PushReader {
       pushes.add(push);
       byteCount += push.byteCount();
     }
+    if (!pushes.isEmpty()) {
+      pushes.set(0, addRestampedRanges(replica, pushes.get(0)));
+    }
     return new Page(pushes, listedByteCount);
+  }
+
+  /** The ranges reach the depot no later than the batches that they describe. */
+  private PreparedPush addRestampedRanges(Replica replica, PreparedPush push) {
+    List<RestampedRange> ranges = replica.getOutbox().getRestampedRanges().listRanges();
+    if (ranges.equals(sentRanges)) {
+      return push;
+    }
+    sentRanges = ranges;
+    Push message =
+        push.message().toBuilder().setRestampedRanges(RestampCodec.encodeRanges(ranges)).build();
+    return new PreparedPush(message, push.headers(), push.byteCount());
   }
 
   private boolean sealNewEdits(Replica replica, boolean isPoll) {

@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation.runtime;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Uptime;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -14,6 +15,7 @@ public final class SimulatedHost implements Clock {
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long wallOffsetMillis;
   private long monotonicOriginMicros;
+  private long bootNanos;
   private long pauseStartMicros;
   private boolean isPaused;
 
@@ -35,6 +37,17 @@ public final class SimulatedHost implements Clock {
   @Override
   public long getMonotonicNanos() {
     return (scheduler.getTimeMicros() - monotonicOriginMicros) * 1000;
+  }
+
+  /** Stands still during a suspend, as in a paused virtual machine. */
+  @Override
+  public Uptime getUptime() {
+    return new Uptime(name.hashCode() + bootNanos, (getMonotonicNanos() - bootNanos) / 1_000_000);
+  }
+
+  /** Restarts the uptime. Call it while no process runs. */
+  public void reboot() {
+    bootNanos = getMonotonicNanos();
   }
 
   /** Returns how far the wall clock is ahead of the true time. */
