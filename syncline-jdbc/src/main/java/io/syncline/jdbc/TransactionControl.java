@@ -1,6 +1,7 @@
 package io.syncline.jdbc;
 
 import io.syncline.jdbc.CheckedSql.Access;
+import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.Outbox;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
@@ -112,12 +113,19 @@ final class TransactionControl {
         return statement.call();
       } catch (SQLiteException e) {
         if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
-          throw e;
+          throw removeProbeName(e);
         } else if (isTransactionExpected || !openQueries.detachQueries()) {
           throw addBusyAdvice(e);
         }
       }
     }
+  }
+
+  private static SQLiteException removeProbeName(SQLiteException failure) {
+    return failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_UNIQUE
+        ? new SQLiteException(
+            Capture.removeProbeName(String.valueOf(failure.getMessage())), failure.getResultCode())
+        : failure;
   }
 
   private static SQLiteException addBusyAdvice(SQLiteException failure) {

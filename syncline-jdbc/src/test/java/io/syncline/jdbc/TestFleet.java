@@ -40,10 +40,14 @@ final class TestFleet implements AutoCloseable {
   private DepotNode depot;
 
   TestFleet(Path root) {
+    this(root, SCHEMA);
+  }
+
+  TestFleet(Path root, String schema) {
     this.root = root;
     site =
         Headquarters.createFleet(root.resolve("hq"), "hq", null, Clock.SYSTEM, new SecureRandom());
-    publishMigration(SCHEMA);
+    publishMigration(schema);
   }
 
   Path getHeadquartersDirectory() {

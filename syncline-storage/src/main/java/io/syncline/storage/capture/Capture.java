@@ -1,16 +1,12 @@
 package io.syncline.storage.capture;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
-import io.syncline.storage.capture.CapturedTable.RowidKind;
 import io.syncline.storage.sqlite.Database;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import io.syncline.storage.sqlite.SchemaTable;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Installs the generated triggers that capture edits, assign keys and enforce UNIQUE. They are pure
@@ -27,6 +23,9 @@ public final class Capture {
 
   static final String NAME_PREFIX = "_syncline_capture_";
 
+  private static final Pattern PROBE_NAME =
+      Pattern.compile(NAME_PREFIX + "\\w+ UNIQUE constraint failed: (.*\\.(?=index '))?");
+
   private Capture() {}
 
   /**
@@ -41,69 +40,52 @@ public final class Capture {
 
   /** Creates the shared objects and those of {@code tables}, none of which may exist. */
   public static void addObjects(Database database, List<Table> tables, int siteId) {
-    List<String> statements = new ArrayList<>(List.of(RowTriggers.CREATE_UPDATE_SIZE_VIEW));
-    statements.addAll(AssignedKeys.createSharedTables(siteId));
-    List<Table> rowidTables = new ArrayList<>();
-    for (Table table : tables) {
-      CapturedTable captured = CapturedTable.load(database, table);
-      statements.addAll(createObjects(database, captured, siteId));
-      if (captured.rowidKind() != RowidKind.NONE) {
-        rowidTables.add(table);
-      }
-    }
-    BlobGuards.addGuards(database, rowidTables);
-    statements.forEach(database::executeScript);
+    CaptureInstaller installer = new CaptureInstaller(database, siteId);
+    tables.forEach(installer::addTable);
+    installer.installObjects();
   }
 
   /** Drops the generated objects, so that DDL can change the tables that they name. */
   public static void removeTriggers(Database database) {
+    detachObjects(database);
     database
         .queryList(
-            "SELECT type, name FROM sqlite_schema WHERE name GLOB ? AND type <> 'index'"
-                + " ORDER BY type <> 'trigger'",
+            "SELECT type, name FROM sqlite_schema"
+                + " WHERE name GLOB iif(type = 'index', ?, ?) ORDER BY type",
             row -> "DROP " + row.getString(0) + " " + SqlText.quoteIdentifier(row.getString(1)),
+            GuardIndexes.NAME_GLOB,
             NAME_PREFIX + "*")
         .forEach(database::executeScript);
   }
 
   /**
-   * SQLite fires the newest trigger first. The generated BEFORE triggers are the oldest and the
-   * AFTER triggers the newest, so that no application trigger runs between a write's two records.
+   * Deletes the generated triggers and views, and makes the guard indexes name no column. What
+   * remains does not obstruct DDL.
    */
-  private static List<String> createObjects(Database database, CapturedTable table, int siteId) {
-    List<String> statements = new ArrayList<>();
-    List<String> beforeTriggers = new ArrayList<>();
-    List<UniqueIndex> indexes = new ArrayList<>(UniqueIndex.loadAll(database, table));
-    // As in SQLite, REPLACE deletes a row only after the other constraints have passed.
-    indexes.sort(
-        Comparator.comparing(index -> index.constraint().conflictAction().equals("replace")));
-    for (int index = 0; index < indexes.size(); index++) {
-      UniqueTriggers unique = new UniqueTriggers(indexes.get(index), index + 1);
-      statements.addAll(unique.createHelperObjects());
-      beforeTriggers.addAll(unique.createTriggers());
-    }
-    if (table.rowidKind() == RowidKind.KEY) {
-      checkKeyDeclaration(table);
-      AssignedKeys keys = new AssignedKeys(table);
-      statements.addAll(keys.createTables());
-      beforeTriggers.addAll(keys.createTriggers(siteId));
-    }
-    RowTriggers rowTriggers = new RowTriggers(table);
-    beforeTriggers.addAll(rowTriggers.createStartTriggers());
-    Collections.reverse(beforeTriggers);
-    statements.addAll(beforeTriggers);
-    statements.addAll(UserTriggers.createRebuildStatements(database, table));
-    statements.addAll(rowTriggers.createEndTriggers());
-    return statements;
+  public static void detachObjects(Database database) {
+    SchemaTable.editRows(
+        database,
+        () -> {
+          database.execute(
+              "DELETE FROM sqlite_schema WHERE type IN ('trigger', 'view') AND name GLOB ?",
+              NAME_PREFIX + "*");
+          database.execute(
+              "UPDATE sqlite_schema SET sql = printf(?, name, tbl_name)"
+                  + " WHERE type = 'index' AND name GLOB ?",
+              "CREATE INDEX %s ON \"%w\"(0 + 0) WHERE 0",
+              GuardIndexes.NAME_GLOB);
+        });
   }
 
-  private static void checkKeyDeclaration(CapturedTable table) {
-    String sql = table.definition().sql();
-    if (!sql.contains(AssignedKeys.IS_NOT_MARKER)
-        || !SqlStatement.parse(sql).containsSequence("AUTOINCREMENT")) {
-      throw new IllegalStateException(
-          Text.format(
-              "table %s lacks AUTOINCREMENT or %s", table.getQuotedName(), KEY_MARKER_CHECK));
-    }
+  /** Returns whether the generated objects are those of this format version. */
+  public static boolean isCurrent(Database database) {
+    return database.queryLong(
+            "SELECT count(*) FROM pragma_table_info(?)", UniqueActions.MARKER_TABLE)
+        > 0;
+  }
+
+  /** Returns {@code message} as plain SQLite words it, if it names a UNIQUE constraint's probe. */
+  public static String removeProbeName(String message) {
+    return PROBE_NAME.matcher(message).replaceFirst("");
   }
 }

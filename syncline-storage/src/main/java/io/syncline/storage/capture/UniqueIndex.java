@@ -2,46 +2,113 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.Text;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
+import io.syncline.storage.capture.CapturedTable.RowidKind;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** A {@link UniqueConstraint} resolved against the stored definition of its index. */
+/**
+ * A {@link UniqueConstraint} resolved against the stored definition of its index.
+ *
+ * @param number its 1-based position in the order in which SQLite checks the table's constraints
+ * @param indexHint the INDEXED BY clause for lookups, or an empty string
+ */
 record UniqueIndex(
     UniqueConstraint constraint,
+    int number,
     CapturedTable table,
     IndexDefinition definition,
-    List<String> collations) {
+    List<String> collations,
+    String indexHint) {
+  /** Returns the indexes in SQLite's order: newest first, and those that REPLACE last. */
   static List<UniqueIndex> loadAll(Database database, CapturedTable table) {
-    return table.table().getUniqueConstraints().stream()
-        .map(constraint -> load(database, table, constraint))
-        .toList();
+    List<UniqueConstraint> constraints = new ArrayList<>(table.table().getUniqueConstraints());
+    Collections.reverse(constraints);
+    constraints.sort(
+        Comparator.comparing(constraint -> constraint.conflictAction().equals("replace")));
+    List<UniqueIndex> indexes = new ArrayList<>();
+    for (UniqueConstraint constraint : constraints) {
+      indexes.add(load(database, table, constraint, indexes.size() + 1));
+    }
+    return indexes;
   }
 
   private static UniqueIndex load(
-      Database database, CapturedTable table, UniqueConstraint constraint) {
+      Database database, CapturedTable table, UniqueConstraint constraint, int number) {
     String sql = CapturedTable.readSql(database, "index", constraint.indexName());
     List<String> collations =
         database.queryList(
             "SELECT coll FROM pragma_index_xinfo(?) WHERE key ORDER BY seqno",
             term -> term.getString(0),
             constraint.indexName());
-    return new UniqueIndex(
-        constraint, table, IndexDefinition.parse(SqlStatement.parse(sql)), collations);
+    IndexDefinition definition = IndexDefinition.parse(SqlStatement.parse(sql));
+    String hint = " INDEXED BY " + quoteIdentifier(constraint.indexName());
+    UniqueIndex hinted = new UniqueIndex(constraint, number, table, definition, collations, hint);
+    return hinted.canPrepareLookup(database)
+        ? hinted
+        : new UniqueIndex(constraint, number, table, definition, collations, "");
+  }
+
+  /** SQLite cannot use a partial index whose condition it does not recognize in a query. */
+  private boolean canPrepareLookup(Database database) {
+    try {
+      database.prepare(selectDuplicates(table.getQuotedName(), "1")).close();
+      return true;
+    } catch (StorageException e) {
+      if (e.isStatementError()) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /** Returns whether the index covers every row and has no expression. */
   boolean isPlain() {
-    return definition.predicate().isEmpty() && definition.terms().stream().allMatch(this::isColumn);
+    return definition.predicate().isEmpty() && hasOnlyColumns();
+  }
+
+  boolean hasOnlyColumns() {
+    return definition.terms().stream().allMatch(this::isColumn);
+  }
+
+  /** Returns a query for the rows that have the indexed values of NEW and may have another key. */
+  String selectDuplicatesOfNew() {
+    String isKeyUnknown =
+        table.rowidKind() == RowidKind.KEY ? new AssignedKeys(table).getAssignmentTest() : "0";
+    return selectMatches(
+        "", "NEW", "(NOT " + table.matchKey("t", "NEW") + " OR " + isKeyUnknown + ")");
+  }
+
+  /**
+   * Returns a query for the keys of the rows that duplicate a row {@code n} of {@code sourceTable}.
+   */
+  String selectDuplicates(String sourceTable, String condition) {
+    return selectMatches(
+        sourceTable + " AS n CROSS JOIN ", "n", condition + " AND NOT " + table.matchKey("t", "n"));
+  }
+
+  private String selectMatches(String join, String alias, String condition) {
+    return Text.format(
+        "SELECT %s FROM %s%s AS t%s WHERE %s AND %s",
+        String.join(",", table.getKeyValues("t")),
+        join,
+        table.getQuotedName(),
+        indexHint,
+        condition,
+        matchRows("t", alias));
   }
 
   /** Returns the indexed expressions of the row {@code alias}, each with its collation. */
@@ -93,11 +160,12 @@ record UniqueIndex(
 
   /** Names the constraint as SQLite's own error message does. */
   String getDescription() {
-    if (!definition.terms().stream().allMatch(this::isColumn)) {
+    if (!hasOnlyColumns()) {
       return "index '" + constraint.indexName() + "'";
     }
     return definition.terms().stream()
-        .map(term -> table.table().getName() + "." + term.get(0).getName())
+        .map(term -> table.definition().findColumn(term.get(0).getName()).orElseThrow())
+        .map(column -> table.table().getName() + "." + column.name())
         .collect(Collectors.joining(", "));
   }
 

@@ -1,45 +1,39 @@
 package io.syncline.storage.capture;
 
-import static io.syncline.core.sql.SqlText.quoteIdentifier;
-
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
-import io.syncline.storage.sqlite.Database;
-import java.util.ArrayList;
-import java.util.List;
 
-/** Recreates the application's triggers on a replicated table, because the newest fires first. */
+/** Adds conditions that hide Syncline's own writes from the application's BEFORE triggers. */
 public final class UserTriggers {
   private UserTriggers() {}
 
-  /** Returns statements that recreate the table's present triggers in their present order. */
-  static List<String> createRebuildStatements(Database database, CapturedTable table) {
-    List<String> statements = new ArrayList<>();
-    database.forEachRow(
-        "SELECT name, sql FROM sqlite_schema"
-            + " WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE ORDER BY rowid",
-        row -> {
-          String sql = row.getString(1);
-          statements.add("DROP TRIGGER main." + quoteIdentifier(row.getString(0)));
-          statements.add(table.rowidKind() == RowidKind.KEY ? addMarkerGuard(sql) : sql);
-        },
-        table.table().getName());
-    return statements;
+  /** Returns the trigger {@code sql} with every condition that {@code table} needs. Idempotent. */
+  static String addGuards(String sql, CapturedTable table) {
+    String guardedSql = table.rowidKind() == RowidKind.KEY ? addMarkerGuard(sql) : sql;
+    if (table.table().getUniqueConstraints().isEmpty()) {
+      return guardedSql;
+    }
+    guardedSql = addCondition(guardedSql, "INSERT", UniqueActions.IS_NOT_COPY);
+    return addCondition(guardedSql, "DELETE", UniqueActions.createNotReplacingTest(table));
   }
 
   /** Hides the marker row of {@link AssignedKeys} from a BEFORE INSERT trigger. Idempotent. */
   public static String addMarkerGuard(String sql) {
+    return addCondition(sql, "INSERT", AssignedKeys.IS_NOT_MARKER);
+  }
+
+  private static String addCondition(String sql, String event, String condition) {
     TokenCursor cursor = SqlStatement.parse(sql).skipObjectName();
     cursor.skipIfAt("BEFORE");
-    if (!cursor.skipIfAt("INSERT", "ON") || sql.contains(AssignedKeys.IS_NOT_MARKER)) {
+    if (!cursor.skipIfAt(event, "ON") || sql.contains(condition)) {
       return sql;
     }
     cursor.readQualifiedName();
     cursor.skipIfAt("FOR", "EACH", "ROW");
     Token keyword = cursor.readToken();
-    String head = sql.substring(0, keyword.start()) + " WHEN " + AssignedKeys.IS_NOT_MARKER;
+    String head = sql.substring(0, keyword.start()) + " WHEN " + condition;
     if (keyword.matches("BEGIN")) {
       return head + " " + sql.substring(keyword.start());
     }

@@ -7,6 +7,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaHistory;
+import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
@@ -250,7 +251,9 @@ public final class ReplicaSchema implements SchemaHistory {
 
   private boolean isCaptureIncomplete() {
     SchemaInspection current = inspectSchema();
-    return (current.hasTriggerAheadOfCapture() || current.isGuardMissing())
+    return (current.hasTriggerAheadOfCapture()
+            || current.isGuardMissing()
+            || !Capture.isCurrent(database))
         && current.getDrift().isEmpty();
   }
 

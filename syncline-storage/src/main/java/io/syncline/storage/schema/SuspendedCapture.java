@@ -5,6 +5,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,12 +33,7 @@ final class SuspendedCapture {
     this.database = database;
     this.catalog = catalog;
     objects = SchemaObject.readAll(database);
-    SchemaObject.editSchemaTable(
-        database,
-        () ->
-            database.execute(
-                "DELETE FROM sqlite_schema WHERE type IN ('trigger', 'view') AND name GLOB ?",
-                NAME_PREFIX + "*"));
+    Capture.detachObjects(database);
   }
 
   /** Installs capture for {@code nextCatalog}. */
@@ -45,11 +41,16 @@ final class SuspendedCapture {
     Map<Integer, List<SchemaObject>> objectsBefore = groupByTable(objects, catalog);
     Map<Integer, List<SchemaObject>> objectsAfter =
         groupByTable(SchemaObject.readApplicationObjects(database), nextCatalog);
+    Set<String> indexNames =
+        Set.copyOf(
+            database.queryList(
+                "SELECT name FROM sqlite_schema WHERE type = 'index'", row -> row.getString(0)));
     List<Table> changedTables = new ArrayList<>();
     List<SchemaObject> keptObjects = new ArrayList<>();
     for (Table table : nextCatalog.getLiveTables()) {
       List<SchemaObject> before = objectsBefore.getOrDefault(table.getId(), List.of());
-      if (canKeepCapture(table, before, objectsAfter.getOrDefault(table.getId(), List.of()))) {
+      if (before.stream().allMatch(object -> !isGuard(object) || indexNames.contains(object.name()))
+          && canKeepCapture(table, before, objectsAfter.getOrDefault(table.getId(), List.of()))) {
         keptObjects.addAll(before);
       } else {
         changedTables.add(table);
@@ -59,13 +60,22 @@ final class SuspendedCapture {
     objects.stream()
         .filter(object -> object.isTable() && isGenerated(object) && !keptSet.contains(object))
         .forEach(helperTable -> helperTable.drop(database));
+    objects.stream()
+        .filter(
+            object ->
+                isGuard(object) && indexNames.contains(object.name()) && !keptSet.contains(object))
+        .forEach(guard -> guard.drop(database));
     Capture.addObjects(database, changedTables, siteId);
-    SchemaObject.editSchemaTable(
-        database,
-        () ->
-            keptObjects.stream()
-                .filter(object -> object.isTrigger() || object.isView())
-                .forEach(this::appendObject));
+    SchemaTable.editRows(database, () -> keptObjects.forEach(this::restoreObject));
+  }
+
+  private void restoreObject(SchemaObject object) {
+    if (object.isTrigger() || object.isView()) {
+      appendObject(object);
+    } else if (isGuard(object)) {
+      database.execute(
+          "UPDATE sqlite_schema SET sql = ? WHERE name = ?", object.sql(), object.name());
+    }
   }
 
   private boolean canKeepCapture(Table table, List<SchemaObject> before, List<SchemaObject> after) {
@@ -119,5 +129,9 @@ final class SuspendedCapture {
 
   private static boolean isGenerated(SchemaObject object) {
     return object.name().startsWith(NAME_PREFIX);
+  }
+
+  private static boolean isGuard(SchemaObject object) {
+    return object.isIndex() && SchemaBaseline.isCaptureObject(object.getKey());
   }
 }

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.Text;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
@@ -18,11 +23,84 @@ class ConstraintsTest extends CapturedSiteTestBase {
     createSite(METER);
     site.execute("INSERT INTO meter VALUES(1, 's1', ''), (2, NULL, ''), (3, NULL, '')");
     assertThatThrownBy(() -> site.execute("INSERT INTO meter(serial) VALUES('S1')"))
-        .hasMessageContainingAll("UNIQUE constraint failed", "meter.serial")
+        .hasMessageContaining("(UNIQUE constraint failed: meter.serial)")
         .cause()
         .isInstanceOfSatisfying(
             SQLiteException.class,
             e -> assertThat(e.getResultCode()).isEqualTo(SQLiteErrorCode.SQLITE_CONSTRAINT_UNIQUE));
+  }
+
+  @Test
+  void refusesDuplicateBesideRowWithKeyMinusOne() {
+    createSite(METER);
+    site.execute("INSERT INTO meter(id, serial) VALUES(-1, 'anonymous'), (1, 'admin')");
+    assertRefused("INSERT INTO meter(serial) VALUES('admin')", "meter.serial");
+    assertRefused("INSERT INTO meter(serial) VALUES('anonymous')", "meter.serial");
+    site.execute(
+        """
+        INSERT INTO meter VALUES(-1, 'anonymous', 'x') ON CONFLICT(id) DO UPDATE SET note = 'x';
+        REPLACE INTO meter VALUES(-1, 'admin', 'y') ON CONFLICT(id) DO NOTHING""");
+
+    assertThat(site.dumpRows("SELECT * FROM meter"))
+        .containsExactly("[-1, 'anonymous', 'x']", "[1, 'admin', NULL]");
+    site.assertEditsReproduceTables();
+  }
+
+  @Test
+  void replacesNothingIfUpsertStoresNoRow() {
+    createSite(METER);
+    site.execute(
+        """
+        INSERT INTO meter(id, serial) VALUES(1, 's1'), (2, 's2');
+        INSERT OR REPLACE INTO meter(id, serial) VALUES(2, 's1') ON CONFLICT(id) DO NOTHING""");
+    assertThat(site.dumpRows("SELECT id, serial FROM meter"))
+        .containsExactly("[1, 's1']", "[2, 's2']");
+  }
+
+  @Test
+  void refusesDuplicateWithoutGuardIndex() {
+    createSite(METER);
+    site.execute("DROP INDEX _syncline_unique_guard_1_1; INSERT INTO meter(serial) VALUES('s1')");
+    assertRefused(
+        "INSERT INTO meter(serial) VALUES('s1')", "UNIQUE constraint failed: meter.serial)");
+    assertThat(site.dumpRows("SELECT serial FROM meter")).containsExactly("['s1']");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PRIMARY KEY(id)); CREATE UNIQUE INDEX u ON t(serial) WHERE depot = 1 AND deleted_at IS NULL;"
+            + " CREATE INDEX by_depot ON t(depot, deleted_at)",
+        "PRIMARY KEY(depot, id), UNIQUE(serial))",
+        "PRIMARY KEY(depot, id), UNIQUE(serial)) WITHOUT ROWID",
+        "PRIMARY KEY(depot, id)); CREATE UNIQUE INDEX u ON t(lower(serial))",
+        "PRIMARY KEY(id)); CREATE UNIQUE INDEX u ON t(depot, trim(serial) COLLATE NOCASE DESC)",
+        "PRIMARY KEY(id)); CREATE UNIQUE INDEX u ON t(ifnull(deleted_at, ''), depot || \"serial\")"
+      })
+  void takesConstantStepCountAsTableGrows(String ddlSuffix) throws SQLException {
+    createSite("CREATE TABLE t(id INTEGER, depot INT, serial TEXT, deleted_at TEXT, " + ddlSuffix);
+    site.execute(
+        """
+        WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)
+        INSERT INTO t SELECT i, 1, 's' || i, NULL FROM n""");
+    AtomicLong stepCount = new AtomicLong();
+    ProgressHandler.setHandler(
+        site.database.getConnection(),
+        1,
+        new ProgressHandler() {
+          @Override
+          protected int progress() {
+            stepCount.incrementAndGet();
+            return 0;
+          }
+        });
+    site.execute(
+        """
+        INSERT INTO t VALUES(5000, 1, 'new', NULL); REPLACE INTO t VALUES(5001, 1, 's9', NULL);
+        UPDATE t SET serial = 'other' WHERE depot = 1 AND id = 1""");
+    assertRefused("INSERT INTO t VALUES(5002, 1, 'new', NULL)", "UNIQUE");
+
+    assertThat(stepCount).hasValueBetween(100, 3_999);
   }
 
   @Test

@@ -1,0 +1,21 @@
+package io.syncline.storage.sqlite;
+
+/** Direct edits of sqlite_schema. */
+public final class SchemaTable {
+  private SchemaTable() {}
+
+  /**
+   * Runs {@code edit} with write access to sqlite_schema, in the caller's transaction. Every
+   * connection parses the schema again before its next statement.
+   */
+  public static void editRows(Database database, Runnable edit) {
+    long schemaCookie = database.readSchemaCookie();
+    database.executeScript("PRAGMA writable_schema = ON");
+    try {
+      edit.run();
+      database.executeScript("PRAGMA schema_version = " + (schemaCookie + 1));
+    } finally {
+      database.executeScript("PRAGMA writable_schema = RESET");
+    }
+  }
+}
