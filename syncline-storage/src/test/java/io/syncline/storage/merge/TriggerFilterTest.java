@@ -16,6 +16,7 @@ class TriggerFilterTest {
       CREATE TABLE job(id INTEGER PRIMARY KEY AUTOINCREMENT, title TEXT UNIQUE,
         notes TEXT DEFAULT 'a definition that is longer than the limit of the stub schema');
       CREATE TABLE audit(source);
+      CREATE TRIGGER _syncline_capture_1 AFTER INSERT ON job BEGIN INSERT INTO audit VALUES ('capture'); END;
       CREATE TRIGGER shared AFTER INSERT ON job BEGIN INSERT INTO audit VALUES ('shared'); END""";
   private static final String LOCAL_TRIGGER =
       "CREATE TRIGGER local_a AFTER INSERT ON job BEGIN INSERT INTO audit VALUES ('local'); END";
@@ -46,7 +47,7 @@ class TriggerFilterTest {
 
       assertThat(listSources(application)).containsExactly("local");
       application.executeScript("DELETE FROM audit; INSERT INTO job(title) VALUES ('own')");
-      assertThat(listSources(application)).containsExactlyInAnyOrder("local", "shared");
+      assertThat(listSources(application)).containsExactlyInAnyOrder("capture", "local", "shared");
       assertThat(application.queryList("PRAGMA integrity_check", row -> row.getString(0)))
           .containsExactly("ok");
     }
