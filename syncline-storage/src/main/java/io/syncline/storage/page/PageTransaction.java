@@ -115,6 +115,21 @@ public final class PageTransaction implements AutoCloseable {
     }
   }
 
+  /**
+   * Keeps a client's first fsync short too, at the disk's speed. Call it before {@link #putRows}.
+   */
+  public void expectClientCommits() {
+    store.expectClientCommits();
+  }
+
+  /**
+   * Commits like synchronous=NORMAL: a power loss can undo the whole commit until the WAL's next
+   * sync, so the caller must not acknowledge it before then.
+   */
+  public void skipFinalSync() {
+    store.skipFinalSync();
+  }
+
   /** Opens a reader, with key columns as in {@link RowChanges#getKeyColumnNames}. Thread-safe. */
   public RowReader openReader(
       String tableName, List<String> keyColumnNames, List<String> columnNames) {

@@ -63,6 +63,7 @@ final class Ledger {
 
   static PageTransaction planGeneration(PageWriter writer, long generation) {
     PageTransaction transaction = writer.beginTransaction(() -> {});
+    transaction.expectClientCommits();
     createChanges(generation).forEach(transaction::putRows);
     return transaction;
   }
@@ -96,7 +97,7 @@ final class Ledger {
     return database.queryLong("SELECT count(*) FROM receipt");
   }
 
-  private static List<RowOperations> createChanges(long generation) {
+  static List<RowOperations> createChanges(long generation) {
     RowOperations entries = new RowOperations("entry", List.of("id"), List.of("body"));
     for (int id = 1; id <= ENTRY_COUNT; id++) {
       entries.operations.add(

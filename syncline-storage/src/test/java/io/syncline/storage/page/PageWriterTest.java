@@ -50,6 +50,17 @@ class PageWriterTest extends LedgerTestBase {
   }
 
   @Test
+  void convertsTextWithNulLikeBundledSqlite() {
+    file.database.executeScript("CREATE TABLE t(v INT)");
+    for (String text : List.of("7\0", "7\0x", "1.5\0", "\0", "x\0")) {
+      file.database.execute("REPLACE INTO t(rowid, v) VALUES (1, ?)", text);
+      commitRows(RowOperations.ofUpsert("t", 2, "v", Value.ofText(text)));
+      List<Value> values = file.database.queryList("SELECT v FROM t", row -> row.getValue(0));
+      assertThat(values.get(1)).isEqualTo(values.get(0));
+    }
+  }
+
+  @Test
   void exchangesUniqueValues() {
     file.database.executeScript(
         "CREATE TABLE t(v ANY UNIQUE) STRICT; INSERT INTO t VALUES ('1'), (1)");

@@ -24,9 +24,11 @@ final class RandomValues {
           Double.MIN_VALUE,
           Double.POSITIVE_INFINITY,
           Double.NEGATIVE_INFINITY);
+
+  /** Omits a number followed by a NUL, which SQLite 3.54 converts and 3.40 does not. */
   private static final List<String> TEXTS =
       List.of(
-          "|a|A|a |ab|aB|_|é|É|a\0b|A\0c|1| 12 |1.0|-1.50|+.5|1e3|1e|1E-2|1.e+2|0x10|7\0|2024-01-02|-"
+          "|a|A|a |ab|aB|_|é|É|a\0b|A\0c|1| 12 |1.0|-1.50|+.5|1e3|1e|1E-2|1.e+2|0x10|2024-01-02|-"
               .split("\\|", -1));
 
   private RandomValues() {}

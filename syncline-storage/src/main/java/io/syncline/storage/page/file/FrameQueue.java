@@ -40,6 +40,10 @@ final class FrameQueue {
     return chunkCount;
   }
 
+  int getChunkFrameCount() {
+    return chunkFrameCount;
+  }
+
   synchronized int getChunkCount() {
     return chunks.size();
   }

@@ -23,7 +23,9 @@ final class FrameWriter {
   private static final long MAX_PAUSE_NANOS = 8_000_000;
 
   /** A client's fsync also waits for these chunks, so they are bounded. */
-  private static final int MAX_UNSYNCED_CHUNK_COUNT = 3 * FrameQueue.MAX_CHUNK_COUNT;
+  private static final int MAX_UNSYNCED_CHUNK_COUNT = 48;
+
+  private static final int MIN_SYNC_CHUNK_COUNT = 16;
 
   private final LiveDatabase database;
   private final WriteLock lock;
@@ -43,6 +45,10 @@ final class FrameWriter {
   /** Whether the last write ran within a longer hold, which a sync would prolong. */
   private volatile boolean wasLockHeld;
 
+  /** Syncing between holds slows the transaction, and only shortens the syncs of clients. */
+  private volatile boolean expectsClientCommits;
+
+  private boolean isGapNarrowed;
   private Protocol protocol = Protocol.LOCKED;
 
   private interface StagingStep {
@@ -63,6 +69,10 @@ final class FrameWriter {
 
   Protocol getProtocol() {
     return protocol;
+  }
+
+  void expectClientCommits() {
+    expectsClientCommits = true;
   }
 
   /** Queues a copy of {@code page}. Thread-safe. */
@@ -88,27 +98,30 @@ final class FrameWriter {
     }
   }
 
-  /** Does, without the last hold, the writes that would make it long. */
-  void prepareCommit(int maxGapFrameCount) throws IOException {
+  /** Does, before the last hold, the writes that would make it long. */
+  void prepareCommit() throws IOException {
     if (frames == null || isLockRetained) {
       return;
     }
-    if (queue.getChunkCount() >= MIN_HOLD_CHUNK_COUNT) {
+    while (queue.getChunkCount() >= MIN_HOLD_CHUNK_COUNT && !isOverwritten) {
       stageQueuedChunks();
-    }
-    boolean[] isGapLarge = {gapFrameCount > maxGapFrameCount};
-    int holdFrameCount = Math.max(1, database.getSettings().bufferSize() / snapshot.pageSize());
-    while (isGapLarge[0] && !isOverwritten) {
-      runStagingStep(
-          (staged, state) -> {
-            int excessCount = staged.getGapFrameCount(state) - maxGapFrameCount;
-            isGapLarge[0] = excessCount > holdFrameCount;
-            if (excessCount > 0) {
-              staged.fillGap(Math.min(excessCount, holdFrameCount), seeds.nextLong());
-              unsyncedChunkCount.addAndGet(FrameQueue.MAX_CHUNK_COUNT);
-            }
-          });
       syncStagedFrames();
+    }
+    while (!isGapNarrowed && !isOverwritten) {
+      runStagingStep(this::narrowGap);
+      syncStagedFrames();
+    }
+  }
+
+  /** Leaves clients room for one hold's frames, and for as many as they have committed so far. */
+  private void narrowGap(UncommittedFrames staged, WalState state) throws IOException {
+    int holdFrameCount = MAX_HOLD_CHUNK_COUNT * queue.getChunkFrameCount();
+    int clientFrameCount = state.frameCount() - snapshot.frameCount();
+    int excessCount = staged.getGapFrameCount(state) - holdFrameCount - clientFrameCount;
+    isGapNarrowed = excessCount <= holdFrameCount;
+    if (excessCount > 0) {
+      staged.fillGap(Math.min(excessCount, holdFrameCount), seeds.nextLong());
+      unsyncedChunkCount.addAndGet(MAX_HOLD_CHUNK_COUNT);
     }
   }
 
@@ -129,12 +142,12 @@ final class FrameWriter {
   }
 
   /**
-   * Commits on top of {@code state}, releases the write lock and syncs the WAL. Returns the number
-   * of frames.
+   * Commits on top of {@code state} and releases the write lock. Returns the number of frames.
    *
    * @throws IOException if no commit frame was written
    */
-  int commitFrames(WalState state, byte[] firstPage, int pageCount) throws IOException {
+  int commitFrames(WalState state, byte[] firstPage, int pageCount, boolean isDurable)
+      throws IOException {
     UncommittedFrames staged = getOrStartFrames(state);
     staged.appendQueuedChunks(Integer.MAX_VALUE);
     if (staged.getGapFrameCount(state) > 0) {
@@ -152,7 +165,9 @@ final class FrameWriter {
           .publishCommit(state.frameCount() + pageNumbers.length, pageCount, staged.getChecksum());
       lock.releaseLock();
       database.getCommittedFrames().addCommit(pageNumbers, staged.getChecksum());
-      database.getWal().syncFile();
+      if (isDurable || expectsClientCommits) {
+        database.getWal().syncFile();
+      }
     } catch (IOException | PageWriteAbortedException e) {
       throw new SynclineException(
           database.getFile()
@@ -184,6 +199,9 @@ final class FrameWriter {
       boolean isWritten = false;
       try {
         WalState state = database.readStateAfter(snapshot);
+        if (state.frameCount() > snapshot.frameCount()) {
+          expectClientCommits();
+        }
         if (verifyStagedFrames(state)) {
           step.writeFrames(getOrStartFrames(state), state);
           isWritten = true;
@@ -213,14 +231,16 @@ final class FrameWriter {
   }
 
   private void syncStagedFrames() throws IOException {
-    if (unsyncedChunkCount.get() >= MAX_UNSYNCED_CHUNK_COUNT) {
+    if (!expectsClientCommits) {
+      return;
+    } else if (unsyncedChunkCount.get() >= MAX_UNSYNCED_CHUNK_COUNT) {
       syncMutex.lock();
     } else if (!syncMutex.tryLock()) {
       return;
     }
     try {
       int chunkCount = unsyncedChunkCount.get();
-      if (chunkCount >= FrameQueue.MAX_CHUNK_COUNT) {
+      if (chunkCount >= MIN_SYNC_CHUNK_COUNT) {
         database.syncWal();
         unsyncedChunkCount.addAndGet(-chunkCount);
       }

@@ -23,6 +23,14 @@ public final class IntList {
     values[size++] = value;
   }
 
+  public void addValues(int[] added) {
+    if (size + added.length > values.length) {
+      values = Arrays.copyOf(values, 2 * size + added.length);
+    }
+    System.arraycopy(added, 0, values, size, added.length);
+    size += added.length;
+  }
+
   public void clearValues() {
     size = 0;
   }

@@ -99,7 +99,8 @@ final class UncommittedFrames {
     for (int index = 0; index < frameCount; ) {
       FrameChunk chunk = queue.takeEmptyChunk();
       for (; index < frameCount && !chunk.isFull(); index++) {
-        int pageNumber = laterPageNumbers[index % laterPageNumbers.length];
+        int pageNumber =
+            laterPageNumbers[Math.floorMod(firstFrameNumber + index, laterPageNumbers.length)];
         fillChecksum = checksums.addFrame(fillChecksum, pageNumber, 0, 0);
         long pageChecksum = 0;
         if (index == frameCount - 1) {
@@ -115,9 +116,7 @@ final class UncommittedFrames {
     if (checksum != oldSeed) {
       throw new PageWriteAbortedException("the gap does not end with the staged frames' seed");
     }
-    for (int pageNumber : laterPageNumbers) {
-      pageNumbers.addValue(pageNumber);
-    }
+    pageNumbers.addValues(laterPageNumbers);
     checksum = lastChecksum;
   }
 

@@ -37,6 +37,7 @@ public final class WalTransaction implements PageStore, AutoCloseable {
   private int stagingCount = 1;
   private int stagingStartFrameCount;
   private int rebaseCount;
+  private boolean isDurable = true;
   private long rebaseDeadlineNanos;
   private volatile boolean hasRebaseDeadline;
 
@@ -104,6 +105,16 @@ public final class WalTransaction implements PageStore, AutoCloseable {
 
   public int getSchemaCookie() {
     return header.getSchemaCookie();
+  }
+
+  /** Syncs staged frames from the start, and not only once a client has committed. */
+  public void expectClientCommits() {
+    frames.expectClientCommits();
+  }
+
+  /** Lets the commit return before it is durable. */
+  public void skipFinalSync() {
+    isDurable = false;
   }
 
   @Override
@@ -184,10 +195,11 @@ public final class WalTransaction implements PageStore, AutoCloseable {
     try {
       long timeoutNanos = database.getSettings().rebaseTimeoutNanos();
       do {
-        frames.prepareCommit(getMinGapFrameCount() << (2 * (stagingCount - 1)));
-        lock.acquireLock();
+        frames.prepareCommit();
+        BitSet changedPages = acquireLockAfterVerification();
         rebaseDeadlineNanos = clock.getMonotonicNanos() + timeoutNanos;
-        BitSet changedPages = advanceSnapshot();
+        advanceSnapshot(changedPages);
+        restageIfOverwritten(changedPages);
         hasRebaseDeadline = gapFrameCount > 0;
         plan.rebasePlan(changedPages);
         hasRebaseDeadline = false;
@@ -201,20 +213,37 @@ public final class WalTransaction implements PageStore, AutoCloseable {
         throw new PageWriteAbortedException(
             "a client committed despite the write lock: this process must not open the -shm file");
       }
-      int frameCount = frames.commitFrames(snapshot, firstPage, allocator.getPageCount());
+      int frameCount =
+          frames.commitFrames(snapshot, firstPage, allocator.getPageCount(), isDurable);
       return new PageCommit(frames.getProtocol(), frameCount, rebaseCount, lock.getMaxHoldNanos());
     } catch (IOException e) {
       throw new PageWriteAbortedException("cannot write the WAL", e);
     }
   }
 
-  /** Moves to the last commit, and returns the pages on which the plan can no longer rely. */
-  private BitSet advanceSnapshot() throws IOException {
-    WalState state = database.readStateAfter(snapshot);
+  /** Verifies many new frames without the lock, and returns their pages. */
+  private BitSet acquireLockAfterVerification() throws IOException {
     BitSet changedPages = new BitSet();
+    lock.acquireLock();
+    WalState state = database.readStateAfter(snapshot);
+    if (state.frameCount() - snapshot.frameCount() > getMinGapFrameCount() / 4) {
+      lock.releaseLock();
+      verifyFrames(state, changedPages);
+      lock.acquireLock();
+    }
+    return changedPages;
+  }
+
+  private void verifyFrames(WalState state, BitSet changedPages) throws IOException {
     if (!database.getCommittedFrames().verifyFrames(database.getWal(), state, changedPages)) {
       throw new PageWriteAbortedException("a client committed a frame with an invalid checksum");
     }
+  }
+
+  /** Moves to the last commit, and adds the pages on which the plan can no longer rely. */
+  private void advanceSnapshot(BitSet changedPages) throws IOException {
+    WalState state = database.readStateAfter(snapshot);
+    verifyFrames(state, changedPages);
     if (state.frameCount() > snapshot.frameCount()) {
       rebaseCount++;
       int schemaCookie = header.getSchemaCookie();
@@ -225,17 +254,20 @@ public final class WalTransaction implements PageStore, AutoCloseable {
       }
       changedPages.or(allocator.loadSnapshot(this, header));
     }
-    if (!frames.verifyStagedFrames(state)) {
-      int clientFrameCount = state.frameCount() - stagingStartFrameCount;
-      stagingStartFrameCount = state.frameCount();
+  }
+
+  private void restageIfOverwritten(BitSet changedPages) throws IOException {
+    if (!frames.verifyStagedFrames(snapshot)) {
+      int clientFrameCount = snapshot.frameCount() - stagingStartFrameCount;
+      stagingStartFrameCount = snapshot.frameCount();
       gapFrameCount =
           stagingCount++ < MAX_STAGING_COUNT ? 4 * gapFrameCount + 2 * clientFrameCount : 0;
-      frames = new FrameWriter(database, lock, state, gapFrameCount);
+      frames = new FrameWriter(database, lock, snapshot, gapFrameCount);
+      frames.expectClientCommits();
       changedPages.or(writtenPages);
       writtenPages.clear();
       revertedPages.clear();
     }
-    return changedPages;
   }
 
   /** Supersedes the frames that the plan no longer needs with the snapshot's images. */
