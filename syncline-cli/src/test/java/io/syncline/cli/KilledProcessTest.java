@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.cli.command.ExitCode;
 import io.syncline.cli.process.SynclineLauncher;
+import io.syncline.core.Clock;
 import io.syncline.core.Text;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -17,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Kills a device or its depot at points spread over the duration of a sync. */
+/** Kills a device or its depot inside a merge, and at points spread over the duration of a sync. */
 class KilledProcessTest {
   private static final int KILL_COUNT = 5;
   private static final int ROWS_PER_ROUND = 10_000;
@@ -60,6 +63,71 @@ class KilledProcessTest {
       fleet.getCluster().startDepot(HEADQUARTERS);
     }
     assertConverged();
+  }
+
+  @Test
+  void deviceKilledInsideMergeShowsNoneOfItsRows() throws Exception {
+    writeEditsOnBothSides();
+    int rowCount = countRows("laptop");
+    stallMergeAt("laptop", "writer");
+    Process sync = startSync();
+    try {
+      awaitStalledMerge("laptop");
+      assertThat(sync.isAlive()).isTrue();
+    } finally {
+      sync.destroyForcibly().waitFor();
+    }
+
+    assertThat(countRows("laptop")).isEqualTo(rowCount);
+    fleet.executeDirectly("laptop", "DROP TRIGGER local_stall");
+    assertConverged();
+  }
+
+  @Test
+  void depotKilledInsideMergeShowsNoneOfItsRows() throws Exception {
+    writeEditsOnBothSides();
+    int rowCount = (2 * roundCount - 1) * ROWS_PER_ROUND;
+    TestFleet.waitUntil("the depot has merged", () -> countRows(HEADQUARTERS) == rowCount);
+    stallMergeAt(HEADQUARTERS, "laptop");
+    Process sync = startSync();
+    awaitStalledMerge(HEADQUARTERS);
+    fleet.killNode(HEADQUARTERS);
+
+    assertThat(sync.waitFor()).isIn(ExitCode.DONE, ExitCode.NO_DEPOT_REACHABLE);
+    assertThat(countRows(HEADQUARTERS)).isEqualTo(rowCount);
+    fleet.executeDirectly(HEADQUARTERS, "DROP TRIGGER local_stall");
+    fleet.getCluster().startDepot(HEADQUARTERS);
+    assertConverged();
+  }
+
+  /** Makes a merge on {@code siteName} loop for ever after half of the author's new rows. */
+  private void stallMergeAt(String siteName, String authorName) {
+    fleet.executeDirectly(
+        siteName,
+        Text.format(
+            """
+        CREATE TRIGGER local_stall AFTER INSERT ON visit WHEN NEW.id = '%s-%d-%d' BEGIN
+          SELECT (WITH RECURSIVE endless(n) AS (SELECT 1 UNION ALL SELECT n FROM endless)
+            SELECT count(*) FROM endless);
+        END""",
+            authorName, roundCount, ROWS_PER_ROUND / 2));
+  }
+
+  /** Only the stalled merge holds the write lock for this whole busy timeout. */
+  private void awaitStalledMerge(String siteName) {
+    try (Database probe = Database.open(root.resolve(siteName).resolve("data.db"), Clock.SYSTEM)) {
+      probe.executeScript("PRAGMA busy_timeout = 2000");
+      TestFleet.waitUntil(
+          "the merge stalls",
+          () -> {
+            try {
+              probe.executeScript("BEGIN IMMEDIATE; ROLLBACK");
+              return false;
+            } catch (StorageException e) {
+              return e.isBusy();
+            }
+          });
+    }
   }
 
   /** The first half of a cold sync is mostly JVM startup, so the kills fall in the second half. */

@@ -11,10 +11,8 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Locale;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -26,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Applications and other devices go on working while a site merges a large backlog. */
+/** Transactions of a large backlog become visible whole, and concurrent commits are kept. */
 @Timeout(900)
 class LargeMergeTest {
   private static final String SCHEMA =
@@ -35,14 +33,11 @@ class LargeMergeTest {
       CREATE TABLE call(id TEXT PRIMARY KEY NOT NULL, minutes INTEGER);
       CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL)""";
   private static final int TRANSACTION_COUNT = 100;
-  private static final long MAX_WAL_BYTES = 1L << 30;
 
   @TempDir Path directory;
   private ThreadedFleet fleet;
   private Site author;
   private Site laptop;
-  private long maxCommitNanos;
-  private long maxWalBytes;
   private int jobCount;
 
   @BeforeEach
@@ -58,7 +53,7 @@ class LargeMergeTest {
   }
 
   @Test
-  void hugeTransactionIsVisibleWholeAndBlocksNeitherWritersNorOtherDevices() throws SQLException {
+  void hugeTransactionIsVisibleWholeBesideOtherWriters() throws SQLException {
     int rowCount = ScenarioSize.scaleCount(500_000);
     executeSql(
         fleet.openApplication(author),
@@ -68,8 +63,7 @@ class LargeMergeTest {
 
     CompletableFuture<SyncResult> authorRound = fleet.startRound(author);
     CompletableFuture<SyncResult> laptopRound = fleet.startRound(laptop);
-    Set<Long> visibleCounts =
-        useUntilComplete(fleet.getDepotSite(), depotApplication, "sample", rowCount);
+    Set<Long> visibleCounts = useUntilComplete(depotApplication, "sample", rowCount);
 
     assertThat(visibleCounts).isSubsetOf(0L, (long) rowCount);
     assertThat(Futures.awaitResult(authorRound).pushedEditCount()).isEqualTo(rowCount);
@@ -104,7 +98,7 @@ class LargeMergeTest {
     Connection application = fleet.openApplication(laptop);
 
     CompletableFuture<SyncResult> round = fleet.startRound(laptop);
-    Set<Long> visibleCounts = useUntilComplete(laptop, application, "call", rowCount);
+    Set<Long> visibleCounts = useUntilComplete(application, "call", rowCount);
 
     assertThat(visibleCounts).allMatch(count -> count % rowsPerTransaction == 0);
     assertThat(Futures.awaitResult(round).quarantinedEditCount()).isZero();
@@ -112,31 +106,15 @@ class LargeMergeTest {
   }
 
   /** Commits and reads until {@code table} is complete. Returns the row counts that it read. */
-  private Set<Long> useUntilComplete(Site site, Connection application, String table, long rowCount)
+  private Set<Long> useUntilComplete(Connection application, String table, long rowCount)
       throws SQLException {
-    Map<Long, Long> millisByCount = new TreeMap<>();
-    long startNanos = System.nanoTime();
-    while (!millisByCount.containsKey(rowCount)) {
-      long commitStartNanos = System.nanoTime();
+    Set<Long> visibleCounts = new HashSet<>();
+    while (!visibleCounts.contains(rowCount)) {
       executeSql(application, "INSERT INTO job VALUES ('local " + ++jobCount + "')");
-      maxCommitNanos = Math.max(maxCommitNanos, System.nanoTime() - commitStartNanos);
-      millisByCount.putIfAbsent(
-          countRows(application, table),
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-      maxWalBytes =
-          Math.max(maxWalBytes, Path.of(site.getDatabaseFile() + "-wal").toFile().length());
-      assertThat(maxWalBytes).as("WAL bytes").isLessThan(MAX_WAL_BYTES);
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+      visibleCounts.add(countRows(application, table));
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
     }
-    System.out.printf(
-        Locale.ROOT,
-        "%s: %d commits, the slowest in %d ms; %d WAL bytes; milliseconds by visible rows: %s%n",
-        table,
-        jobCount,
-        TimeUnit.NANOSECONDS.toMillis(maxCommitNanos),
-        maxWalBytes,
-        millisByCount);
-    return millisByCount.keySet();
+    return visibleCounts;
   }
 
   private static void executeSql(Connection connection, String sql) throws SQLException {

@@ -146,6 +146,30 @@ class WalManagerTest {
         .isEqualTo(Database.MAX_IDLE_WAL_BYTES);
   }
 
+  @Test
+  void walAboveLimitIsRestartedOnceLongReaderEnds() {
+    Path file = directory.resolve("small-pages.db");
+    try (Database creator = Database.createWithRollbackJournal(file)) {
+      creator.executeScript("PRAGMA page_size = 512; CREATE TABLE job(note)");
+    }
+    try (Database writer = Database.open(file, Clock.SYSTEM);
+        Database reader = Database.open(file, Clock.SYSTEM);
+        WalManager limiter = new WalManager(file, checkpoints::add)) {
+      new WriteScheduler(limiter, Clock.SYSTEM, nanos -> {}).registerConnection(writer);
+      reader.executeScript("BEGIN; SELECT count(*) FROM job");
+      writer.execute("INSERT INTO job VALUES (zeroblob(34000000))");
+      limiter.limitSize(100_000);
+      writer.execute(INSERT_SMALL_ROW);
+      assertThat(limiter.getInspector().readPosition().frameCount()).isGreaterThan(65_536);
+
+      reader.executeScript("COMMIT");
+      limiter.limitSize(100_000);
+      writer.execute(INSERT_SMALL_ROW);
+
+      assertThat(limiter.getInspector().readPosition().frameCount()).isLessThan(10);
+    }
+  }
+
   private WalPosition readPosition() {
     return manager.getInspector().readPosition();
   }
