@@ -39,6 +39,13 @@ public final class BatchBuilder {
   private long decodedByteCount;
   private long minClock = Long.MAX_VALUE;
   private long maxClock;
+  private RowAnnotator annotator = (table, rows) -> {};
+
+  /** Supplies the replaced times of edits that do not have them yet. */
+  public interface RowAnnotator {
+    /** Replaces each of {@code rows}, which are the folded rows of one chunk in key order. */
+    void annotateRows(Table table, List<RowState> rows);
+  }
 
   /**
    * Creates a builder.
@@ -51,6 +58,10 @@ public final class BatchBuilder {
     this.schemaVersion = schemaVersion;
     this.bodySink = bodySink;
     this.requiredVersion = new RequiredVersion(schemaVersion);
+  }
+
+  public void setAnnotator(RowAnnotator annotator) {
+    this.annotator = annotator;
   }
 
   public int getSchemaVersion() {
@@ -117,6 +128,7 @@ public final class BatchBuilder {
         (tableId, rows) -> {
           Table table = catalog.getTable(tableId);
           RowState.sortAndFold(rows);
+          annotator.annotateRows(table, rows);
           for (RowState row : rows) {
             requiredVersion.addRow(table, row);
             minClock = Math.min(minClock, row.getMinClock());

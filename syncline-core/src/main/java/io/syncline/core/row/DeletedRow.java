@@ -29,10 +29,6 @@ public record DeletedRow(Timestamp rowTime, List<ColumnTime> columnTimes, boolea
     return rowTime;
   }
 
-  public DeletedRow markReplacement() {
-    return new DeletedRow(rowTime, columnTimes, true);
-  }
-
   public void writeTimes(Timestamp deleteTime, ByteWriter writer) {
     writer.writeVarint(columnTimes.size() << 1 | (isReplacement ? 1 : 0));
     TimestampCodec.writeTimestamp(rowTime, deleteTime, writer);

@@ -92,6 +92,17 @@ public record RowState(
     return low < cells.size() && cells.get(low).columnId() == columnId ? cells.get(low) : null;
   }
 
+  /** Returns whether {@code siteId} wrote the INSERT, the DELETE or one of the cells. */
+  public boolean hasAuthor(int siteId) {
+    for (int index = 0; index < cells.size(); index++) {
+      if (cells.get(index).timestamp().siteId() == siteId) {
+        return true;
+      }
+    }
+    return (insertTime != null && insertTime.siteId() == siteId)
+        || (deleteTime != null && deleteTime.siteId() == siteId);
+  }
+
   /** Returns an estimate of the heap that this row and its values take. */
   public long estimateHeapBytes() {
     long byteCount = (long) HEAP_BYTES_PER_ROW + key.getBytes().length;

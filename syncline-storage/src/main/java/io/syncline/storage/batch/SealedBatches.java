@@ -3,6 +3,7 @@ package io.syncline.storage.batch;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ public final class SealedBatches {
 
   public static void createTables(Database database) {
     BodyStore.createTables(database);
+    Conflicts.createTables(database);
     database.executeScript(
         """
         CREATE TABLE _syncline_sealed(sequence INTEGER PRIMARY KEY, hash BLOB NOT NULL,
@@ -128,6 +130,7 @@ public final class SealedBatches {
 
   /** Deletes all batches and the chain, for a copy that becomes another site. */
   public void clear() {
+    new Conflicts(database).clear();
     deleteBatches(" FROM _syncline_sealed");
     setChainHead(ChainHead.EMPTY);
   }

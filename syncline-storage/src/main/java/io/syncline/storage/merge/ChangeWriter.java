@@ -11,7 +11,7 @@ import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes folded changes to the application's tables within one merge transaction. */
@@ -44,11 +44,14 @@ final class ChangeWriter implements AutoCloseable {
 
   void writeReceivedRows(TableChanges changes) {
     writeChanges(
-        changes, (tableMerger, row) -> tableMerger.mergeReceivedRow(row, getUnsealedRows()));
+        changes,
+        tableMerger ->
+            changes.forEachRow(
+                (row, unfolded) -> tableMerger.mergeReceivedRow(row, unfolded, getUnsealedRows())));
   }
 
   void writeSealedRows(TableChanges changes) {
-    writeChanges(changes, TableMerger::mergeSealedRow);
+    writeChanges(changes, tableMerger -> changes.rows().forEach(tableMerger::mergeSealedRow));
   }
 
   /**
@@ -78,13 +81,12 @@ final class ChangeWriter implements AutoCloseable {
     flushWrites();
   }
 
-  private void writeChanges(TableChanges changes, BiConsumer<TableMerger, RowState> merge) {
+  private void writeChanges(TableChanges changes, Consumer<TableMerger> merge) {
     if (!changes.droppedRows().isEmpty()) {
       addDroppedValues(changes.table(), changes.droppedRows());
     }
     if (!changes.rows().isEmpty()) {
-      TableMerger tableMerger = getMerger(changes.table(), changes.rows().get(0).key());
-      changes.rows().forEach(row -> merge.accept(tableMerger, row));
+      merge.accept(getMerger(changes.table(), changes.rows().get(0).key()));
     }
   }
 
@@ -98,7 +100,8 @@ final class ChangeWriter implements AutoCloseable {
               rowClocks.openCursor(table),
               new SqlTableWriter(stores.database, table),
               new SqlInternalRowWriter(stores.database),
-              (column, row) -> stores.missed.recordFailure(table, column, row));
+              (column, row) -> stores.missed.recordFailure(table, column, row),
+              stores.getConflictContext());
     }
     return merger;
   }

@@ -10,6 +10,7 @@ import io.syncline.storage.capture.EditCursor;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.ReadPosition;
 import io.syncline.storage.capture.UnsealedEdit;
+import io.syncline.storage.conflict.ReplacedTimeAnnotator;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ final class EncodedEdits implements AutoCloseable {
    */
   void encodeEdits(Source source, long maxSequence, BooleanSupplier isCancelled) {
     Catalog catalog = source.schema().getCatalog();
+    ReplacedTimeAnnotator annotator = new ReplacedTimeAnnotator(source.database());
     long editCount = 0;
     try (EditCursor cursor = source.outbox().readEdits(position, maxSequence, catalog)) {
       while (cursor.hasNext() && (builder != null || editCount < TARGET_TRANSACTION_EDIT_COUNT)) {
@@ -93,6 +95,7 @@ final class EncodedEdits implements AutoCloseable {
         UnsealedEdit edit = cursor.next();
         if (builder == null) {
           builder = new BatchBuilder(catalog, edit.schemaVersion(), spool::appendBytes);
+          builder.setAnnotator(annotator);
         }
         builder.addEdit(edit.tableId(), edit.change());
         editCount++;

@@ -2,15 +2,19 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.MissedEdits;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.conflict.ConflictDetector;
+import io.syncline.storage.conflict.SnapshotConflicts;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import java.util.List;
 
 /** The parts of a replica that a merge, a seal or a snapshot join uses, on the merge connection. */
 final class MergeStores {
@@ -61,5 +65,18 @@ final class MergeStores {
     if (clock > metadata.getLong(MAX_CLOCK)) {
       metadata.setValue(MAX_CLOCK, clock);
     }
+  }
+
+  ConflictDetector.Context getConflictContext() {
+    return new ConflictDetector.Context(siteId, clock);
+  }
+
+  /** Call before {@code snapshot} overwrites {@code tables}. */
+  void examineConflicts(List<Table> tables, Database snapshot) {
+    unsealedRows.updateIndex(schema.getCatalog());
+    tables.forEach(
+        table ->
+            SnapshotConflicts.examineTable(
+                database, snapshot, table, unsealedRows, getConflictContext()));
   }
 }

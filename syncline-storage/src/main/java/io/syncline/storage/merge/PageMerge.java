@@ -140,7 +140,8 @@ final class PageMerge {
         DroppedValues.writeValues(
             table, changes.droppedRows(), stores.clock.getEpochMillis(), internalRows);
         if (merger != null) {
-          changes.rows().forEach(row -> merger.mergeReceivedRow(row, stores.unsealedRows));
+          changes.forEachRow(
+              (row, unfolded) -> merger.mergeReceivedRow(row, unfolded, stores.unsealedRows));
         }
         synchronized (this) {
           result.addChangedKeys(changes);
@@ -164,7 +165,8 @@ final class PageMerge {
         rowClocks.openCursor(table, reader),
         writer,
         internalRows,
-        (column, row) -> deferredSql.add(() -> stores.missed.recordFailure(table, column, row)));
+        (column, row) -> deferredSql.add(() -> stores.missed.recordFailure(table, column, row)),
+        stores.getConflictContext());
   }
 
   private void recordBookkeeping(Runnable bookkeeping, PageTransaction transaction) {

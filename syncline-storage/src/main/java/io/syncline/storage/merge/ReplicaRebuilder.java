@@ -61,6 +61,7 @@ final class ReplicaRebuilder {
       return false;
     }
     checkSchema(new ReplicaSchema(snapshot, stores.siteId, stores.clock));
+    stores.examineConflicts(stores.schema.getCatalog().getLiveTables(), snapshot);
     stores.applied.clear();
     stores.held.listBatches().forEach(this::releaseBatch);
     new SnapshotMerger(stores).mergeBatchRecords(snapshot);

@@ -70,6 +70,7 @@ final class SnapshotMerger {
           copiedTables.add(table);
         }
       }
+      stores.examineConflicts(copiedTables, snapshot);
       copier.copyTables(copiedTables, snapshot);
       copiedTables.forEach(table -> result.addReplacedTable(table.getName()));
       restoreOwnRows(copiedTables, snapshot, writer);

@@ -10,16 +10,36 @@ import io.syncline.core.schema.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /**
  * Changes to one table, in key order.
  *
  * @param rows the changes to live and hidden columns, one per row
+ * @param unfoldedRows the changes that {@code rows} joins, one per row and batch
  * @param droppedRows the cells of dropped columns, unfolded so that every author's value is kept
  */
-record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows) {
+record TableChanges(
+    Table table, List<RowState> rows, List<RowState> unfoldedRows, List<RowState> droppedRows) {
   TableChanges(Table table) {
-    this(table, new ArrayList<>(), new ArrayList<>());
+    this(table, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+  }
+
+  /** Takes rows that each come from one batch. */
+  TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows) {
+    this(table, rows, rows, droppedRows);
+  }
+
+  /** Passes each row with the changes that it joins. */
+  void forEachRow(BiConsumer<RowState, List<RowState>> consumer) {
+    int end = 0;
+    for (RowState row : rows) {
+      int start = end++;
+      while (end < unfoldedRows.size() && unfoldedRows.get(end).key().equals(row.key())) {
+        end++;
+      }
+      consumer.accept(row, unfoldedRows.subList(start, end));
+    }
   }
 
   /** Folds in a change whose key is not less than the previous one's. */
@@ -28,8 +48,10 @@ record TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows
     int lastIndex = rows.size() - 1;
     if (lastIndex >= 0 && rows.get(lastIndex).key().equals(live.key())) {
       rows.set(lastIndex, rows.get(lastIndex).join(live));
+      unfoldedRows.add(live);
     } else if (!live.cells().isEmpty() || live.insertTime() != null || live.deleteTime() != null) {
       rows.add(live);
+      unfoldedRows.add(live);
     }
   }
 

@@ -6,6 +6,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
@@ -31,6 +32,7 @@ final class TableMerger implements AutoCloseable {
   private final SqliteEvaluator evaluator;
   private final RowResolver resolver;
   private final RowClocks.Cursor clocks;
+  private final ConflictDetector conflicts;
   private final boolean hadShadowedRows;
 
   /** Only reads from {@code database}, and takes ownership of {@code writer}. */
@@ -40,7 +42,8 @@ final class TableMerger implements AutoCloseable {
       RowClocks.Cursor clocks,
       TableWriter writer,
       InternalRowWriter internalWriter,
-      BiConsumer<Column, RowState> failureListener) {
+      BiConsumer<Column, RowState> failureListener,
+      ConflictDetector.Context conflictContext) {
     this.database = database;
     this.table = table;
     this.clocks = clocks;
@@ -48,6 +51,7 @@ final class TableMerger implements AutoCloseable {
     this.internalWriter = internalWriter;
     evaluator = new SqliteEvaluator(table);
     resolver = new RowResolver(table, writer, new RowDeriver(table, evaluator, failureListener));
+    conflicts = new ConflictDetector(database, table, writer, internalWriter, conflictContext);
     hadShadowedRows =
         database.queryLong(
                 "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId())
@@ -64,35 +68,49 @@ final class TableMerger implements AutoCloseable {
   }
 
   /** Merges a change that the table does not show yet. */
-  void mergeReceivedRow(RowState change, UnsealedRows unsealedRows) {
-    resolveRow(change, clocks.findClock(change.key()), unsealedRows);
+  void mergeReceivedRow(
+      RowState change, List<RowState> unfoldedChanges, UnsealedRows unsealedRows) {
+    RowState clock = clocks.findClock(change.key());
+    RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
+    RowResolver.Resolution resolution = resolveReceivedRow(change, clock, unsealedEdits);
+    conflicts.examineReceivedRow(unfoldedChanges, clock, resolution.clock(), unsealedEdits);
+    writeResolution(change, resolution);
   }
 
-  /** Merges {@code change} into a row whose stored clock is {@code clock}. */
+  /** Merges a change again, after an application has edited its row. */
   void resolveRow(RowState change, @Nullable RowState clock, UnsealedRows unsealedRows) {
-    RowKey key = change.key();
-    RowResolver.Resolution resolution =
-        resolver.resolveReceivedRow(change, clock, unsealedRows.findEdits(table, key));
-    if (resolution.isShadowed()) {
-      internalWriter.putRow(SHADOWED_TABLE, table.getId(), key.getBytes());
+    RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
+    if (clock != null && unsealedEdits != null) {
+      conflicts.cancelConflicts(clock, unsealedEdits);
     }
-    writeResolution(change, resolution);
+    writeResolution(change, resolveReceivedRow(change, clock, unsealedEdits));
+  }
+
+  private RowResolver.Resolution resolveReceivedRow(
+      RowState change, @Nullable RowState clock, @Nullable RowState unsealedEdits) {
+    RowResolver.Resolution resolution = resolver.resolveReceivedRow(change, clock, unsealedEdits);
+    if (resolution.isShadowed()) {
+      internalWriter.putRow(SHADOWED_TABLE, table.getId(), change.key().getBytes());
+      conflicts.examineShadowedRow(clock, resolution.clock(), unsealedEdits);
+    }
+    return resolution;
   }
 
   /** Records the site's own edits, which the table already shows, as they are sealed. */
   void mergeSealedRow(RowState change) {
-    RowKey key = change.key();
-    writeResolution(
-        change,
-        resolver.resolveSealedRow(
-            change, clocks.findClock(key), hadShadowedRows && isShadowed(key)));
+    RowState clock = clocks.findClock(change.key());
+    RowResolver.Resolution resolution =
+        resolver.resolveSealedRow(change, clock, hadShadowedRows && isShadowed(change.key()));
+    conflicts.examineSealedRow(change, clock, resolution.clock(), resolution.isShadowed());
+    writeResolution(change, resolution);
   }
 
   /** Shows a shadowed row under its edits' current timestamps, and returns whether it has any. */
   boolean refreshShadowedRow(RowKey key, UnsealedRows unsealedRows) {
-    RowResolver.Resolution resolution =
-        resolver.resolveShadowedRow(
-            Objects.requireNonNull(clocks.findClock(key)), unsealedRows.findEdits(table, key));
+    RowState clock = Objects.requireNonNull(clocks.findClock(key));
+    RowState unsealedEdits = unsealedRows.findEdits(table, key);
+    RowResolver.Resolution resolution = resolver.resolveShadowedRow(clock, unsealedEdits);
+    conflicts.examineShadowedRow(clock, clock, unsealedEdits);
     writeResolution(RowState.ofUpdate(key, List.of()), resolution);
     return resolution.isShadowed();
   }

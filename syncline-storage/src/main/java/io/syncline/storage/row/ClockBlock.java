@@ -114,6 +114,16 @@ final class ClockBlock {
       return recordStart == position;
     }
 
+    boolean containsBytes(byte[] pattern) {
+      for (int start = recordStart; start + pattern.length <= position; start++) {
+        if (block[start] == pattern[0]
+            && Arrays.equals(block, start, start + pattern.length, pattern, 0, pattern.length)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     ByteReader openRecord() {
       return new ByteReader(block, recordStart, position);
     }

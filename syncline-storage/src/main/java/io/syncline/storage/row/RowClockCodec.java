@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * new times, and its values. Times use {@link TimestampCodec}. An INSERT that precedes the DELETE
  * decides nothing, and is omitted.
  */
-final class RowClockCodec {
+public final class RowClockCodec {
   private static final int HAS_INSERT = 1;
   private static final int HAS_DELETE = 2;
   private static final int HAS_INSERT_REPLACED_TIME = 4;
@@ -62,7 +62,7 @@ final class RowClockCodec {
    *
    * @param hasValues whether to store the values of live columns too
    */
-  static void writeRecord(Table table, RowState row, boolean hasValues, ByteWriter writer) {
+  public static void writeRecord(Table table, RowState row, boolean hasValues, ByteWriter writer) {
     RowClockCodec codec = new RowClockCodec();
     codec.writeRowTimes(row, writer);
     List<Cell> cells = row.cells();
@@ -86,7 +86,7 @@ final class RowClockCodec {
   }
 
   /** Unpacks a record, omitting the cells of dropped columns. */
-  static RowState readRecord(Table table, RowKey key, ByteReader reader) {
+  public static RowState readRecord(Table table, RowKey key, ByteReader reader) {
     if (reader.peekByte() < IS_VERSION_2) {
       return new RowClockCodecVersion1(reader).readRecord(table, key);
     }
@@ -110,6 +110,14 @@ final class RowClockCodec {
     }
     return new RowState(
         key, codec.insertTime, deleteTime, cells, codec.insertReplacedTime, deletedRow);
+  }
+
+  /**
+   * Returns false only if no time in the record has the site id whose varint is {@code
+   * siteIdBytes}.
+   */
+  static boolean mayHaveAuthor(ClockBlock.Reader entry, byte[] siteIdBytes) {
+    return entry.containsBytes(siteIdBytes) || entry.openRecord().peekByte() < IS_VERSION_2;
   }
 
   /** Returns whether a row clock keeps the cells of {@code columnId}. */

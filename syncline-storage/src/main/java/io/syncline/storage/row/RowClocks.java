@@ -54,11 +54,39 @@ public final class RowClocks {
    * cursor of the table may be finished meanwhile.
    */
   public void forEachClock(Table table, RowKey afterKey, Predicate<RowState> visitor) {
+    scanClocks(table, afterKey, entry -> true, visitor);
+  }
+
+  /**
+   * Passes the clocks that have a write of {@code siteId}, in key order, and decodes few others.
+   */
+  public void forEachClockOfAuthor(Table table, int siteId, Consumer<RowState> consumer) {
+    ByteWriter varint = new ByteWriter();
+    varint.writeVarint(siteId);
+    byte[] siteIdBytes = varint.toByteArray();
+    scanClocks(
+        table,
+        RowKey.MINIMUM,
+        entry -> RowClockCodec.mayHaveAuthor(entry, siteIdBytes),
+        clock -> {
+          if (clock.hasAuthor(siteId)) {
+            consumer.accept(clock);
+          }
+          return true;
+        });
+  }
+
+  private void scanClocks(
+      Table table,
+      RowKey afterKey,
+      Predicate<ClockBlock.Reader> filter,
+      Predicate<RowState> visitor) {
     TableRuns runs = getRuns(table.getId(), database);
     ClockScanner scanner = new ClockScanner(runs.getRuns(), afterKey, runs::readBlock);
     ClockBlock.Reader entry = scanner.readEntry();
     while (entry != null
         && (entry.isRecordEmpty()
+            || !filter.test(entry)
             || visitor.test(
                 RowClockCodec.readRecord(table, entry.copyKey(), entry.openRecord())))) {
       entry = scanner.readEntry();

@@ -8,8 +8,10 @@ import io.syncline.core.schema.PortabilityRules;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.CounterTriggers;
 import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.storage.schema.TableInfo.IndexColumn;
@@ -64,6 +66,9 @@ final class ObjectRules {
   /** Checks a new index, view or trigger. */
   void checkObject(SchemaObject object) {
     checkPortability(database, object.parseSql(), findings);
+    if (object.type().equals("trigger") && !SqlText.isLocalName(object.name())) {
+      CounterTriggers.listWarnings(object.name(), object.sql()).forEach(findings::addWarning);
+    }
     if (object.isIndex()) {
       boolean hasOlderRows =
           target

@@ -6,6 +6,7 @@ import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ final class PendingMigrations {
     }
     runner.runMigrations(previous, migrations);
     migrations.forEach(migration -> store.markApplied(migration.getVersion()));
+    new Conflicts(database).updateNames(migrations.get(migrations.size() - 1).getCatalog());
     database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
   }
 

@@ -1,0 +1,35 @@
+package io.syncline.storage.conflict;
+
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of {@code syncline_conflicts}.
+ *
+ * @param columnName null if the write is the INSERT or DELETE of the row
+ * @param winnerTime null if the row is missing although no known edit deleted it
+ */
+public record Conflict(
+    String tableName,
+    List<Value> key,
+    @Nullable String columnName,
+    Value lostValue,
+    Kind kind,
+    Timestamp lostTime,
+    @Nullable Timestamp winnerTime) {
+  /** How a write lost. The names are stored, in lower case. */
+  public enum Kind {
+    /** A later write replaced it. */
+    OVERWRITTEN,
+    /** Its row was deleted, before or after it. */
+    DELETED,
+    /** Another INSERT used the same key. */
+    DUPLICATE_KEY,
+    /** Two sites deleted the row and inserted others for it, and the table has both sets. */
+    DUPLICATE_ROWS,
+    /** It was replaced, and this site lacks the write that shows whether its author had seen it. */
+    UNDETERMINED
+  }
+}

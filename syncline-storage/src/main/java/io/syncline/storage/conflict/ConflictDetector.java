@@ -1,0 +1,246 @@
+package io.syncline.storage.conflict;
+
+import io.syncline.core.Clock;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.conflict.SiteWrite.Loss;
+import io.syncline.storage.row.StoredRows;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Updates the conflicts of one table as its rows are merged or sealed. Keys must ascend, and each
+ * call must precede the write of its row, because the table holds the value that loses.
+ */
+public final class ConflictDetector {
+  private final Table table;
+  private final Context context;
+  private final StoredRows storedRows;
+  private final InternalRowWriter writer;
+  private final Conflicts conflicts;
+  private final SeenRows seenRows;
+
+  /** The least key with a listed conflict that has not been passed; null if there is none. */
+  private @Nullable RowKey nextListedKey = RowKey.MINIMUM;
+
+  private RowKey storedKey = RowKey.MINIMUM;
+  private @Nullable List<Value> storedValues;
+
+  /** The site whose writes are examined, and the source of detection times. */
+  public record Context(int siteId, Clock clock) {}
+
+  /** Only reads from {@code database}. */
+  public ConflictDetector(
+      Database database,
+      Table table,
+      StoredRows storedRows,
+      InternalRowWriter writer,
+      Context context) {
+    this.table = table;
+    this.context = context;
+    this.storedRows = storedRows;
+    this.writer = writer;
+    conflicts = new Conflicts(database);
+    seenRows = new SeenRows(database);
+  }
+
+  /**
+   * Examines changes that the table does not show yet.
+   *
+   * @param changes one per batch, because a join would hide which write replaced which
+   * @param merged the row's new clock
+   */
+  public void examineReceivedRow(
+      List<RowState> changes,
+      @Nullable RowState clock,
+      RowState merged,
+      @Nullable RowState unsealedEdits) {
+    updateConflicts(changes, clock, merged, unsealedEdits, false);
+  }
+
+  /**
+   * Cancels what {@link #examineReceivedRow} has listed in this transaction for writes that {@code
+   * unsealedEdits} have replaced since.
+   */
+  public void cancelConflicts(RowState clock, RowState unsealedEdits) {
+    List<SiteWrite> writes = conflicts.listWrites(table, clock.key(), context.siteId);
+    addSiteWrites(clock, writes, cell -> !isShown(cell, clock, unsealedEdits));
+    writes.stream()
+        .filter(write -> write.loss() == null)
+        .forEach(write -> Conflicts.deleteConflict(writer, table, clock.key(), write.cell()));
+  }
+
+  /** Examines this site's edits as they are sealed. Only those of a shadowed row can have lost. */
+  public void examineSealedRow(
+      RowState change, @Nullable RowState clock, RowState merged, boolean isShadowed) {
+    if (isShadowed) {
+      SeenRows.putRow(
+          writer, table, SeenRows.joinTimestamps(readSeenRow(change.key(), clock), change));
+    }
+    if (isShadowed || hasListedConflict(change.key())) {
+      updateConflicts(List.of(change), clock, merged, null, true);
+    }
+  }
+
+  /** Records what the table shows of {@code merged}, given the row's {@code unsealedEdits}. */
+  public void examineShadowedRow(
+      @Nullable RowState clock, RowState merged, @Nullable RowState unsealedEdits) {
+    if (unsealedEdits == null) {
+      SeenRows.deleteRow(writer, table, merged.key());
+    } else {
+      SeenRows.putRow(
+          writer,
+          table,
+          SeenRows.addShownState(table, readSeenRow(merged.key(), clock), merged, unsealedEdits));
+    }
+  }
+
+  RowState readSeenRow(RowKey key, @Nullable RowState clock) {
+    RowState seen = seenRows.findRow(table, key);
+    return seen != null ? seen : SeenRows.selectShownState(key, clock);
+  }
+
+  void updateConflicts(
+      List<RowState> changes,
+      @Nullable RowState clock,
+      RowState merged,
+      @Nullable RowState unsealedEdits,
+      boolean isSeal) {
+    RowKey key = merged.key();
+    boolean isListed = hasListedConflict(key);
+    boolean hasSiteWrite = clock != null && clock.hasAuthor(context.siteId);
+    for (int index = 0; index < changes.size() && !hasSiteWrite; index++) {
+      hasSiteWrite = changes.get(index).hasAuthor(context.siteId);
+    }
+    if (!isListed && !hasSiteWrite) {
+      return;
+    }
+    List<RowState> states = new ArrayList<>(changes);
+    List<SiteWrite> writes =
+        isListed ? conflicts.listWrites(table, key, context.siteId) : new ArrayList<>();
+    if (clock != null) {
+      states.add(clock);
+      addSiteWrites(clock, writes, cell -> isShown(cell, clock, unsealedEdits));
+    }
+    int knownCount = writes.size();
+    for (RowState change : changes) {
+      addSiteWrites(change, writes, cell -> clock == null || !SeenRows.hasTimestamp(clock, cell));
+    }
+    ConflictRules rules = new ConflictRules(table, states, merged);
+    for (int index = 0; index < writes.size(); index++) {
+      Loss loss = rules.classifyWrite(writes.get(index));
+      if (index >= knownCount && loss != null && loss.kind() == Conflict.Kind.UNDETERMINED) {
+        // No site has seen an edit before its seal. A received one may be an old duplicate.
+        boolean isDeleted = Objects.equals(loss.winnerTime(), merged.deleteTime());
+        Conflict.Kind kind = isDeleted ? Conflict.Kind.DELETED : Conflict.Kind.OVERWRITTEN;
+        loss = isSeal ? new Loss(kind, loss.winnerTime()) : null;
+      }
+      storeLoss(merged, writes.get(index), loss);
+    }
+  }
+
+  private boolean hasListedConflict(RowKey key) {
+    if (nextListedKey != null && nextListedKey.compareTo(key) < 0) {
+      nextListedKey = conflicts.findNextKey(table, key);
+    }
+    return key.equals(nextListedKey);
+  }
+
+  private void addSiteWrites(RowState row, List<SiteWrite> writes, Predicate<Cell> filter) {
+    if (!row.hasAuthor(context.siteId)) {
+      return;
+    }
+    List<Cell> cells = new ArrayList<>(row.cells());
+    cells.removeIf(
+        cell ->
+            table.hasAmbiguousKey()
+                && table.getKeyColumns().contains(table.getColumn(cell.columnId())));
+    Timestamp insertTime = row.insertTime();
+    Timestamp deleteTime = row.deleteTime();
+    if (insertTime != null && row.isVisible()) {
+      cells.add(
+          new Cell(SiteWrite.INSERT_COLUMN_ID, insertTime, Value.NULL, row.insertReplacedTime()));
+    } else if (deleteTime != null) {
+      cells.add(new Cell(SiteWrite.DELETE_COLUMN_ID, deleteTime, Value.NULL));
+    }
+    for (Cell cell : cells) {
+      if (cell.timestamp().siteId() == context.siteId
+          && filter.test(cell)
+          && writes.stream().noneMatch(write -> write.isSameWrite(cell))) {
+        writes.add(new SiteWrite(cell, null));
+      }
+    }
+  }
+
+  /** Any other write in {@code clock} was classified when it lost, or this site has replaced it. */
+  private boolean isShown(Cell cell, RowState clock, @Nullable RowState unsealedEdits) {
+    RowState shown = unsealedEdits == null ? clock : SeenRows.joinTimestamps(clock, unsealedEdits);
+    return switch (cell.columnId()) {
+      case SiteWrite.DELETE_COLUMN_ID -> !shown.isVisible();
+      case SiteWrite.INSERT_COLUMN_ID ->
+          shown.isVisible() && cell.timestamp().equals(shown.insertTime());
+      default ->
+          shown.isVisible()
+              && SeenRows.hasTimestamp(shown, cell)
+              && !ConflictRules.isSuperseded(table, cell, shown);
+    };
+  }
+
+  private void storeLoss(RowState merged, SiteWrite write, @Nullable Loss loss) {
+    RowKey key = merged.key();
+    Cell cell = write.cell();
+    if (loss == null && write.loss() != null) {
+      Conflicts.deleteConflict(writer, table, key, cell);
+    } else if (loss != null && !loss.equals(write.loss())) {
+      Value value =
+          write.loss() != null
+              ? conflicts.readValue(table, key, cell)
+              : findValue(key, cell.columnId(), cell, Value.NULL);
+      conflicts.putConflict(
+          writer,
+          table,
+          readKeyValues(merged),
+          cell.withValue(value),
+          loss,
+          context.clock.getEpochMillis());
+    }
+  }
+
+  /** Returns the key in its stored spelling, which a {@link RowKey} can have normalized. */
+  private List<Value> readKeyValues(RowState row) {
+    List<Value> values = row.key().getValues();
+    for (int index = 0; table.hasAmbiguousKey() && index < values.size(); index++) {
+      int columnId = table.getKeyColumns().get(index).id();
+      values.set(index, findValue(row.key(), columnId, row.findCell(columnId), values.get(index)));
+    }
+    return values;
+  }
+
+  /** Returns the value in {@code cell}, or else in the table, or else {@code defaultValue}. */
+  private Value findValue(RowKey key, int columnId, @Nullable Cell cell, Value defaultValue) {
+    if (cell != null && cell.value() != null) {
+      return cell.value();
+    }
+    if (!key.equals(storedKey)) {
+      storedKey = key;
+      storedValues = storedRows.findValues(key);
+    }
+    List<Column> columns = table.getCellColumns();
+    for (int index = 0; storedValues != null && index < columns.size(); index++) {
+      if (columns.get(index).id() == columnId) {
+        return storedValues.get(index);
+      }
+    }
+    return defaultValue;
+  }
+}

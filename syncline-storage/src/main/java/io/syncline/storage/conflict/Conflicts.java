@@ -1,0 +1,193 @@
+package io.syncline.storage.conflict;
+
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.conflict.SiteWrite.Loss;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Stores this site's conflicts, which the view {@code syncline_conflicts} shows to any client. */
+public final class Conflicts {
+  public static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
+
+  private static final String TABLE = "_syncline_conflict";
+  private static final int MAX_PURGED_ROWS_PER_TRANSACTION = 5_000;
+
+  private final Database database;
+
+  public Conflicts(Database database) {
+    this.database = database;
+  }
+
+  public static void createTables(Database database) {
+    SeenRows.createTable(database);
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_conflict(table_id INTEGER, row_key BLOB, column_id INTEGER,
+          clock INTEGER, kind TEXT NOT NULL, winner_clock INTEGER, winner_site_id INTEGER,
+          detected_at INTEGER NOT NULL, table_name TEXT NOT NULL, column_name TEXT, shown_key, value,
+          PRIMARY KEY(table_id, row_key, column_id, clock)) WITHOUT ROWID;
+        CREATE VIEW syncline_conflicts AS SELECT table_name, shown_key AS row_key, column_name,
+          value AS lost_value, kind,
+          strftime('%Y-%m-%d %H:%M:%f', (clock >> 16) / 1000.0, 'unixepoch') AS lost_time,
+          winner_site_id,
+          strftime('%Y-%m-%d %H:%M:%f', (winner_clock >> 16) / 1000.0, 'unixepoch') AS winner_time,
+          strftime('%Y-%m-%d %H:%M:%f', detected_at / 1000.0, 'unixepoch') AS detection_time
+        FROM _syncline_conflict""");
+  }
+
+  public long countConflicts() {
+    return database.queryLong("SELECT count(*) FROM _syncline_conflict");
+  }
+
+  /** Returns the {@code limit} conflicts that were found last, of the site {@code siteId}. */
+  public List<Conflict> listConflicts(int siteId, int limit) {
+    return database.queryList(
+        """
+        SELECT kind, winner_clock, winner_site_id, clock, table_name, row_key, column_name, value
+        FROM _syncline_conflict ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
+        row ->
+            new Conflict(
+                row.getString(4),
+                RowKey.fromBytes(row.getBytes(5)).getValues(),
+                row.isNull(6) ? null : row.getString(6),
+                row.getValue(7),
+                readLoss(row).kind(),
+                new Timestamp(row.getLong(3), siteId),
+                readLoss(row).winnerTime()),
+        limit);
+  }
+
+  /** Deletes the conflicts that were found before {@code beforeMillis}, in short transactions. */
+  public void purgeConflicts(long beforeMillis) {
+    String oldRowsSql =
+        "SELECT table_id, row_key, column_id, clock FROM _syncline_conflict WHERE detected_at < ? LIMIT "
+            + MAX_PURGED_ROWS_PER_TRANSACTION;
+    while (database.queryLong("SELECT EXISTS (" + oldRowsSql + ")", beforeMillis) != 0) {
+      database.execute(
+          "DELETE FROM _syncline_conflict WHERE (table_id, row_key, column_id, clock) IN ("
+              + oldRowsSql
+              + ")",
+          beforeMillis);
+    }
+  }
+
+  /** Shows the conflicts under the names in {@code catalog}. Call it with each migration. */
+  public void updateNames(Catalog catalog) {
+    for (int[] ids :
+        database.queryList(
+            "SELECT DISTINCT table_id, column_id FROM _syncline_conflict",
+            row -> new int[] {row.getInt(0), row.getInt(1)})) {
+      Table table = catalog.getTable(ids[0]);
+      database.execute(
+          """
+          UPDATE _syncline_conflict SET table_name = ?3, column_name = ?4
+          WHERE table_id = ?1 AND column_id = ?2 AND (table_name, column_name) IS NOT (?3, ?4)""",
+          ids[0],
+          ids[1],
+          table.getName(),
+          findColumnName(table, ids[1]));
+    }
+  }
+
+  /** Deletes everything, for a copy of the file that becomes another site. */
+  public void clear() {
+    database.executeScript("DELETE FROM _syncline_conflict; DELETE FROM " + SeenRows.TABLE);
+  }
+
+  /** Returns the least key at or after {@code key} that has a conflict. */
+  @Nullable RowKey findNextKey(Table table, RowKey key) {
+    return database
+        .queryFirst(
+            "SELECT row_key FROM _syncline_conflict WHERE table_id = ? AND row_key >= ? ORDER BY row_key",
+            row -> RowKey.fromBytes(row.getBytes(0)),
+            table.getId(),
+            key.getBytes())
+        .orElse(null);
+  }
+
+  List<SiteWrite> listWrites(Table table, RowKey key, int siteId) {
+    return database.queryList(
+        "SELECT kind, winner_clock, winner_site_id, clock, column_id FROM _syncline_conflict WHERE table_id = ? AND row_key = ?",
+        row ->
+            new SiteWrite(
+                new Cell(row.getInt(4), new Timestamp(row.getLong(3), siteId), null),
+                readLoss(row)),
+        table.getId(),
+        key.getBytes());
+  }
+
+  Value readValue(Table table, RowKey key, Cell cell) {
+    return database
+        .queryFirst(
+            "SELECT value FROM _syncline_conflict WHERE (table_id, row_key, column_id, clock) = (?, ?, ?, ?)",
+            row -> row.getValue(0),
+            table.getId(),
+            key.getBytes(),
+            cell.columnId(),
+            cell.timestamp().clock())
+        .orElseThrow();
+  }
+
+  /** Lists {@code cell}. {@code keyValues} are the row's key as the table spells it. */
+  void putConflict(
+      InternalRowWriter writer,
+      Table table,
+      List<Value> keyValues,
+      Cell cell,
+      Loss loss,
+      long nowMillis) {
+    Timestamp winnerTime = loss.winnerTime();
+    writer.putRow(
+        TABLE,
+        table.getId(),
+        RowKey.of(table, keyValues).getBytes(),
+        cell.columnId(),
+        cell.timestamp().clock(),
+        loss.kind().name().toLowerCase(Locale.ROOT),
+        winnerTime == null ? null : winnerTime.clock(),
+        winnerTime == null ? null : winnerTime.siteId(),
+        nowMillis,
+        table.getName(),
+        findColumnName(table, cell.columnId()),
+        keyValues.size() == 1 ? keyValues.get(0) : formatJsonArray(keyValues),
+        cell.requireValue());
+  }
+
+  static void deleteConflict(InternalRowWriter writer, Table table, RowKey key, Cell cell) {
+    writer.deleteRow(
+        TABLE, table.getId(), key.getBytes(), cell.columnId(), cell.timestamp().clock());
+  }
+
+  private Value formatJsonArray(List<Value> values) {
+    String arguments =
+        IntStream.rangeClosed(1, values.size())
+            .mapToObj(index -> "iif(typeof(?) = 'blob', hex(?), ?)".replace("?", "?" + index))
+            .collect(Collectors.joining(", "));
+    return database
+        .queryFirst(
+            "SELECT json_array(" + arguments + ")", row -> row.getValue(0), values.toArray())
+        .orElseThrow();
+  }
+
+  private static @Nullable String findColumnName(Table table, int columnId) {
+    return columnId > 0 ? table.getColumn(columnId).name() : null;
+  }
+
+  private static Loss readLoss(Statement row) {
+    return new Loss(
+        Conflict.Kind.valueOf(row.getString(0).toUpperCase(Locale.ROOT)),
+        row.isNull(1) ? null : new Timestamp(row.getLong(1), row.getInt(2)));
+  }
+}

@@ -1,0 +1,239 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.mergeBatches;
+import static io.syncline.storage.ReplicaFixture.queryRows;
+import static io.syncline.storage.ReplicaFixture.sealBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The contents of {@code syncline_conflicts}. The sites have the ids 1, 2 and 3. */
+class ConflictTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, note TEXT);
+      CREATE TABLE split(id INTEGER PRIMARY KEY, job_id INTEGER, cents INTEGER);
+      CREATE TABLE stock(van TEXT COLLATE NOCASE NOT NULL, part BLOB NOT NULL, quantity INTEGER,
+        PRIMARY KEY(van, part));
+      CREATE TABLE topic(id INTEGER PRIMARY KEY, reply_count INTEGER);
+      CREATE TABLE reply(id INTEGER PRIMARY KEY, topic_id INTEGER);
+      CREATE TRIGGER count_reply AFTER INSERT ON reply BEGIN
+        UPDATE topic SET reply_count = reply_count + 1 WHERE id = NEW.topic_id; END""";
+
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica office;
+  private Replica ana;
+  private Replica ben;
+
+  @BeforeEach
+  void createFleet() {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration(SCHEMA);
+    office = fleet.createReplica();
+    fleet.executeSql(
+        office,
+        """
+        INSERT INTO job VALUES (1, 'new', NULL), (2, 'new', NULL), (3, 'new', NULL);
+        INSERT INTO split VALUES (1, 1, 10), (2, 1, 20); INSERT INTO topic VALUES (1, 2)""");
+    ana = fleet.joinFrom(office);
+    ben = fleet.joinFrom(office);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @Test
+  void listsConcurrentOverwriteOnlyForItsAuthor() {
+    runConcurrently(
+        "UPDATE job SET state = 'done', note = 'kept' WHERE id = 1",
+        "UPDATE job SET state = 'open' WHERE id = 1");
+
+    assertThat(queryRows(ana, "SELECT * FROM syncline_conflicts"))
+        .containsExactly(
+            "'job',1,'state','done','overwritten','2027-01-15 08:00:02.000',3,'2027-01-15 08:00:03.000','2027-01-15 08:00:03.000'");
+    assertThat(listConflicts(ben)).isEmpty();
+    assertThat(listConflicts(office)).isEmpty();
+    assertThat(listConflicts(fleet.joinFrom(ana))).isEmpty();
+  }
+
+  @Test
+  void listsUpdatesBeforeAndAfterConcurrentDelete() {
+    runConcurrently(
+        "UPDATE job SET state = 'done' WHERE id = 1; DELETE FROM job WHERE id = 2",
+        "DELETE FROM job WHERE id = 1; UPDATE job SET state = 'late' WHERE id = 2");
+
+    assertThat(listConflicts(ana)).containsExactly("1,'state','done','deleted',3");
+    assertThat(listConflicts(ben)).containsExactly("2,'state','late','deleted',2");
+    assertThat(listConflicts(office)).isEmpty();
+  }
+
+  @Test
+  void listsDeleteThatAnUnawareReplaceUndid() {
+    runConcurrently("DELETE FROM job WHERE id < 3", "REPLACE INTO job VALUES (1, 'back', NULL)");
+    mergeBatches(ana, fleet.commitBatch(ben, "INSERT INTO job VALUES (2, 'again', NULL)"));
+
+    assertThat(listConflicts(ana)).containsExactly("1,NULL,NULL,'overwritten',3");
+  }
+
+  @Test
+  void listsTwoRowsThatGotOneKey() {
+    String sql = "INSERT INTO job SELECT max(id) + 1, 'new', 'invoice' FROM job";
+    runConcurrently(sql, sql);
+
+    assertThat(listConflicts(ana))
+        .containsExactly(
+            "4,NULL,NULL,'duplicate_key',3",
+            "4,'state','new','duplicate_key',3",
+            "4,'note','invoice','duplicate_key',3");
+  }
+
+  @Test
+  void listsKeyThatARestoredCopyUsedAgain() {
+    Path backupFile = directory.resolve("backup.db");
+    DatabaseFiles.copyPages(ana.getDatabase(), backupFile);
+    Batch original = fleet.commitBatch(ana, "INSERT INTO topic VALUES (7, 1)");
+    try (Replica restored = Replica.open(backupFile, fleet)) {
+      fleet.commitBatch(restored, "INSERT INTO topic VALUES (7, 2)");
+      mergeBatches(restored, original);
+
+      assertThat(listConflicts(restored))
+          .containsExactly("7,NULL,NULL,'duplicate_key',2", "7,'reply_count',1,'duplicate_key',2");
+    }
+  }
+
+  @Test
+  void listsColumnThatAKeyOnlyInsertErased() {
+    runConcurrently(
+        "INSERT OR IGNORE INTO job(id) VALUES (9); UPDATE job SET note = 'phone' WHERE id = 9",
+        "INSERT OR IGNORE INTO job(id) VALUES (9); UPDATE job SET state = 'city' WHERE id = 9");
+
+    assertThat(listConflicts(ana)).contains("9,'note','phone','duplicate_key',3");
+  }
+
+  @Test
+  void listsChildrenThatTwoSitesReplaced() {
+    String sql =
+        "DELETE FROM job WHERE id = 3; DELETE FROM split; INSERT INTO split(job_id, cents) VALUES (1, 5), (1, 25)";
+    runConcurrently(sql, sql);
+
+    assertThat(queryRows(ana, "SELECT count(*) FROM split")).containsExactly("4");
+    assertThat(listConflicts(ana))
+        .containsExactly("1,NULL,NULL,'duplicate_rows',3", "2,NULL,NULL,'duplicate_rows',3");
+    assertThat(listConflicts(ben)).hasSize(2);
+  }
+
+  @Test
+  void listsLostIncrementAlthoughBothWroteTheSameValue() {
+    runConcurrently(
+        "INSERT INTO reply(topic_id) VALUES (1)", "INSERT INTO reply(topic_id) VALUES (1)");
+
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',3,'overwritten',3");
+  }
+
+  @Test
+  void showsCompositeKeyAsJsonInItsStoredSpelling() {
+    runConcurrently(
+        "INSERT INTO stock VALUES ('North', x'01', 1)",
+        "INSERT INTO stock VALUES ('North', x'01', 2)");
+
+    assertThat(listConflicts(ana)).contains("'[\"North\",\"01\"]','quantity',1,'duplicate_key',3");
+  }
+
+  @Test
+  void retractsUndeterminedWriteWhenTheMissingOneArrives() {
+    Batch first = fleet.commitBatch(ana, "UPDATE job SET state = 'a' WHERE id = 1");
+    mergeBatches(ben, first);
+    mergeBatches(office, fleet.commitBatch(ben, "UPDATE job SET state = 'b' WHERE id = 1"));
+    assertThat(listConflicts(office)).containsExactly("1,'state','new','undetermined',3");
+
+    mergeBatches(office, first);
+    assertThat(listConflicts(office)).isEmpty();
+  }
+
+  @Test
+  void distinguishesEditsBeforeAndAfterAMergeOfTheirRow() {
+    Batch batch =
+        fleet.commitBatch(ana, "UPDATE job SET state = 'hidden', note = 'seen' WHERE id = 1");
+    fleet.executeSql(ben, "UPDATE job SET state = 'first' WHERE id = 1");
+    mergeBatches(ben, batch);
+    mergeBatches(
+        ana, fleet.commitBatch(ben, "UPDATE job SET state = 'second', note = 'next' WHERE id = 1"));
+
+    assertThat(listConflicts(ana)).containsExactly("1,'state','hidden','overwritten',3");
+    assertThat(queryRows(ben, "SELECT 1 FROM _syncline_seen")).isEmpty();
+  }
+
+  @Test
+  void listsUnsealedEditThatLostWhenItIsSealed() {
+    fleet.executeSql(ana, "UPDATE job SET state = 'done' WHERE id = 1");
+    mergeBatches(ana, fleet.commitBatch(ben, "UPDATE job SET state = 'open' WHERE id = 1"));
+    sealBatch(ana);
+
+    assertThat(listConflicts(ana)).containsExactly("1,'state','done','overwritten',3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAndFindsConflictsInASnapshotLoad(boolean isRebuild) {
+    runConcurrently("UPDATE topic SET reply_count = 5", "UPDATE topic SET reply_count = 6");
+    Batch batch = fleet.commitBatch(ana, "UPDATE job SET state = 'done'");
+    fleet.commitBatch(office, "UPDATE job SET state = 'unaware' WHERE id = 1");
+    mergeBatches(office, batch);
+    fleet.commitBatch(office, "UPDATE job SET state = 'billed' WHERE id > 1");
+    fleet.commitBatch(office, "UPDATE job SET state = 'paid' WHERE id = 3");
+    Path snapshotFile = directory.resolve("snapshot.db");
+    office.writeSnapshot(snapshotFile);
+
+    if (isRebuild) {
+      ana.rebuildFromSnapshot(snapshotFile, () -> {});
+    } else {
+      ana.mergeSnapshot(snapshotFile);
+    }
+
+    assertThat(listConflicts(ana))
+        .containsExactlyInAnyOrder(
+            "1,'state','done','overwritten',1",
+            "3,'state','done','undetermined',1",
+            "1,'reply_count',5,'overwritten',3");
+  }
+
+  @Test
+  void followsRenamesAndIsPurged() {
+    runConcurrently(
+        "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",
+        "UPDATE job SET note = 'b' WHERE id = 1");
+    fleet.publishMigration("ALTER TABLE job RENAME note TO remark; ALTER TABLE job RENAME TO task");
+    fleet.applyMigrations(ana);
+
+    new Conflicts(ana.getDatabase()).purgeConflicts(fleet.getEpochMillis());
+    assertThat(queryRows(ana, "SELECT table_name, column_name FROM syncline_conflicts"))
+        .containsExactly("'task','remark'");
+    new Conflicts(ana.getDatabase()).purgeConflicts(fleet.getEpochMillis() + 1);
+    assertThat(listConflicts(ana)).isEmpty();
+  }
+
+  /** Runs {@code benSql} a second after {@code anaSql}, and then delivers both everywhere. */
+  private void runConcurrently(String anaSql, String benSql) {
+    Batch[] batches = {fleet.commitBatch(ana, anaSql), fleet.commitBatch(ben, benSql)};
+    List.of(office, ana, ben).forEach(replica -> mergeBatches(replica, batches));
+  }
+
+  private static List<String> listConflicts(Replica replica) {
+    return queryRows(
+        replica,
+        "SELECT row_key, column_name, lost_value, kind, winner_site_id FROM syncline_conflicts");
+  }
+}
