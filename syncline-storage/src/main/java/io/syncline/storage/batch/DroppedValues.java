@@ -46,6 +46,7 @@ public final class DroppedValues {
   /** Adds what format version 1 lacks. */
   public static void upgradeTables(Database database) {
     createTable(database, MISSED_TABLE);
+    PendingUpdates.createTables(database);
   }
 
   /**

@@ -1,8 +1,11 @@
 package io.syncline.storage.batch;
 
+import io.syncline.core.Clock;
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.row.Timestamp;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
@@ -25,6 +28,20 @@ public final class HeldBatches {
         WHEN is_early AND max_clock > ?2 THEN 'future_timestamp'
         WHEN is_blocked THEN 'predecessor' ELSE 'ready' END""";
 
+  /** An error is listed until the retry, because a view cannot read the schema cookie. */
+  static final String LISTED_REASON_SQL = REASON_SQL.replace("?3", "error_cookie");
+
+  static final String GROUPS_SQL =
+      "SELECT "
+          + LISTED_REASON_SQL
+          + " AS reason, required_version, site_id, sum(edit_count) AS edit_count,"
+          + " max(error) FROM _syncline_held GROUP BY 1, 2, 3"
+          + " UNION ALL SELECT '"
+          + PendingUpdates.REASON
+          + "', ?1, site_id, count(*), NULL"
+          + PendingUpdates.LISTED_SQL
+          + "GROUP BY site_id";
+
   private static final String SELECT =
       "SELECT header, hash, body_id, body_size FROM _syncline_held ";
 
@@ -46,6 +63,17 @@ public final class HeldBatches {
           is_early INTEGER NOT NULL, error TEXT, error_cookie INTEGER);
         CREATE INDEX _syncline_held_successor ON _syncline_held(predecessor);
         CREATE INDEX _syncline_held_unblocked ON _syncline_held(max_clock) WHERE NOT is_blocked""");
+  }
+
+  /** Returns the query of the groups without parameters, for a view. */
+  public static String formatGroupsQuery(String schemaVersionSql) {
+    return GROUPS_SQL
+        .replace("?1", schemaVersionSql)
+        .replace(
+            "?2",
+            Text.format(
+                "((unixepoch() * 1000 + %d) << %d)",
+                Clock.MAX_SKEW_MILLIS, Timestamp.COUNTER_BITS));
   }
 
   public boolean isEmpty() {

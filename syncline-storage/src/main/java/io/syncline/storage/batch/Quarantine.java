@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
  * {@code predecessor}, {@code future_timestamp}, {@code apply_error}, {@code ready} (awaiting
- * replay), {@code dropped} and {@code missed_migration}.
+ * replay), {@code missing_row}, {@code dropped} and {@code missed_migration}.
  */
 public final class Quarantine {
 
@@ -64,12 +64,8 @@ public final class Quarantine {
 
   public List<Group> listGroups() {
     return database.queryList(
-        "SELECT "
-            + HeldBatches.REASON_SQL
-            + """
-            , required_version, site_id, sum(edit_count), max(iif(error_cookie = ?3, error, NULL))
-            FROM _syncline_held GROUP BY 1, 2, 3 UNION ALL
-            SELECT reason, dropped_version, site_id, count(*), NULL FROM"""
+        HeldBatches.GROUPS_SQL
+            + " UNION ALL SELECT reason, dropped_version, site_id, count(*), NULL FROM"
             + DroppedValues.LISTING_SQL
             + "GROUP BY 1, 2, 3",
         row ->
@@ -90,7 +86,7 @@ public final class Quarantine {
     long[] skipCount = {offset};
     database.forEachRow(
         "SELECT header, hash, body_id, body_size, "
-            + HeldBatches.REASON_SQL
+            + HeldBatches.LISTED_REASON_SQL
             + " FROM _syncline_held ORDER BY max_clock, hash",
         row -> {
           if (page.size() < limit) {
@@ -110,6 +106,9 @@ public final class Quarantine {
           }
         },
         getReasonParameters());
+    PendingUpdates.listUpdates(
+            database, schema.getCatalog(), Math.max(0, skipCount[0]), limit - page.size())
+        .forEach(edit -> page.add(new Entry(PendingUpdates.REASON, schema.getVersion(), edit)));
     return page;
   }
 
@@ -152,6 +151,7 @@ public final class Quarantine {
 
   /** Deletes the dropped values received before {@code beforeMillis} and returns their count. */
   public long purgeDroppedValues(long beforeMillis) {
+    PendingUpdates.purgeEntries(database, beforeMillis);
     return new DroppedValues(database).purgeValues(beforeMillis);
   }
 
@@ -164,9 +164,7 @@ public final class Quarantine {
 
   private Object[] getReasonParameters() {
     return new Object[] {
-      schema.getVersion(),
-      Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS),
-      database.readSchemaCookie()
+      schema.getVersion(), Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS)
     };
   }
 }

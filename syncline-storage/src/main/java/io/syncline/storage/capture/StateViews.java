@@ -1,6 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.Text;
+import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.sqlite.Database;
 
 /** The {@code syncline_*} views, which give any SQLite client the sync state. Times are UTC. */
@@ -39,16 +40,11 @@ public final class StateViews {
         FROM _syncline_schema_state AS state LEFT JOIN _syncline_clock_refusal AS refusal;
 
         CREATE VIEW syncline_quarantine AS SELECT
-          CASE WHEN error IS NOT NULL THEN 'apply_error'
-            WHEN required_version > %1$s THEN 'schema_version'
-            WHEN is_early AND max_clock >> 16 > (unixepoch() + 300) * 1000 THEN 'future_timestamp'
-            WHEN is_blocked THEN 'predecessor' ELSE 'ready' END AS reason,
-          required_version, site_id, sum(edit_count) AS edit_count
-        FROM _syncline_held GROUP BY 1, 2, 3;
+          reason, required_version, site_id, edit_count FROM (%3$s);
 
         CREATE VIEW syncline_restamping AS SELECT
           datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
         FROM _syncline_restamping""",
-            VERSION_SQL, OutboxSql.COUNT_EDITS));
+            VERSION_SQL, OutboxSql.COUNT_EDITS, HeldBatches.formatGroupsQuery(VERSION_SQL)));
   }
 }

@@ -43,6 +43,7 @@ final class PageMerge {
   private final Catalog catalog;
   private final String changeToken;
   private final Map<String, InternalTable> internalTables;
+  private final int maxInternalDefinitionBytes;
   private final RowClocks rowClocks;
   private final Map<Integer, PageTableWriter> writersByTableId = new ConcurrentHashMap<>();
   private final Queue<PageInternalRowWriter> internalWriters = new ConcurrentLinkedQueue<>();
@@ -65,6 +66,10 @@ final class PageMerge {
     changeToken = stores.connection.readChangeToken();
     reconciledSequence = stores.outbox.getLastSequence();
     internalTables = InternalTable.readTables(stores.database);
+    maxInternalDefinitionBytes =
+        (int)
+            stores.database.queryLong(
+                "SELECT max(octet_length(sql)) FROM main.sqlite_schema WHERE type IN ('table', 'index') AND tbl_name GLOB '_syncline_*'");
     rowClocks = new RowClocks(stores.database);
     outboxRows = new PageInternalRowWriter(internalTables);
   }
@@ -86,6 +91,10 @@ final class PageMerge {
             BatchFolder.decodeTables(batches, catalog, executors.compute()));
     long maxClock = batches.stream().mapToLong(batch -> batch.header().maxClock()).max().orElse(0);
     try (PageTransaction transaction = pageWriter.beginTransaction(this::indexUnsealedEdits)) {
+      transaction.skipFinalSync(); // The log keeps the batches until Replica.makeDurable.
+      if (!stores.outbox.isEmpty()) {
+        transaction.expectClientCommits();
+      }
       executors.runOnAllThreads(() -> resolveTables(inputs, transaction, result));
       PageInternalRowWriter clockRows = new PageInternalRowWriter(internalTables);
       rowClocks.writeChanges(clockRows);
@@ -118,6 +127,7 @@ final class PageMerge {
       return;
     }
     try (Database reader = Database.openReadOnly(stores.database.getFile())) {
+      reader.loadShortDefinitions(maxInternalDefinitionBytes);
       reader.executeScript("BEGIN");
       for (; input != null; input = inputs.poll()) {
         resolveTable(input, reader, transaction, result);

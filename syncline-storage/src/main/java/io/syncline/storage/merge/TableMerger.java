@@ -6,6 +6,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableWriter;
@@ -33,6 +34,7 @@ final class TableMerger implements AutoCloseable {
   private final RowResolver resolver;
   private final RowClocks.Cursor clocks;
   private final ConflictDetector conflicts;
+  private final PendingUpdates pendingUpdates;
   private final boolean hadShadowedRows;
 
   /** Only reads from {@code database}, and takes ownership of {@code writer}. */
@@ -51,6 +53,7 @@ final class TableMerger implements AutoCloseable {
     this.internalWriter = internalWriter;
     evaluator = new SqliteEvaluator(table);
     resolver = new RowResolver(table, writer, new RowDeriver(table, evaluator, failureListener));
+    pendingUpdates = new PendingUpdates(database, internalWriter);
     conflicts = new ConflictDetector(database, table, writer, internalWriter, conflictContext);
     hadShadowedRows =
         database.queryLong(
@@ -89,6 +92,7 @@ final class TableMerger implements AutoCloseable {
   private RowResolver.Resolution resolveReceivedRow(
       RowState change, @Nullable RowState clock, @Nullable RowState unsealedEdits) {
     RowResolver.Resolution resolution = resolver.resolveReceivedRow(change, clock, unsealedEdits);
+    pendingUpdates.recordRow(table, clock, resolution.clock());
     if (resolution.isShadowed()) {
       internalWriter.putRow(SHADOWED_TABLE, table.getId(), change.key().getBytes());
       conflicts.examineShadowedRow(clock, resolution.clock(), unsealedEdits);

@@ -299,8 +299,15 @@ public final class Database implements AutoCloseable {
    * length.
    */
   public void loadStubSchema() {
+    loadShortDefinitions(STUB_SQL_LENGTH_LIMIT);
+  }
+
+  /**
+   * Like {@link #loadStubSchema}, but loads each definition of at most {@code maxByteCount} bytes.
+   */
+  public void loadShortDefinitions(int maxByteCount) {
     executeScript("PRAGMA writable_schema = RESET; PRAGMA writable_schema = ON");
-    int previousLimit = setSqlLengthLimit(STUB_SQL_LENGTH_LIMIT);
+    int previousLimit = setSqlLengthLimit(maxByteCount);
     try {
       executeScript("SELECT 1 FROM sqlite_schema LIMIT 1");
     } finally {

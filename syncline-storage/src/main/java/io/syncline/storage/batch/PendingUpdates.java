@@ -1,0 +1,106 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Indexes the merged updates that no table shows because their row's INSERT is not applied. Their
+ * values are in the row's clock. While the site holds batches, one of which may have that INSERT,
+ * the quarantine lists them with the reason {@value #REASON}.
+ */
+public final class PendingUpdates {
+  static final String REASON = "missing_row";
+
+  private static final String TABLE = "_syncline_pending_update";
+
+  /** The FROM and WHERE clauses of the listed updates. */
+  static final String LISTED_SQL =
+      " FROM " + TABLE + " WHERE EXISTS (SELECT 1 FROM _syncline_held) ";
+
+  private final InternalRowWriter writer;
+  private final boolean hasHeldBatches;
+
+  /** Only reads from {@code database}. */
+  public PendingUpdates(Database database, InternalRowWriter writer) {
+    this.writer = writer;
+    hasHeldBatches = !new HeldBatches(database).isEmpty();
+  }
+
+  public static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_pending_update(table_id INTEGER, row_key BLOB, clock INTEGER,
+          site_id INTEGER, PRIMARY KEY(table_id, row_key, clock, site_id)) WITHOUT ROWID""");
+  }
+
+  /**
+   * Updates the index for a row whose clock a merge changes from {@code oldClock} to {@code
+   * newClock}.
+   */
+  public void recordRow(Table table, @Nullable RowState oldClock, RowState newClock) {
+    List<Timestamp> oldTimes = oldClock == null ? List.of() : listUpdateTimes(oldClock);
+    List<Timestamp> newTimes =
+        newClock.deleteTime() == null || hasHeldBatches ? listUpdateTimes(newClock) : List.of();
+    if (oldTimes.isEmpty() && newTimes.isEmpty()) {
+      return;
+    }
+    byte[] key = newClock.key().getBytes();
+    oldTimes.stream()
+        .filter(time -> !newTimes.contains(time))
+        .forEach(time -> writer.deleteRow(TABLE, table.getId(), key, time.clock(), time.siteId()));
+    newTimes.forEach(time -> writer.putRow(TABLE, table.getId(), key, time.clock(), time.siteId()));
+  }
+
+  /** Returns a page of the listed updates, by table and key. */
+  static List<Edit> listUpdates(Database database, Catalog catalog, long offset, int limit) {
+    List<Edit> edits = new ArrayList<>();
+    RowClocks clocks = new RowClocks(database);
+    database.forEachRow(
+        "SELECT table_id, row_key, clock, site_id" + LISTED_SQL + "LIMIT ? OFFSET ?",
+        row -> {
+          Timestamp time = new Timestamp(row.getLong(2), row.getInt(3));
+          RowState clock =
+              clocks.findClock(catalog.getTable(row.getInt(0)), RowKey.fromBytes(row.getBytes(1)));
+          if (clock != null && !clock.isVisible()) {
+            Edit.unfoldRow(catalog, row.getInt(0), clock).stream()
+                .filter(edit -> edit.timestamp().equals(time))
+                .forEach(edits::add);
+          }
+        },
+        limit,
+        offset);
+    return edits;
+  }
+
+  /** Removes the unlisted entries of updates made before {@code beforeMillis}. */
+  static void purgeEntries(Database database, long beforeMillis) {
+    database.execute(
+        "DELETE FROM "
+            + TABLE
+            + " WHERE clock >> ? < ? AND NOT EXISTS (SELECT 1 FROM _syncline_held)",
+        Timestamp.COUNTER_BITS,
+        beforeMillis);
+  }
+
+  /** After a DELETE, only an author who overwrote a later value can have seen another INSERT. */
+  private static List<Timestamp> listUpdateTimes(RowState clock) {
+    if (clock.isVisible() || clock.cells().isEmpty()) {
+      return List.of();
+    }
+    return clock.cells().stream()
+        .filter(cell -> cell.replacedTime().isAfter(clock.deleteTime()))
+        .map(Cell::timestamp)
+        .distinct()
+        .toList();
+  }
+}
