@@ -14,13 +14,17 @@ import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.StateViews;
 import io.syncline.storage.inspect.Digest;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.WriteHistory;
+import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
+import io.syncline.storage.merge.RowRepairer;
 import io.syncline.storage.merge.SealPreparer;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
@@ -103,6 +107,7 @@ public final class Replica implements AutoCloseable {
     Merger.createTables(database);
     Outbox.createTables(database);
     ReplicaSchema.createTables(database);
+    Differences.createTables(database);
     StateViews.createViews(database);
   }
 
@@ -120,6 +125,8 @@ public final class Replica implements AutoCloseable {
                 schema.reinstallCapture();
                 Outbox outbox = new Outbox(database, siteId, clock);
                 outbox.recordSchemaVersion(schema.getVersion());
+                new Differences(database).clear();
+                FileWarnings.recordNewCopy(database, clock.getEpochMillis());
                 outbox.recordReceivedClock(Merger.readMaxClock(database));
               });
         });
@@ -349,6 +356,21 @@ public final class Replica implements AutoCloseable {
                 new DroppedValues(database).getValueCount(),
                 schema.findDrift().stream().map(Obstacle::toString).toList(),
                 schema.findUnreplicatedTables()));
+  }
+
+  public RowRepairer getRepairer() {
+    return getMerger().getRepairer();
+  }
+
+  /** Records that the file is a restored copy, whose original may have written more since. */
+  public void recordRestore() {
+    database.runInTransaction(
+        () -> {
+          FileWarnings.recordNewCopy(database, clock.getEpochMillis());
+          if (schema.findDrift().isEmpty()) {
+            KeyCounters.skipKeys(database, schema.getCatalog());
+          }
+        });
   }
 
   public Digest computeDigest() {

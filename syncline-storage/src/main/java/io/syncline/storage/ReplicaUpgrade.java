@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.StagedEdits;
@@ -47,6 +48,7 @@ final class ReplicaUpgrade {
     DroppedValues.upgradeTables(database);
     StagedEdits.upgradeTables(database);
     RowClockStore.upgradeTables(database);
+    Differences.createTables(database);
     AppliedBatches.upgradeTables(database);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {

@@ -38,6 +38,14 @@ public record ReplicaPosition(
     database.runInTransaction(() -> new Metadata(database).addToCounter(REPLACEMENT_COUNT, 1));
   }
 
+  /** Returns a number that only a restore or a replacement lowers. */
+  public long sumCounters() {
+    return outboxSequence
+        + batchSequence
+        + schemaVersion
+        + new VersionVector().countMissing(vector);
+  }
+
   /** Returns whether a file at {@code earlier} can have reached this position by commits. */
   public boolean canFollow(ReplicaPosition earlier) {
     return outboxSequence >= earlier.outboxSequence

@@ -103,6 +103,10 @@ public final class Merger implements AutoCloseable {
     stores.connection.refreshSchema();
   }
 
+  public RowRepairer getRepairer() {
+    return new RowRepairer(stores);
+  }
+
   public long getMaxEditCount() {
     return selector.getMaxEditCount();
   }

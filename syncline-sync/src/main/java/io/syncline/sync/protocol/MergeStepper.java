@@ -4,6 +4,7 @@ import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.LoggedBatch;
@@ -90,6 +91,11 @@ final class MergeStepper implements AutoCloseable {
 
   private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
     BatchSelection selection = selectBatches(unapplied, replica.getMaxMergeEditCount());
+    FileWarnings.checkForOtherCopy(
+        replica.getDatabase(),
+        replica.getSiteId(),
+        selection.getBatches(),
+        site.getClock().getEpochMillis());
     if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
       return createStep(replica, new MergeResult(), 0, isReplayDone ? List.of() : null);
     }

@@ -14,6 +14,7 @@ public final class StorageWorker<R> {
   private final Worker worker;
   private final Supplier<R> opener;
   private final Consumer<R> closer;
+  private Consumer<RuntimeException> failureListener = failure -> {};
   private int queuedTaskCount;
   private volatile boolean isClosed;
 
@@ -31,7 +32,18 @@ public final class StorageWorker<R> {
     queuedTaskCount++;
     return worker
         .submit(() -> task.apply(getResource()))
-        .whenComplete((result, failure) -> queuedTaskCount--);
+        .whenComplete(
+            (result, failure) -> {
+              queuedTaskCount--;
+              if (failure != null) {
+                failureListener.accept(Futures.unwrapFailure(failure));
+              }
+            });
+  }
+
+  /** Passes the failure of each task to {@code listener}, before the task's future completes. */
+  void setFailureListener(Consumer<RuntimeException> listener) {
+    failureListener = listener;
   }
 
   /** Like {@link #submit}, for a task without a result. */

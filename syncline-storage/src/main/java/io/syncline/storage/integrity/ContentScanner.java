@@ -1,0 +1,166 @@
+package io.syncline.storage.integrity;
+
+import io.syncline.core.Text;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Value;
+import io.syncline.core.row.ValueCodec;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes the rows and the row clocks between two positions. Use an instance once, on one read
+ * snapshot.
+ */
+public final class ContentScanner {
+  /**
+   * What an entry counts for beyond its bytes, so that a byte limit also bounds time and memory.
+   */
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private final Database database;
+  private final long collectedClock;
+  private final Consumer<Entry> consumer;
+  private final ByteWriter writer = new ByteWriter();
+  private long maxByteCount;
+  private long byteCount;
+  private RowKey lastKey = RowKey.MINIMUM;
+
+  /**
+   * The values or the clock of one row.
+   *
+   * @param rowHash the result of {@link RowReference#computeHash}
+   */
+  public record Entry(RowReference row, long rowHash, long contentHash) {}
+
+  /** Timestamps before {@code collectedClock} count as zero. */
+  public ContentScanner(Database database, long collectedClock, Consumer<Entry> consumer) {
+    this.database = database;
+    this.collectedClock = collectedClock;
+    this.consumer = consumer;
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /**
+   * Scans after {@code start} up to {@code end} or {@code byteLimit}, and returns the position
+   * reached.
+   */
+  public ScanPosition scanRange(
+      Catalog catalog, ScanPosition start, ScanPosition end, long byteLimit) {
+    maxByteCount = byteLimit;
+    for (Table table : catalog.getLiveTables()) {
+      for (boolean isClockScan : new boolean[] {false, true}) {
+        int startOrder = start.compareScan(table, isClockScan);
+        int endOrder = end.compareScan(table, isClockScan);
+        if (startOrder > 0 || endOrder < 0) {
+          continue;
+        }
+        RowKey afterKey = startOrder == 0 ? start.key() : RowKey.MINIMUM;
+        RowKey endKey = endOrder == 0 ? end.key() : null;
+        if (isClockScan) {
+          scanClocks(table, afterKey, endKey);
+        } else {
+          scanRows(table, afterKey, endKey);
+        }
+        if (byteCount >= maxByteCount) {
+          return new ScanPosition(table.getId(), isClockScan, lastKey);
+        }
+      }
+    }
+    return end;
+  }
+
+  private void scanRows(Table table, RowKey afterKey, @Nullable RowKey endKey) {
+    List<Column> keyColumns = table.getKeyColumns();
+    List<Column> columns =
+        Stream.concat(keyColumns.stream(), table.getCellColumns().stream()).toList();
+    String keyNames = joinColumns(keyColumns, ContentScanner::quoteName);
+    String keyParameters = joinColumns(keyColumns, column -> "? COLLATE " + column.keyCollation());
+    StringBuilder sql =
+        new StringBuilder(
+            Text.format(
+                "SELECT %s FROM main.%s AS t WHERE 1",
+                joinColumns(columns, ContentScanner::quoteName),
+                SqlText.quoteIdentifier(table.getName())));
+    List<Value> parameters = new ArrayList<>(afterKey.getValues());
+    if (!parameters.isEmpty()) {
+      sql.append(Text.format(" AND (%s) > (%s)", keyNames, keyParameters));
+    }
+    if (endKey != null) {
+      sql.append(Text.format(" AND (%s) <= (%s)", keyNames, keyParameters));
+      parameters.addAll(endKey.getValues());
+    }
+    sql.append(" ORDER BY ")
+        .append(
+            joinColumns(
+                keyColumns, column -> quoteName(column) + " COLLATE " + column.keyCollation()));
+    try (Statement rows = database.prepare(sql.toString())) {
+      rows.bindAll(parameters.toArray());
+      List<Value> keyValues = new ArrayList<>();
+      while (byteCount < maxByteCount && rows.step()) {
+        keyValues.clear();
+        writer.clear();
+        for (int index = 0; index < columns.size(); index++) {
+          if (index < keyColumns.size()) {
+            keyValues.add(rows.getValue(index));
+          } else {
+            ValueCodec.writeValue(rows.getValue(index), writer);
+          }
+        }
+        addEntry(table, RowKey.of(table, keyValues), writer.toByteArray());
+      }
+    }
+  }
+
+  private void scanClocks(Table table, RowKey afterKey, @Nullable RowKey endKey) {
+    new RowClocks(database)
+        .forEachClock(
+            table,
+            afterKey,
+            clock -> {
+              if (endKey != null && clock.key().compareTo(endKey) > 0) {
+                return false;
+              }
+              RowState uncollected = RowContents.selectUncollected(table, clock, collectedClock);
+              if (uncollected.getMaxClock() > 0) {
+                addEntry(table, clock.key(), RowContents.encodeState(uncollected));
+              } else {
+                lastKey = clock.key();
+                byteCount += ENTRY_OVERHEAD_BYTES;
+              }
+              return byteCount < maxByteCount;
+            });
+  }
+
+  private void addEntry(Table table, RowKey key, byte[] content) {
+    RowReference row = new RowReference(table.getId(), key);
+    long rowHash = row.computeHash();
+    consumer.accept(new Entry(row, rowHash, ContentHash.computeHash(content, rowHash)));
+    lastKey = key;
+    byteCount += (long) ENTRY_OVERHEAD_BYTES + key.getBytes().length + content.length;
+  }
+
+  private static String quoteName(Column column) {
+    return "t." + SqlText.quoteIdentifier(column.name());
+  }
+
+  private static String joinColumns(List<Column> columns, Function<Column, String> formatter) {
+    return columns.stream().map(formatter).collect(Collectors.joining(", "));
+  }
+}

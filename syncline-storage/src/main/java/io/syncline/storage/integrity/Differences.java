@@ -1,0 +1,125 @@
+package io.syncline.storage.integrity;
+
+import io.syncline.core.Text;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows in which a comparison found this site to differ. Applications read {@code
+ * syncline_differences}.
+ */
+public final class Differences {
+  private final Database database;
+
+  public Differences(Database database) {
+    this.database = database;
+  }
+
+  /** {@code repaired_millis} is 0 while a difference is unresolved. */
+  public static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_difference(repaired_millis INTEGER NOT NULL, table_id INTEGER NOT NULL, row_key BLOB NOT NULL,
+          found_millis INTEGER NOT NULL, table_name TEXT NOT NULL, key_text TEXT NOT NULL,
+          other_site TEXT NOT NULL, site_row TEXT, other_row TEXT);
+        CREATE INDEX _syncline_difference_row ON _syncline_difference(repaired_millis, table_id, row_key);
+        CREATE VIEW syncline_differences AS SELECT datetime(found_millis / 1000, 'unixepoch') AS found_time,
+          table_name, key_text AS row_key, repaired_millis > 0 AS is_repaired, other_site, site_row, other_row
+        FROM _syncline_difference""");
+  }
+
+  /** Lists the row of {@code repair}, in the caller's transaction. */
+  public void addDifference(RowRepair repair, boolean isRepaired, long nowMillis) {
+    RowVersion row = repair.compared();
+    removeUnresolved(row.getReference());
+    database.execute(
+        "INSERT INTO _syncline_difference VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        isRepaired ? nowMillis : 0,
+        row.table().getId(),
+        row.key().getBytes(),
+        nowMillis,
+        row.table().getName(),
+        row.key().toString(),
+        repair.otherSiteName(),
+        formatValues(row),
+        formatValues(repair.other()));
+  }
+
+  public void removeUnresolved(RowReference row) {
+    database.execute(
+        "DELETE FROM _syncline_difference WHERE repaired_millis = 0 AND table_id = ? AND row_key = ?",
+        row.tableId(),
+        row.key().getBytes());
+  }
+
+  /** Returns the unresolved rows of the live tables. */
+  public List<RowReference> listUnresolved(Catalog catalog) {
+    Set<Integer> liveTableIds =
+        catalog.getLiveTables().stream().map(Table::getId).collect(Collectors.toSet());
+    return database
+        .queryList(
+            "SELECT table_id, row_key FROM _syncline_difference WHERE repaired_millis = 0",
+            row -> new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))))
+        .stream()
+        .filter(row -> liveTableIds.contains(row.tableId()))
+        .toList();
+  }
+
+  /** Describes the unresolved differences, with the remedy. */
+  public Optional<String> findProblem(Catalog catalog) {
+    List<RowReference> rows = listUnresolved(catalog);
+    return rows.stream()
+        .findFirst()
+        .map(
+            first ->
+                Text.format(
+                    "this site differs from a depot in %s, first in table %s at key %s, and no log or other site shows which is right; see the view syncline_differences, then run 'syncline compare DIR --keep site' or '--keep depot'",
+                    formatRowCount(rows.size()),
+                    catalog.getTable(first.tableId()).getName(),
+                    first.key()));
+  }
+
+  /** Describes the repairs at or after {@code sinceMillis}. */
+  public Optional<String> describeRepairs(long sinceMillis) {
+    return database.queryFirst(
+        "SELECT count(*), group_concat(DISTINCT table_name) FROM _syncline_difference WHERE repaired_millis >= max(?, 1) HAVING count(*) > 0",
+        row ->
+            Text.format(
+                "repaired %s of %s that differed from other sites; the view syncline_differences has the replaced values",
+                formatRowCount(row.getLong(0)), row.getString(1)),
+        sinceMillis);
+  }
+
+  /** Deletes every record, for a copy of the file that becomes another site. */
+  public void clear() {
+    database.execute("DELETE FROM _syncline_difference");
+  }
+
+  private static String formatRowCount(long rowCount) {
+    return rowCount + (rowCount == 1 ? " row" : " rows");
+  }
+
+  /** Returns a list of SQL assignments, or null if there is no row. */
+  private static @Nullable String formatValues(@Nullable RowVersion row) {
+    if (row == null || row.values() == null) {
+      return null;
+    }
+    StringJoiner assignments = new StringJoiner(", ");
+    for (int index = 0; index < row.values().size(); index++) {
+      assignments.add(
+          SqlText.quoteIdentifier(row.table().getCellColumns().get(index).name())
+              + " = "
+              + row.values().get(index));
+    }
+    return assignments.toString();
+  }
+}

@@ -1,0 +1,58 @@
+package io.syncline.storage.integrity;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Findings about a replica's file that its user should know for a week, although sync continues.
+ */
+public final class FileWarnings {
+  private static final long WARNING_MILLIS = Duration.ofDays(7).toMillis();
+  private static final String COPY_START_MILLIS = "copy_start_millis";
+  private static final String OTHER_COPY_MILLIS = "other_copy_millis";
+
+  private FileWarnings() {}
+
+  /**
+   * Records that the file was joined or restored at {@code nowMillis}. Earlier edits under its site
+   * id are then expected.
+   */
+  public static void recordNewCopy(Database database, long nowMillis) {
+    Metadata metadata = new Metadata(database);
+    metadata.setValue(COPY_START_MILLIS, nowMillis);
+    metadata.setValue(OTHER_COPY_MILLIS, 0);
+  }
+
+  /**
+   * Looks for a batch of {@code siteId} that this file did not seal, and that was written while
+   * this file existed.
+   */
+  public static void checkForOtherCopy(
+      Database database, int siteId, List<Batch> receivedBatches, long nowMillis) {
+    Metadata metadata = new Metadata(database);
+    for (Batch batch : receivedBatches) {
+      if (batch.header().siteId() == siteId
+          && batch.header().getMaxEpochMillis() > metadata.getLong(COPY_START_MILLIS)
+          && !new SealedBatches(database).canContain(batch.toChainHead())) {
+        database.runInTransaction(() -> metadata.setValue(OTHER_COPY_MILLIS, nowMillis));
+        return;
+      }
+    }
+  }
+
+  public static List<String> listWarnings(Database database, long nowMillis) {
+    List<String> warnings = new ArrayList<>();
+    if (new Metadata(database).getLong(OTHER_COPY_MILLIS)
+        > Math.max(0, nowMillis - WARNING_MILLIS)) {
+      warnings.add(
+          "another copy of this site writes under the same credentials; sync both, then enroll one of them as a new site and join it in a new directory");
+    }
+    new Differences(database).describeRepairs(nowMillis - WARNING_MILLIS).ifPresent(warnings::add);
+    return warnings;
+  }
+}

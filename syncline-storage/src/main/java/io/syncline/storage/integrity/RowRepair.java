@@ -1,0 +1,24 @@
+package io.syncline.storage.integrity;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to do about a row that was compared with another site's.
+ *
+ * @param compared this site's version; nothing is done if the row has changed since
+ * @param other the other site's version, or null if it was too large to send
+ */
+public record RowRepair(
+    Action action, RowVersion compared, @Nullable RowVersion other, String otherSiteName) {
+  /** The decision. */
+  public enum Action {
+    /** Stores the other site's version, and lists the replaced one. */
+    REPLACE,
+    /** Records this site's version as a new edit. */
+    REPLICATE,
+    /** Lists the row as unresolved. */
+    LIST,
+    /** Removes the row from the unresolved ones. */
+    UNLIST
+  }
+}

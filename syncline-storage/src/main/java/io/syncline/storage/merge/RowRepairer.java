@@ -1,0 +1,171 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.Text;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.integrity.RowRepair;
+import io.syncline.storage.integrity.RowVersion;
+import io.syncline.storage.row.RowClockStore;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.RowOperation;
+import io.syncline.storage.row.SqlTableWriter;
+import io.syncline.storage.row.TableWriter;
+import io.syncline.storage.sqlite.Database;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the decisions of a content comparison. Rows with unsealed edits are left as they are. */
+public final class RowRepairer {
+  private final MergeStores stores;
+  private final Database database;
+
+  RowRepairer(MergeStores stores) {
+    this.stores = stores;
+    database = stores.database;
+  }
+
+  /**
+   * Applies {@code repairs}, which name distinct rows, in one transaction. Returns the replaced
+   * keys.
+   */
+  public MergeResult applyRepairs(List<RowRepair> repairs) {
+    return stores.connection.callInTransaction(
+        false,
+        () -> {
+          Catalog catalog = stores.schema.getCatalog();
+          try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+            writer.prepareMerge();
+          }
+          stores.unsealedRows.updateIndex(catalog);
+          MergeResult result = new MergeResult();
+          repairs.stream()
+              .filter(repair -> isUnchanged(repair.compared(), catalog))
+              .forEach(repair -> applyRepair(repair, result));
+          return result;
+        });
+  }
+
+  /**
+   * Rebuilds the indexes of a table from its rows. It holds the write lock for as long as that
+   * takes.
+   */
+  public void rebuildIndexes(String tableName) {
+    stores.connection.callInTransaction(
+        false,
+        () -> {
+          database.executeScript("REINDEX main." + SqlText.quoteIdentifier(tableName));
+          return true;
+        });
+  }
+
+  /** Deletes the row clocks that fail their checksum. A comparison then restores them. */
+  public void discardCorruptClocks(Table table) {
+    stores.connection.callInTransaction(
+        false,
+        () -> {
+          new RowClockStore(database).discardCorruptBlocks(table);
+          return true;
+        });
+  }
+
+  private boolean isUnchanged(RowVersion compared, Catalog catalog) {
+    Table table = catalog.getTable(compared.table().getId());
+    return !table.isDropped()
+        && table.getName().equals(compared.table().getName())
+        && table.getColumns().equals(compared.table().getColumns())
+        && stores.unsealedRows.findEdits(table, compared.key()) == null
+        && Arrays.equals(
+            RowVersion.readVersion(database, table, compared.key()).encode(), compared.encode());
+  }
+
+  private void applyRepair(RowRepair repair, MergeResult result) {
+    Differences differences = new Differences(database);
+    RowVersion compared = repair.compared();
+    switch (repair.action()) {
+      case REPLACE -> {
+        replaceRow(compared, Objects.requireNonNull(repair.other()));
+        differences.addDifference(repair, true, stores.clock.getEpochMillis());
+        result.addChangedKeys(compared.table().getName(), Stream.of(compared.key()));
+        result.addAppliedEdits(1);
+      }
+      case REPLICATE -> {
+        recordEdit(compared, repair.other());
+        differences.removeUnresolved(compared.getReference());
+      }
+      case LIST -> differences.addDifference(repair, false, stores.clock.getEpochMillis());
+      case UNLIST -> differences.removeUnresolved(compared.getReference());
+    }
+  }
+
+  private void replaceRow(RowVersion compared, RowVersion replacement) {
+    Table table = compared.table();
+    RowKey key = compared.key();
+    if (!Objects.equals(compared.values(), replacement.values())) {
+      try (TableWriter writer = new SqlTableWriter(database, table)) {
+        List<Cell> cells = listChangedCells(replacement, compared);
+        RowOperation operation =
+            replacement.values() == null
+                ? RowOperation.ofDelete(key)
+                : compared.values() == null
+                    ? RowOperation.ofUpsert(key, cells)
+                    : RowOperation.ofUpdate(key, cells);
+        if (!writer.writeRow(RowState.ofUpdate(key, cells), operation)) {
+          throw new ApplyException(
+              Text.format(
+                  "cannot repair key=%s of table %s: a local_* trigger or unique index rejected the write",
+                  key, table.getName()));
+        }
+      }
+    }
+    RowClocks clocks = new RowClocks(database);
+    RowClocks.Cursor cursor = clocks.openCursor(table);
+    if (replacement.clock() == null) {
+      cursor.removeClock(key);
+    } else {
+      cursor.putClock(replacement.clock(), true);
+      stores.advanceClock(replacement.clock().getMaxClock());
+    }
+    cursor.finish();
+    clocks.flushBlocks();
+  }
+
+  /** Writes only the columns that differ, so that concurrent edits of the others stay. */
+  private void recordEdit(RowVersion row, @Nullable RowVersion other) {
+    List<Cell> changedCells = listChangedCells(row, other);
+    boolean isUpdate =
+        row.isConsistent() && other != null && other.values() != null && !changedCells.isEmpty();
+    stores.outbox.recordEdit(
+        row.table(),
+        row.values() == null
+            ? RowState.ofDelete(row.key(), Timestamp.ZERO)
+            : isUpdate
+                ? RowState.ofUpdate(row.key(), changedCells)
+                : RowState.ofInsert(row.key(), Timestamp.ZERO, listChangedCells(row, null)));
+  }
+
+  /** Returns the values of {@code row} that {@code base} does not have. */
+  private static List<Cell> listChangedCells(RowVersion row, @Nullable RowVersion base) {
+    List<Value> values = Objects.requireNonNullElse(row.values(), List.of());
+    List<Value> baseValues = base == null ? null : base.values();
+    return IntStream.range(0, values.size())
+        .filter(index -> baseValues == null || !baseValues.get(index).equals(values.get(index)))
+        .mapToObj(
+            index ->
+                new Cell(
+                    row.table().getCellColumns().get(index).id(),
+                    Timestamp.ZERO,
+                    values.get(index)))
+        .toList();
+  }
+}
