@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.syncline.cli.admin.AdminToken;
 import io.syncline.cli.process.SynclineLauncher;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,9 +29,10 @@ class ServeCommandTest {
       String firstLine = server.inputReader(StandardCharsets.UTF_8).readLine();
       URI page = URI.create(firstLine.substring(firstLine.indexOf("http://")));
 
-      assertThat(readText(page.resolve("healthz"))).isEqualTo("ok\n");
-      assertThat(readText(page.resolve("metrics"))).contains("syncline_schema_version 0.0");
-      JsonNode fleet = new ObjectMapper().readTree(readText(page.resolve("fleet.json")));
+      assertThat(readText(page.resolve("healthz"), directory)).isEqualTo("ok\n");
+      assertThat(readText(page.resolve("metrics"), directory))
+          .contains("syncline_schema_version 0.0");
+      JsonNode fleet = new ObjectMapper().readTree(readText(page.resolve("fleet.json"), directory));
       assertThat(fleet.findValuesAsText("name")).containsExactly("headquarters");
       assertThat(directory.resolve("logs/serve.0.log")).exists();
       server.destroy();
@@ -40,8 +42,10 @@ class ServeCommandTest {
     }
   }
 
-  private static String readText(URI uri) throws IOException {
-    try (InputStream input = uri.toURL().openStream()) {
+  private static String readText(URI uri, Path directory) throws IOException {
+    var connection = uri.toURL().openConnection();
+    connection.setRequestProperty("Authorization", "Bearer " + AdminToken.loadOrCreate(directory));
+    try (InputStream input = connection.getInputStream()) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     }
   }

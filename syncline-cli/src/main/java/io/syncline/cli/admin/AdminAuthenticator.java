@@ -9,26 +9,18 @@ import com.sun.net.httpserver.HttpPrincipal;
 import java.net.HttpURLConnection;
 import java.security.MessageDigest;
 import java.util.Base64;
-import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 
 /**
- * Requires the admin token, as a bearer token or as the password of basic authentication. Only a
- * direct request to a server that is bound to a loopback address needs none.
+ * Requires the admin token, as a bearer token or as the password of basic authentication. A
+ * loopback request needs it too, because it can come from a reverse proxy or another account.
  */
 final class AdminAuthenticator extends Authenticator {
-  private static final Pattern LOOPBACK_HOST =
-      Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
-  private static final List<String> PROXY_HEADERS =
-      List.of("Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Real-IP");
 
   private final byte[] token;
-  private final boolean isBoundToLoopback;
 
-  AdminAuthenticator(String token, boolean isBoundToLoopback) {
+  AdminAuthenticator(String token) {
     this.token = token.getBytes(UTF_8);
-    this.isBoundToLoopback = isBoundToLoopback;
   }
 
   @Override
@@ -40,18 +32,9 @@ final class AdminAuthenticator extends Authenticator {
     return new Retry(HttpURLConnection.HTTP_UNAUTHORIZED);
   }
 
-  boolean isAuthorized(Headers headers) {
+  private boolean isAuthorized(Headers headers) {
     String authorization = Objects.requireNonNullElse(headers.getFirst("Authorization"), "");
-    return isLocalRequest(headers)
-        || MessageDigest.isEqual(token, extractToken(authorization).getBytes(UTF_8));
-  }
-
-  /** A foreign Host header means DNS rebinding or a reverse proxy, and so a remote reader. */
-  private boolean isLocalRequest(Headers headers) {
-    String host = Objects.requireNonNullElse(headers.getFirst("Host"), "");
-    return isBoundToLoopback
-        && LOOPBACK_HOST.matcher(host).matches()
-        && PROXY_HEADERS.stream().noneMatch(headers::containsKey);
+    return MessageDigest.isEqual(token, extractToken(authorization).getBytes(UTF_8));
   }
 
   private static String extractToken(String authorization) {

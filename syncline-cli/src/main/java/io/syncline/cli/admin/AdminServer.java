@@ -48,9 +48,9 @@ public final class AdminServer implements AutoCloseable {
 
   /** Answers requests from {@code source} until this server is closed. */
   public void startServing(String token, AdminSource source) {
-    boolean isBoundToLoopback = server.getAddress().getAddress().isLoopbackAddress();
+
     addRoute("/", path -> routeAuthenticatedRequest(path, source))
-        .setAuthenticator(new AdminAuthenticator(token, isBoundToLoopback));
+        .setAuthenticator(new AdminAuthenticator(token));
     addRoute("/healthz", path -> new Response(HTTP_OK, PLAIN_TEXT, "ok\n"));
     addRoute("/readyz", path -> checkReadiness(source));
     server.setExecutor(executor);
@@ -71,6 +71,8 @@ public final class AdminServer implements AutoCloseable {
     // Without these limits, in seconds, a stalled client occupies a thread forever.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("sun.net.httpserver.maxRspTime", "120");
+    // Idle sockets must not take the file descriptors that devices need.
+    System.setProperty("jdk.httpserver.maxConnections", "64");
     try {
       return HttpServer.create(address, 0);
     } catch (IOException exception) {

@@ -3,17 +3,17 @@ package io.syncline.cli.admin;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.cli.report.QuarantineReports;
-import io.syncline.cli.report.ViolationReport;
 import io.syncline.core.Clock;
 import io.syncline.storage.Replica;
+import io.syncline.storage.capture.Violations;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Observes a running depot when a request arrives. It holds no connection between requests. */
 public final class DepotAdminSource implements AdminSource {
-  private static final int MAX_VIOLATION_COUNT = 200;
 
   private final Site site;
   private final Supplier<DepotStats> statsSupplier;
@@ -41,7 +41,7 @@ public final class DepotAdminSource implements AdminSource {
 
   @Override
   public Report createFleetReport() {
-    return violationMonitor.addViolations(observeDepot().createReport());
+    return observeDepot().createReport();
   }
 
   private DepotObservation observeDepot() {
@@ -51,14 +51,16 @@ public final class DepotAdminSource implements AdminSource {
           Instant.ofEpochMilli(clock.getEpochMillis()),
           statsSupplier.get(),
           replica.getStatus(),
-          new QuarantineReports(site, replica).listGroups(),
-          FleetMember.readMembers(site));
+          new QuarantineReports(site, replica).listGroupsWithoutRowData(),
+          FleetMember.readMembers(site),
+          violationMonitor.pollResult());
     }
   }
 
-  private ViolationReport scanViolations() {
+  private List<Violations.ConstraintCount> scanViolations() {
     try (Replica replica = site.openReplica()) {
-      return ViolationReport.scanReplica(replica, MAX_VIOLATION_COUNT);
+      return new Violations(replica.getDatabase(), replica.getSchema().getCatalog())
+          .countViolationsByConstraint();
     }
   }
 }

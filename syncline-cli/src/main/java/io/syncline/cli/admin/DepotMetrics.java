@@ -18,14 +18,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Formats observations of a depot as Prometheus metrics. No metric has a label per device. */
 final class DepotMetrics {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final MultiGauge peerLag = registerMultiGauge("peer.lag.entries");
-  private final MultiGauge devicesByVersion = registerMultiGauge("fleet.devices");
-  private final MultiGauge roundDuration = registerMultiGauge("recent.sync.duration.seconds");
+  private final MultiGauge peerLag =
+      registerMultiGauge("peer.lag.entries", "Log entries that a linked depot lacks");
+  private final MultiGauge devicesByVersion =
+      registerMultiGauge("fleet.devices", "Unrevoked devices by schema version");
+  private final MultiGauge roundDuration =
+      registerMultiGauge(
+          "recent.sync.duration.seconds", "Duration of the latest rounds served here");
+  private final MultiGauge health =
+      registerMultiGauge(
+          "fleet.health.failures", "Sites or constraints that fail a check of the admin page");
   private DepotObservation observation;
 
   DepotMetrics(Path siteDirectory, DepotObservation firstObservation) {
@@ -47,36 +55,71 @@ final class DepotMetrics {
     replaceRows(peerLag, "peer", lagByPeer);
     replaceRows(devicesByVersion, "schema_version", observation.countDevicesByVersion());
     replaceRows(roundDuration, "percentile", computeRoundPercentiles());
+    replaceRows(
+        health,
+        "check",
+        FleetHealth.listChecks(observation).stream()
+            .collect(Collectors.toMap(FleetHealth.Check::name, FleetHealth.Check::count)));
     return registry.scrape();
   }
 
   private void registerGauges() {
-    addGauge("ready", state -> state.stats().isReady() ? 1 : 0);
-    addGauge("isolated", state -> state.stats().isIsolated() ? 1 : 0);
-    addGauge("problems", state -> state.listProblems().size());
-    addGauge("device.connections", state -> state.stats().deviceConnectionCount());
-    addGauge("depot.connections", state -> state.stats().depotConnectionCount());
-    addGauge("log.bytes", state -> (double) state.stats().logByteCount());
-    addGauge("unapplied.bytes", state -> (double) state.stats().unappliedByteCount());
-    addGauge("streams", state -> state.stats().streamCount());
-    addGauge("schema.version", state -> state.replica().schemaVersion());
-    addGauge("quarantined.edits", state -> (double) state.replica().quarantinedEditCount());
-    addGauge("dropped.values", state -> (double) state.replica().droppedValueCount());
-    addGauge("fleet.clock.refused.sites", state -> (double) state.countClockRefusedSites());
-    addGauge("fleet.problem.sites", state -> (double) state.countSitesWithProblem());
-    addGauge("fleet.stale.devices", state -> (double) state.countStaleDevices());
+    addGauge("ready", "1 while the depot serves devices", state -> state.stats().isReady() ? 1 : 0);
+    addGauge(
+        "isolated",
+        "1 while the depot reaches no other depot",
+        state -> state.stats().isIsolated() ? 1 : 0);
+    addGauge(
+        "problems",
+        "Storage failures and schema drift of this depot",
+        state -> state.listProblems().size());
+    addGauge(
+        "device.connections", "Connected devices", state -> state.stats().deviceConnectionCount());
+    addGauge("depot.connections", "Linked depots", state -> state.stats().depotConnectionCount());
+    addGauge(
+        "log.bytes", "Size of the retained log", state -> (double) state.stats().logByteCount());
+    addGauge(
+        "unapplied.bytes",
+        "Log that data.db does not reflect yet",
+        state -> (double) state.stats().unappliedByteCount());
+    addGauge("streams", "Entries of the version vector", state -> state.stats().streamCount());
+    addGauge(
+        "schema.version", "Schema version of this depot", state -> state.replica().schemaVersion());
+    addGauge(
+        "quarantined.edits",
+        "Edits that this depot holds back",
+        state -> (double) state.replica().quarantinedEditCount());
+    addGauge(
+        "dropped.values",
+        "Listed values of dropped columns and tables",
+        state -> (double) state.replica().droppedValueCount());
+    addGauge(
+        "fleet.clock.refused.sites",
+        "Sites whose last contact was a clock refusal",
+        state -> (double) state.countClockRefusedSites());
+    addGauge(
+        "fleet.problem.sites",
+        "Sites whose last report names a problem",
+        state -> (double) state.countSitesWithProblem());
+    addGauge(
+        "fleet.stale.devices",
+        "Devices without a complete push in 24 hours",
+        state -> (double) state.countStaleDevices());
   }
 
   private void registerCounters() {
-    addCounter("sync.rounds", Counters::roundCount);
-    addCounter("clock.refusals", Counters::clockRefusalCount);
-    addCounter("overload.refusals", Counters::overloadRefusalCount);
-    addCounter("accepted.batches", Counters::acceptedBatchCount);
-    addCounter("accepted.edits", Counters::acceptedEditCount);
-    addCounter("rejected.batches", Counters::rejectedBatchCount);
-    addCounter("applied.edits", Counters::appliedEditCount);
-    addCounter("received.bytes", Counters::receivedByteCount);
-    addCounter("sent.bytes", Counters::sentByteCount);
+    addCounter("sync.rounds", "Device rounds served", Counters::roundCount);
+    addCounter("clock.refusals", "Connections refused for clock skew", Counters::clockRefusalCount);
+    addCounter(
+        "overload.refusals",
+        "Rounds deferred at the connection limit",
+        Counters::overloadRefusalCount);
+    addCounter("accepted.batches", "Pushed batches stored", Counters::acceptedBatchCount);
+    addCounter("accepted.edits", "Pushed edits stored", Counters::acceptedEditCount);
+    addCounter("rejected.batches", "Pushed batches refused", Counters::rejectedBatchCount);
+    addCounter("applied.edits", "Edits merged into data.db", Counters::appliedEditCount);
+    addCounter("received.bytes", "Frame bytes received", Counters::receivedByteCount);
+    addCounter("sent.bytes", "Frame bytes sent", Counters::sentByteCount);
   }
 
   private Map<String, Number> computeRoundPercentiles() {
@@ -93,20 +136,23 @@ final class DepotMetrics {
     return secondsByPercentile;
   }
 
-  private void addGauge(String name, ToDoubleFunction<DepotObservation> reader) {
-    Gauge.builder("syncline." + name, () -> reader.applyAsDouble(observation)).register(registry);
+  private void addGauge(String name, String help, ToDoubleFunction<DepotObservation> reader) {
+    Gauge.builder("syncline." + name, () -> reader.applyAsDouble(observation))
+        .description(help)
+        .register(registry);
   }
 
-  private void addCounter(String name, ToDoubleFunction<Counters> reader) {
+  private void addCounter(String name, String help, ToDoubleFunction<Counters> reader) {
     FunctionCounter.builder(
             "syncline." + name,
             this,
             metrics -> reader.applyAsDouble(metrics.observation.stats().counters()))
+        .description(help)
         .register(registry);
   }
 
-  private MultiGauge registerMultiGauge(String name) {
-    return MultiGauge.builder("syncline." + name).register(registry);
+  private MultiGauge registerMultiGauge(String name, String help) {
+    return MultiGauge.builder("syncline." + name).description(help).register(registry);
   }
 
   private static void replaceRows(MultiGauge gauge, String label, Map<String, Number> values) {

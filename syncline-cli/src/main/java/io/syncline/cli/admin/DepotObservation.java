@@ -2,6 +2,7 @@ package io.syncline.cli.admin;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotStats;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a depot and its fleet at one time. */
 record DepotObservation(
@@ -19,7 +21,8 @@ record DepotObservation(
     DepotStats stats,
     ReplicaStatus replica,
     List<Report> quarantineGroups,
-    List<FleetMember> members) {
+    List<FleetMember> members,
+    ViolationMonitor.@Nullable Result violations) {
   private static final Duration STALE_AGE = Duration.ofDays(1);
 
   /** Returns the conditions that need an operator. */
@@ -54,7 +57,7 @@ record DepotObservation(
     return streamDevices().filter(device -> device.isUnsyncedSince(time.minus(STALE_AGE))).count();
   }
 
-  /** Returns the fields that {@code admin.js} reads, except for the violations. */
+  /** Returns the fields that {@code admin.js} reads. */
   Report createReport() {
     return new Report()
         .addField("site", siteName)
@@ -62,6 +65,21 @@ record DepotObservation(
         .addField("unready_reason", stats.unavailableReason())
         .addField("is_isolated", stats.isIsolated())
         .addField("problems", listProblems())
+        .addField(
+            "fleet_problems",
+            FleetHealth.listChecks(this).stream()
+                .filter(check -> check.count() > 0)
+                .map(FleetHealth.Check::createReport)
+                .toList())
+        .addField("violation_check_time", violations == null ? null : violations.time())
+        .addField("violation_count", violations == null ? null : violations.countRows())
+        .addField(
+            "violations",
+            violations == null
+                ? List.of()
+                : violations.constraints().stream()
+                    .map(DepotObservation::describeConstraint)
+                    .toList())
         .addField("schema_version", replica.schemaVersion())
         .addField("device_connection_count", stats.deviceConnectionCount())
         .addField("unapplied_byte_count", stats.unappliedByteCount())
@@ -77,6 +95,14 @@ record DepotObservation(
   private Stream<FleetMember> streamDevices() {
     return members.stream()
         .filter(member -> !member.isRevoked() && !member.identity().role().isDepot());
+  }
+
+  private static Report describeConstraint(Violations.ConstraintCount count) {
+    return new Report()
+        .addField("kind", count.kind())
+        .addField("table", count.tableName())
+        .addField("constraint", count.constraint())
+        .addField("row_count", count.rowCount());
   }
 
   private static Report describePeer(DepotStats.Peer peer) {

@@ -1,8 +1,7 @@
 package io.syncline.cli.admin;
 
-import io.syncline.cli.output.Report;
-import io.syncline.cli.report.ViolationReport;
 import io.syncline.core.Clock;
+import io.syncline.storage.capture.Violations;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -15,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the result of the latest violation scan. A scan reads whole tables, so it runs in the
- * background, only while the page is open, and for at most a tenth of the time. Thread-safe.
+ * background, only while the page or the metrics are read, and for at most a tenth of the time.
+ * Thread-safe.
  */
 final class ViolationMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViolationMonitor.class);
@@ -23,36 +23,34 @@ final class ViolationMonitor {
   private static final int PAUSE_PER_SCAN_TIME = 9;
   private static final long FIRST_RESULT_TIMEOUT_MILLIS = 500;
 
-  private final Supplier<ViolationReport> scanner;
+  private final Supplier<List<Violations.ConstraintCount>> scanner;
   private final Clock clock;
   private CompletableFuture<Void> scan = CompletableFuture.completedFuture(null);
   private volatile long nextScanNanos;
   private volatile @Nullable Result result;
 
-  private record Result(Instant time, ViolationReport report) {}
+  /** Holds no key or value of a row, because the admin server speaks plain HTTP. */
+  record Result(Instant time, List<Violations.ConstraintCount> constraints) {
+    long countRows() {
+      return constraints.stream().mapToLong(Violations.ConstraintCount::rowCount).sum();
+    }
+  }
 
-  ViolationMonitor(Supplier<ViolationReport> scanner, Clock clock) {
+  ViolationMonitor(Supplier<List<Violations.ConstraintCount>> scanner, Clock clock) {
     this.scanner = scanner;
     this.clock = clock;
     this.nextScanNanos = clock.getMonotonicNanos();
   }
 
-  /**
-   * Adds the latest result to {@code report}, and starts a scan if one is due. It adds no key or
-   * value: the server is plain HTTP, and on loopback it answers every local account.
-   */
-  synchronized Report addViolations(Report report) {
+  /** Returns the latest result, or null before the first one, and starts a scan if one is due. */
+  synchronized @Nullable Result pollResult() {
     if (scan.isDone() && clock.getMonotonicNanos() - nextScanNanos >= 0) {
       scan = CompletableFuture.runAsync(this::scanViolations);
       scan.copy()
           .completeOnTimeout(null, FIRST_RESULT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
           .join();
     }
-    Result latest = result;
-    return report
-        .addField("violation_check_time", latest == null ? null : latest.time())
-        .addField("violation_count", latest == null ? null : latest.report().totalCount())
-        .addField("violations", latest == null ? List.of() : latest.report().describeConstraints());
+    return result;
   }
 
   private void scanViolations() {

@@ -48,8 +48,8 @@ final class ServeCommand extends SiteCommand {
       names = "--admin",
       paramLabel = "HOST:PORT",
       description =
-          "Serve the admin page, /metrics, /healthz and /readyz over HTTP. Unless HOST is a"
-              + " loopback address, the page and the metrics need the password in DIR/admin-token.")
+          "Serve the admin page, /metrics, /healthz and /readyz over HTTP. The page"
+              + " and the metrics need the password in DIR/admin-token.")
   @Nullable Address adminAddress;
 
   @Option(

@@ -13,12 +13,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An enrolled site, and its last report to a depot. */
 public record FleetMember(
     SiteIdentity identity,
     boolean isRevoked,
+    boolean isVoter,
     SiteStatus.@Nullable Sync lastSync,
     @Nullable String depotName,
     SiteStatus.@Nullable ClockRefusal lastRefusal) {
@@ -27,6 +29,7 @@ public record FleetMember(
   public static List<FleetMember> readMembers(Site site) {
     Map<Integer, SiteStatus> statuses = new HashMap<>();
     FleetStatus.readSites(site).forEach(status -> statuses.put(status.siteId(), status));
+    Set<Integer> voterIds = Set.copyOf(site.getControlStore().refreshView().getVoterIds());
     SiteNames names = new SiteNames(site);
     List<FleetMember> members = new ArrayList<>();
     for (EnrolledSite enrolled : site.getControlStore().listSites()) {
@@ -36,22 +39,31 @@ public record FleetMember(
       String depotName = sync == null ? null : names.getName(sync.depotId());
       members.add(
           new FleetMember(
-              enrolled.identity(), enrolled.isRevoked(), sync, depotName, status.lastRefusal()));
+              enrolled.identity(),
+              enrolled.isRevoked(),
+              voterIds.contains(siteId),
+              sync,
+              depotName,
+              status.lastRefusal()));
     }
     return members;
   }
 
   /** Returns whether the site may hold work that it did before {@code cutoff}. */
   public boolean isUnsyncedSince(Instant cutoff) {
-    boolean couldNotPush =
-        lastSync != null && lastSync.pendingEditCount() > 0 && lastSync.problem() != null;
+
     return !isRevoked
-        && (lastSync == null || lastSync.epochMillis() < cutoff.toEpochMilli() || couldNotPush);
+        && (lastSync == null || lastSync.epochMillis() < cutoff.toEpochMilli() || isPushRefused());
   }
 
-  /** Returns whether no sync has followed the last clock refusal. */
+  private boolean isPushRefused() {
+    return lastSync != null && lastSync.pendingEditCount() > 0 && lastSync.problem() != null;
+  }
+
+  /** Returns whether the site is unrevoked and no sync has followed the last clock refusal. */
   public boolean isClockRefused() {
-    return lastRefusal != null
+    return !isRevoked
+        && lastRefusal != null
         && (lastSync == null || lastSync.epochMillis() < lastRefusal.epochMillis());
   }
 
@@ -61,6 +73,9 @@ public record FleetMember(
         .addField("name", identity.name())
         .addField("role", identity.role())
         .addField("is_revoked", isRevoked)
+        .addField("is_voter", isVoter)
+        .addField("release", readSync(SiteStatus.Sync::release))
+        .addField("is_push_refused", isPushRefused())
         .addField("last_sync", readSync(sync -> Instant.ofEpochMilli(sync.epochMillis())))
         .addField("depot", depotName)
         .addField("schema_version", readSync(SiteStatus.Sync::schemaVersion))
@@ -80,11 +95,12 @@ public record FleetMember(
   public Report createSummary() {
     return new Report()
         .addField("name", identity.name())
-        .addField("role", identity.role())
+        .addField("role", isVoter ? "depot, voter" : identity.role())
         .addField(
             "last_sync",
             lastSync == null ? "never" : Instant.ofEpochSecond(lastSync.epochMillis() / 1000))
         .addField("depot", depotName)
+        .addField("release", readSync(SiteStatus.Sync::release))
         .addField("version", readSync(SiteStatus.Sync::schemaVersion))
         .addField("pin", readSync(SiteStatus.Sync::pinnedVersion))
         .addField("unsent", readSync(SiteStatus.Sync::pendingEditCount))

@@ -20,6 +20,13 @@ public final class QuarantineReports {
 
   /** Returns the counts by reason, version and author: of values if dropped, else of edits. */
   public List<Report> listGroups() {
+    return quarantine.listGroups().stream()
+        .map(group -> describeGroup(group).addField("error", group.error()))
+        .toList();
+  }
+
+  /** Like {@link #listGroups}, without the errors, which can quote a row. */
+  public List<Report> listGroupsWithoutRowData() {
     return quarantine.listGroups().stream().map(this::describeGroup).toList();
   }
 
@@ -46,8 +53,7 @@ public final class QuarantineReports {
         .addField("reason", group.reason())
         .addField("schema_version", group.schemaVersion())
         .addField("author", names.getName(group.siteId()))
-        .addField("count", group.count())
-        .addField("error", group.error());
+        .addField("count", group.count());
   }
 
   private Report describeEntry(Quarantine.Entry entry) {

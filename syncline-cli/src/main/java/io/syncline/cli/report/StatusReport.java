@@ -2,6 +2,7 @@ package io.syncline.cli.report;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.core.Release;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
@@ -32,6 +33,8 @@ public final class StatusReport {
         .addField("site", site.getIdentity().name())
         .addField("site_id", site.getIdentity().siteId())
         .addField("role", site.getIdentity().role())
+        .addField("is_revoked", site.getControlStore().getView().isSelfRevoked())
+        .addField("release", Release.NUMBER)
         .addField("database", site.getDatabaseFile())
         .addField("schema_version", status.schemaVersion())
         .addField("latest_schema_version", status.latestSchemaVersion())

@@ -4,9 +4,7 @@ import io.syncline.cli.output.Report;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violation;
 import io.syncline.storage.capture.Violations;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The first constraint violations of a replica.
@@ -33,16 +31,6 @@ public record ViolationReport(List<Violation> violations, long totalCount) {
             row ->
                 describeConstraint(row).addField("key", row.key()).addField("values", row.values()))
         .toList();
-  }
-
-  /** Names each constraint that a listed row breaks, and includes no row data. */
-  public List<Report> describeConstraints() {
-    Map<List<Object>, Report> reports = new LinkedHashMap<>();
-    for (Violation row : violations) {
-      reports.putIfAbsent(
-          List.of(row.kind(), row.tableName(), row.constraint()), describeConstraint(row));
-    }
-    return List.copyOf(reports.values());
   }
 
   private static Report describeConstraint(Violation violation) {

@@ -3,12 +3,13 @@ const REFRESH_MILLIS = 5000;
 const PAGE_SIZE = 50;
 const HOUR_MILLIS = 3600 * 1000;
 const DAY_MILLIS = 24 * HOUR_MILLIS;
-const SILENT_DEPOT_MILLIS = HOUR_MILLIS / 4;
+const REQUEST_TIMEOUT_MILLIS = 4000;
 const CHART = { left: 56, right: 630, top: 8, bottom: 166 };
 
 const DEVICE_FILTERS = {
   all: (device) => !device.is_revoked,
-  stale: (device) => !device.is_revoked && getAgeMillis(device.last_sync) > DAY_MILLIS,
+  stale: (device) => !device.is_revoked && (device.is_push_refused
+    || getAgeMillis(device.last_sync) > getStaleHours() * HOUR_MILLIS),
   quarantine: (device) => !device.is_revoked && device.quarantined_edit_count > 0,
   pinned: (device) => !device.is_revoked && device.pinned_version !== null,
   problem: (device) => !device.is_revoked && describeProblem(device) !== "",
@@ -17,9 +18,12 @@ const DEVICE_FILTERS = {
 
 let report = null;
 let pageIndex = 0;
+// By table id: the heading of the sorted column, and 1 or -1.
+const sortOrders = new Map();
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count?.toLocaleString("en-US") ?? "-";
+const getStaleHours = () => Number(getElement("stale-hours").value);
 const listDevices = () => report.sites.filter((site) => site.role === "device");
 
 // Ages use the depot's time, because the browser's clock may be wrong.
@@ -47,37 +51,70 @@ function createElement(tag, text, className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
-// A column is [heading, function from row to text, optional class name].
-function renderTable(id, rows, columns) {
+function sortRows(id, rows, columns) {
+  const order = sortOrders.get(id);
+  if (!order) return rows;
+  const [, getText, className, getKey] = columns.find(([heading]) => heading === order.heading);
+  const getNumber = getKey ?? ((row) => Number(String(getText(row)).replaceAll(",", "")) || 0);
+  return [...rows].sort((a, b) => order.direction * (getKey || className === "number"
+    ? getNumber(a) - getNumber(b)
+    : String(getText(a) ?? "").localeCompare(getText(b) ?? "")));
+}
+
+function createHeading(id, [heading, , className]) {
+  const order = sortOrders.get(id);
+  const direction = order?.heading === heading ? order.direction : 0;
+  const cell = createElement("th", "", className);
+  cell.setAttribute("aria-sort", ["descending", "none", "ascending"][direction + 1]);
+  cell.appendChild(createElement("button", heading)).addEventListener("click", () => {
+    sortOrders.set(id, { heading, direction: -direction || 1 });
+    renderTables();
+  });
+  return cell;
+}
+
+// A column is [heading, function from row to text, optional class name, optional numeric sort key].
+function renderTable(id, rows, columns, startIndex = 0, maxRowCount = Infinity) {
   const table = getElement(id);
   table.replaceChildren();
   if (rows.length === 0) {
     table.append(createElement("caption", "None", "muted"));
     return;
   }
-  table.createTHead().insertRow().append(
-    ...columns.map(([heading, , className]) => createElement("th", heading, className)));
+  table.createTHead().insertRow().append(...columns.map((column) => createHeading(id, column)));
   const body = table.createTBody();
-  for (const row of rows) {
+  for (const row of sortRows(id, rows, columns).slice(startIndex, startIndex + maxRowCount)) {
     body.insertRow().append(
       ...columns.map(([, getText, className]) => createElement("td", getText(row) ?? "-", className)));
   }
 }
 
-function renderAlert(message) {
-  Object.assign(getElement("alert"), { textContent: message, hidden: !message });
+function renderHealth(state, problems) {
+  Object.assign(getElement("readiness"), {
+    textContent: state,
+    className: `badge ${problems.length === 0 ? "good" : "bad"}`,
+  });
+  getElement("alert").hidden = problems.length === 0;
+  getElement("alert").replaceChildren(...problems.map((problem) => {
+    const item = document.createElement("li");
+    const omittedCount = problem.count - problem.subjects.length;
+    item.append(
+      createElement("strong", problem.title, "bad"),
+      createElement("span", problem.subjects.join("; ")
+        + (omittedCount > 0 ? `; and ${formatCount(omittedCount)} more` : "")),
+      createElement("span", problem.next_step, "muted"));
+    return item;
+  }));
 }
 
 function renderHeader() {
   document.title = `Syncline ${report.site}`;
   getElement("site-name").textContent = report.site;
   getElement("update-time").textContent = `Updated ${new Date(report.time).toLocaleTimeString()}`;
-  const state = report.unready_reason ? "not ready" : report.is_isolated ? "isolated" : "ready";
-  Object.assign(getElement("readiness"), {
-    textContent: state,
-    className: `badge ${state === "ready" ? "good" : "bad"}`,
-  });
-  renderAlert([report.unready_reason, ...report.problems].filter(Boolean).join(" "));
+  const problemCount = report.fleet_problems.length;
+  renderHealth(
+    problemCount === 0 ? "healthy" : `${problemCount} problem${problemCount === 1 ? "" : "s"}`,
+    report.fleet_problems);
 }
 
 function renderTotals() {
@@ -86,7 +123,7 @@ function renderTotals() {
     ["Schema version", report.schema_version],
     ["Devices", countDevices("all")],
     ["Connected here", report.device_connection_count],
-    ["Not synced in 24 h", countDevices("stale")],
+    [`Not synced in ${getStaleHours()} h`, countDevices("stale")],
     ["With held edits", countDevices("quarantine")],
     ["Dropped values", report.dropped_value_count],
     ["Unapplied log, kB", Math.ceil(report.unapplied_byte_count / 1000)],
@@ -151,28 +188,30 @@ function renderVersions() {
 function renderDepots() {
   const sites = new Map(report.sites.map((site) => [site.name, site]));
   const getReportAge = (depot) => getAgeMillis(sites.get(depot.name)?.last_sync ?? null);
-  const isSilent = (depot) => getReportAge(depot) > SILENT_DEPOT_MILLIS;
-  const depots = [...report.depots].sort((a, b) => isSilent(b) - isSilent(a)
-    || (b.lag_entry_count ?? -1) - (a.lag_entry_count ?? -1) || getReportAge(b) - getReportAge(a));
-  getElement("depot-summary").textContent = `${formatCount(depots.length)} in all,`
-    + ` ${depots.filter(isSilent).length} silent for over ${formatDuration(SILENT_DEPOT_MILLIS)}`;
+  const getProblem = (depot) => describeProblem(sites.get(depot.name) ?? {});
+  const depots = [...report.depots].sort((a, b) => Boolean(getProblem(b)) - Boolean(getProblem(a))
+    || getReportAge(b) - getReportAge(a));
+  getElement("depot-summary").textContent = `${formatCount(depots.length)} in all`;
   renderTable("depots", depots, [
     ["Name", (depot) => depot.name],
     ["Address", (depot) => depot.address],
     ["Link", (depot) => depot.is_connected ? "direct" : "none"],
-    ["Last report", (depot) => formatAge(sites.get(depot.name)?.last_sync ?? null)],
+    ["Last report", (depot) => formatAge(sites.get(depot.name)?.last_sync ?? null), "", getReportAge],
     ["Version", (depot) => sites.get(depot.name)?.schema_version, "number"],
     ["Lag, entries", (depot) => formatCount(depot.lag_entry_count), "number"],
+    ["Pin", (depot) => sites.get(depot.name)?.pinned_version, "number"],
+    ["Problem", getProblem],
   ]);
 }
 
 function renderClockRefusals() {
-  const sites = report.sites.filter((site) => site.clock_refusal_time !== null)
+  const sites = report.sites.filter((site) => !site.is_revoked && site.clock_refusal_time !== null)
     .sort((a, b) => b.is_clock_refused - a.is_clock_refused
       || getAgeMillis(a.clock_refusal_time) - getAgeMillis(b.clock_refusal_time));
   renderTable("clock-refusals", sites, [
     ["Site", (site) => site.name],
-    ["Refused", (site) => formatAge(site.clock_refusal_time)],
+    ["Refused", (site) => formatAge(site.clock_refusal_time), "",
+      (site) => getAgeMillis(site.clock_refusal_time)],
     ["Clock", (site) => formatDuration(Math.abs(site.clock_offset_millis))
       + (site.clock_offset_millis > 0 ? " fast" : " slow")],
     ["State", (site) => site.is_clock_refused ? "still refused" : "synced since"],
@@ -193,6 +232,7 @@ function renderQuarantineAndViolations() {
     ["Kind", (violation) => violation.kind],
     ["Table", (violation) => violation.table],
     ["Constraint", (violation) => violation.constraint],
+    ["Rows", (violation) => formatCount(violation.row_count), "number"],
   ]);
 }
 
@@ -211,16 +251,23 @@ function renderDevices() {
       + ` of ${formatCount(devices.length)}`;
   getElement("previous-page").disabled = pageIndex === 0;
   getElement("next-page").disabled = pageIndex === lastPageIndex;
-  renderTable("devices", page, [
+  renderTable("devices", devices, [
     ["Name", (device) => device.name],
-    ["Last sync", (device) => formatAge(device.last_sync)],
+    ["Last sync", (device) => formatAge(device.last_sync), "", (device) => getAgeMillis(device.last_sync)],
+    ["Release", (device) => device.release],
     ["Depot", (device) => device.depot],
     ["Version", (device) => device.schema_version, "number"],
     ["Pin", (device) => device.pinned_version, "number"],
     ["Unsent edits", (device) => formatCount(device.pending_edit_count), "number"],
     ["Held edits", (device) => formatCount(device.quarantined_edit_count), "number"],
     ["Problem", describeProblem],
-  ]);
+  ], startIndex, PAGE_SIZE);
+}
+
+function renderTables() {
+  if (report === null) return;
+  [renderTotals, renderVersions, renderDepots, renderClockRefusals, renderQuarantineAndViolations,
+    renderDevices].forEach((render) => render());
 }
 
 function showPage(index) {
@@ -231,20 +278,24 @@ function showPage(index) {
 async function refreshReport() {
   try {
     // location.origin omits credentials in the page's URL, which fetch rejects.
-    const response = await fetch(new URL("fleet.json", location.origin + location.pathname));
+    const response = await fetch(new URL("fleet.json", location.origin + location.pathname),
+      { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     report = await response.json();
-    [renderHeader, renderTotals, renderSyncChart, renderVersions, renderDepots, renderClockRefusals,
-      renderQuarantineAndViolations, renderDevices].forEach((render) => render());
+    [renderHeader, renderSyncChart, renderTables].forEach((render) => render());
   } catch (error) {
-    Object.assign(getElement("readiness"), { textContent: "unreachable", className: "badge bad" });
-    renderAlert(`The depot did not answer (${error.message}). The figures below are outdated.`);
+    renderHealth("unreachable", [{
+      title: "This depot does not answer",
+      subjects: [`${error.message}. The figures below are outdated.`],
+      next_step: "Check that 'syncline serve' runs there, and read its log.",
+    }]);
   }
   setTimeout(refreshReport, REFRESH_MILLIS);
 }
 
 getElement("device-search").addEventListener("input", () => showPage(0));
 getElement("device-filter").addEventListener("change", () => showPage(0));
+getElement("stale-hours").addEventListener("input", renderTables);
 getElement("previous-page").addEventListener("click", () => showPage(pageIndex - 1));
 getElement("next-page").addEventListener("click", () => showPage(pageIndex + 1));
 refreshReport();

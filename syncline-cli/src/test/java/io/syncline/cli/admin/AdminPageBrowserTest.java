@@ -66,6 +66,14 @@ class AdminPageBrowserTest {
       assertThat(page.locator("#sync-chart circle").count()).isEqualTo(180);
       page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/admin-page.png")));
 
+      assertText("#readiness", "4 problems");
+      assertText("#alert", "Unreachable depotsdepot-051");
+      page.setViewportSize(390, 844);
+      assertThat(page.evaluate("document.documentElement.scrollWidth")).isEqualTo(390);
+      page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/admin-phone.png")));
+      page.click("#devices th button >> text=Name");
+      assertText("#devices tbody tr:first-child", "laptop-0001");
+
       page.click("#next-page");
       assertText("#page-range", "51 to 100 of 4,000");
       page.selectOption("#device-filter", "pinned");
@@ -76,6 +84,15 @@ class AdminPageBrowserTest {
       assertThat(problems).as("page at %s", server.getAddress()).isEmpty();
     }
     assertText("#readiness", "unreachable");
+  }
+
+  @Test
+  void reportsAServerThatHangs() {
+    try (AdminServer unused = openPage(new GeneratedFleet())) {
+      assertText("#site-name", "headquarters");
+      page.route("**/fleet.json", route -> {});
+      assertText("#readiness", "unreachable");
+    }
   }
 
   @Test
@@ -93,6 +110,7 @@ class AdminPageBrowserTest {
                     null));
         AdminServer server = openPage(new DepotAdminSource(site, depot::getStats))) {
       assertText("#site-name", "north");
+      assertText("#readiness", "healthy");
       assertText("#violation-summary", "0 found");
       assertText("#devices", "None");
       assertThat(problems).as("page at %s", server.getAddress()).isEmpty();
@@ -101,9 +119,13 @@ class AdminPageBrowserTest {
 
   private AdminServer openPage(AdminSource source) {
     AdminServer server = new AdminServer(new Address("127.0.0.1", 0));
-    server.startServing("unused-on-loopback", source);
+    server.startServing("token", source);
     String origin = "http://" + server.getAddress() + "/";
-    page = browser.newPage(new Browser.NewPageOptions().setViewportSize(1280, 1100));
+    page =
+        browser.newPage(
+            new Browser.NewPageOptions()
+                .setViewportSize(1280, 1100)
+                .setHttpCredentials("admin", "token"));
     page.onPageError(problems::add);
     page.onRequest(
         request -> {

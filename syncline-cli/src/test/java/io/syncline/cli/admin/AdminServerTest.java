@@ -3,7 +3,6 @@ package io.syncline.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.Headers;
 import io.syncline.sync.runtime.Address;
 import java.io.IOException;
 import java.net.URI;
@@ -23,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminServerTest {
   private static final String TOKEN = "0123456789abcdef";
-  private static final String[] PROXY_HEADER = {"X-Forwarded-For", "192.0.2.1"};
 
   private final GeneratedFleet fleet = new GeneratedFleet();
   private final AdminServer server = new AdminServer(new Address("127.0.0.1", 0));
@@ -43,23 +41,24 @@ class AdminServerTest {
     assertThat(sendRequest(createRequest("/metrics")).body())
         .contains("syncline_sync_rounds_total 180.0", "syncline_quarantined_edits 37.0")
         .contains("syncline_fleet_devices{schema_version=\"14\"} 3600.0", "jvm_memory_used_bytes")
+        .contains("syncline_fleet_health_failures{check=\"unreachable_depots\"} 1.0")
+        .doesNotContainPattern("# HELP \\w+ *\n")
         .doesNotContain("laptop-");
   }
 
   @Test
   void probesNeedNoTokenAndFollowReadiness() throws Exception {
-    assertThat(getProxiedStatusCode("/readyz")).isEqualTo(200);
+    assertThat(getStatusCodeWithoutToken("/readyz")).isEqualTo(200);
     fleet.setReady(false);
-    assertThat(getProxiedStatusCode("/readyz")).isEqualTo(503);
-    assertThat(getProxiedStatusCode("/healthz")).isEqualTo(200);
+    assertThat(getStatusCodeWithoutToken("/readyz")).isEqualTo(503);
+    assertThat(getStatusCodeWithoutToken("/healthz")).isEqualTo(200);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"/", "/fleet.json", "/metrics"})
-  void proxiedRequestNeedsTheToken(String path) throws Exception {
-    assertThat(getProxiedStatusCode(path)).isEqualTo(401);
-    HttpRequest.Builder request =
-        createRequest(path).headers(PROXY_HEADER).header("Authorization", "Bearer " + TOKEN);
+  void loopbackRequestNeedsTheToken(String path) throws Exception {
+    assertThat(getStatusCodeWithoutToken(path)).isEqualTo(401);
+    HttpRequest.Builder request = createRequest(path);
     assertThat(sendRequest(request).statusCode()).isEqualTo(200);
   }
 
@@ -68,7 +67,7 @@ class AdminServerTest {
     assertThat(sendRequest(createRequest("/fleet.json")).body())
         .contains("\"violation_count\":3")
         .containsOnlyOnce("\"constraint\":\"serial\"")
-        .doesNotContain(GeneratedFleet.ROW_VALUE);
+        .doesNotContain("\"key\"", "\"values\"");
   }
 
   @Test
@@ -77,15 +76,13 @@ class AdminServerTest {
   }
 
   @Test
-  void networkBindingAndForeignHostNeedTheToken() {
+  void acceptsTheTokenAsAPassword() throws Exception {
     String basic =
         Base64.getEncoder().encodeToString(("admin:" + TOKEN).getBytes(StandardCharsets.UTF_8));
-    assertThat(isAuthorized(true, "localhost:7401", "")).isTrue();
-    assertThat(isAuthorized(true, "localhost.example.com", "")).isFalse();
-    assertThat(isAuthorized(false, "localhost:7401", "")).isFalse();
-    assertThat(isAuthorized(false, "depot", "Bearer wrong")).isFalse();
-    assertThat(isAuthorized(false, "depot", "Basic !")).isFalse();
-    assertThat(isAuthorized(false, "depot", "Basic " + basic)).isTrue();
+
+    assertThat(isAuthorized("Bearer wrong")).isFalse();
+    assertThat(isAuthorized("Basic !")).isFalse();
+    assertThat(isAuthorized("Basic " + basic)).isTrue();
   }
 
   @Test
@@ -96,20 +93,18 @@ class AdminServerTest {
     assertThatThrownBy(() -> AdminToken.loadOrCreate(directory)).hasMessageContaining("fewer than");
   }
 
-  private static boolean isAuthorized(
-      boolean isBoundToLoopback, String host, String authorization) {
-    Headers headers = new Headers();
-    headers.set("Host", host);
-    headers.set("Authorization", authorization);
-    return new AdminAuthenticator(TOKEN, isBoundToLoopback).isAuthorized(headers);
+  private boolean isAuthorized(String authorization) throws Exception {
+    return sendRequest(createRequest("/").setHeader("Authorization", authorization)).statusCode()
+        == 200;
   }
 
-  private int getProxiedStatusCode(String path) throws Exception {
-    return sendRequest(createRequest(path).headers(PROXY_HEADER)).statusCode();
+  private int getStatusCodeWithoutToken(String path) throws Exception {
+    return sendRequest(HttpRequest.newBuilder(createRequest(path).build().uri())).statusCode();
   }
 
   private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create("http://" + server.getAddress() + path));
+    return HttpRequest.newBuilder(URI.create("http://" + server.getAddress() + path))
+        .header("Authorization", "Bearer " + TOKEN);
   }
 
   private static HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {

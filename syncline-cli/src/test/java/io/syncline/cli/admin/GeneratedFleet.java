@@ -2,11 +2,10 @@ package io.syncline.cli.admin;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
-import io.syncline.cli.report.ViolationReport;
-import io.syncline.core.Clock;
+import io.syncline.core.Release;
 import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.storage.capture.Violation;
+import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.SiteStatus;
@@ -27,7 +26,6 @@ import java.util.stream.Stream;
 final class GeneratedFleet implements AdminSource {
   static final int DEVICE_COUNT = 4000;
   static final String MARKUP = "<b>bold</b>";
-  static final String ROW_VALUE = "S-20931";
 
   private static final int DEPOT_COUNT = 120;
   private static final long NOW_MILLIS = Instant.parse("2027-01-11T08:10:00Z").toEpochMilli();
@@ -55,7 +53,13 @@ final class GeneratedFleet implements AdminSource {
             List.of(
                 createGroup("predecessor", 14, "laptop-0912", 37),
                 createGroup("dropped", 13, "laptop-2207", 212)),
-            members);
+            members,
+            new ViolationMonitor.Result(
+                Instant.ofEpochMilli(NOW_MILLIS - 8000),
+                List.of(
+                    new Violations.ConstraintCount(Violation.Kind.UNIQUE, "meter", "serial", 2),
+                    new Violations.ConstraintCount(
+                        Violation.Kind.FOREIGN_KEY, "part", "work_order_id", 1))));
     metrics = new DepotMetrics(Path.of("."), observation);
   }
 
@@ -75,14 +79,7 @@ final class GeneratedFleet implements AdminSource {
 
   @Override
   public Report createFleetReport() {
-    List<Violation> violations =
-        List.of(
-            createViolation(Violation.Kind.UNIQUE, "meter", "serial"),
-            createViolation(Violation.Kind.UNIQUE, "meter", "serial"),
-            createViolation(Violation.Kind.FOREIGN_KEY, "part", "work_order_id"));
-    return new ViolationMonitor(() -> new ViolationReport(violations, 3), Clock.SYSTEM)
-        .addViolations(observation.createReport())
-        .addField("violation_check_time", observation.time().minusSeconds(8));
+    return observation.createReport();
   }
 
   private void addDepot(int siteId) {
@@ -92,9 +89,21 @@ final class GeneratedFleet implements AdminSource {
     peers.add(
         new DepotStats.Peer(siteId, name, new Address(name, 7400), isConnected, 0, lagEntryCount));
     long syncMillis = NOW_MILLIS - random.nextInt(60_000);
-    SiteStatus.Sync sync = new SiteStatus.Sync(syncMillis, siteId, 0, 14, null, 0, 0, 0, null);
+    SiteStatus.Sync sync =
+        new SiteStatus.Sync(
+            syncMillis,
+            siteId,
+            0,
+            14,
+            null,
+            0,
+            0,
+            0,
+            null,
+            Release.NUMBER,
+            siteId == 50 ? List.of(51) : List.of());
     members.add(
-        new FleetMember(new SiteIdentity(siteId, name, Role.DEPOT), false, sync, name, null));
+        new FleetMember(new SiteIdentity(siteId, name, Role.DEPOT), false, true, sync, name, null));
   }
 
   private void addDevice(int number) {
@@ -113,7 +122,9 @@ final class GeneratedFleet implements AdminSource {
             0,
             pin == null ? 0 : random.nextInt(90_000),
             0,
-            number == 7 ? MARKUP : null);
+            number == 7 ? MARKUP : null,
+            Release.NUMBER,
+            List.of());
     SiteStatus.ClockRefusal refusal =
         number % 1000 == 333
             ? new SiteStatus.ClockRefusal(
@@ -122,7 +133,7 @@ final class GeneratedFleet implements AdminSource {
     SiteIdentity identity =
         new SiteIdentity(DEPOT_COUNT + number, Text.format("laptop-%04d", number), Role.DEVICE);
     String depotName = peers.get(number % peers.size()).name();
-    members.add(new FleetMember(identity, false, sync, depotName, refusal));
+    members.add(new FleetMember(identity, false, false, sync, depotName, refusal));
   }
 
   private DepotStats.Round generateRound() {
@@ -136,10 +147,5 @@ final class GeneratedFleet implements AdminSource {
         .addField("schema_version", schemaVersion)
         .addField("author", author)
         .addField("count", count);
-  }
-
-  private static Violation createViolation(Violation.Kind kind, String table, String constraint) {
-    List<Value> values = List.of(Value.ofText(ROW_VALUE));
-    return new Violation(kind, table, constraint, values, values);
   }
 }

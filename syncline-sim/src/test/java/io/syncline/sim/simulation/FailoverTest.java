@@ -81,12 +81,7 @@ class FailoverTest extends SimulatedFleetTestBase {
 
   @Test
   void leavesASilentDepotWhileWatching() {
-    fleet.awaitResult(
-        device.callDevice(
-            node -> {
-              node.watchDepots(List.of(depot.getAddress(), headquarters.getAddress()));
-              return CompletableFuture.completedFuture(true);
-            }));
+    watchDepots();
     fleet.getScheduler().runFor(10_000);
     depot.getHost().pause();
     device
@@ -99,6 +94,24 @@ class FailoverTest extends SimulatedFleetTestBase {
     fleet.getScheduler().runFor(3_500);
 
     assertThat(readJobs(headquarters)).contains("j2=new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void triesAnotherDepotIfItsOwnIsIsolated(boolean isWatching) {
+    fleet.addSite("third", Role.DEPOT);
+    List.of(headquarters.getName(), "third")
+        .forEach(peer -> fleet.getNetwork().blockLink(peer, depot.getName()));
+    fleet.getScheduler().runFor(30_000);
+
+    if (isWatching) {
+      watchDepots();
+    } else {
+      assertThat(syncDevice(device, depot, headquarters).isIsolated()).isFalse();
+    }
+
+    fleet.getScheduler().runFor(10_000);
+    assertThat(readJobs(headquarters)).containsExactly("j1=new");
   }
 
   @Test
@@ -135,6 +148,15 @@ class FailoverTest extends SimulatedFleetTestBase {
     fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
 
     assertThat(syncDevice(device, headquarters).schemaVersion()).isEqualTo(2);
+  }
+
+  private void watchDepots() {
+    fleet.awaitResult(
+        device.callDevice(
+            node -> {
+              node.watchDepots(List.of(depot.getAddress(), headquarters.getAddress()));
+              return CompletableFuture.completedFuture(true);
+            }));
   }
 
   private void revokeSite(String name) {

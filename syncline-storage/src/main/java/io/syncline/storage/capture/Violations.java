@@ -36,6 +36,9 @@ public final class Violations {
     }
   }
 
+  /** The number of rows that break one constraint. */
+  public record ConstraintCount(Kind kind, String tableName, String constraint, long rowCount) {}
+
   private record ForeignKeyColumn(int id, String parentTable, String name, String parentName) {}
 
   private final Database database;
@@ -60,11 +63,23 @@ public final class Violations {
 
   /** Returns the number of rows that break a constraint, once for each constraint. */
   public long countViolations() {
+    return countViolationsByConstraint().stream().mapToLong(ConstraintCount::rowCount).sum();
+  }
+
+  /** Returns every constraint that a row breaks. */
+  public List<ConstraintCount> countViolationsByConstraint() {
     return database.callInSnapshot(
         () ->
             createQueries().stream()
-                .mapToLong(query -> database.queryLong("SELECT count(*) " + query.clauses))
-                .sum());
+                .map(
+                    query ->
+                        new ConstraintCount(
+                            query.kind,
+                            query.tableName,
+                            query.constraint,
+                            database.queryLong("SELECT count(*) " + query.clauses)))
+                .filter(count -> count.rowCount > 0)
+                .toList());
   }
 
   private List<Violation> runQuery(Query query, int maxCount) {

@@ -161,6 +161,15 @@ public final class ControlStore implements AutoCloseable {
     addRecords(Messages.parseMessage(Records.parser(), encoded).getRecordsList());
   }
 
+  /** Stores the records of {@code source} that are not publications. */
+  public void copyUnorderedRecords(ControlStore source) {
+    addRecords(
+        source.callWithTable(RecordTable::readAllRecords).stream()
+            .filter(record -> !record.getKind().isChainEntry())
+            .map(ControlRecord::signed)
+            .toList());
+  }
+
   /** Records that the file came from a backup, and so may lack records that this site had. */
   public void markRestored() {
     RecordStates.writeOwnState(this, RecordState.RESTORED);

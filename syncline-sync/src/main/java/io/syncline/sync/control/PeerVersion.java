@@ -17,7 +17,7 @@ public record PeerVersion(String release, int maxProtocolVersion) {
   private static final int MIN_PROTOCOL_VERSION = 1;
 
   /** Release 0.1.0 reports neither field. Every peer counts as one until its summary arrives. */
-  static final PeerVersion FIRST = new PeerVersion("0.1.0", 1);
+  public static final PeerVersion FIRST = new PeerVersion("0.1.0", 1);
 
   static Summary.Builder addOwnVersion(Summary.Builder summary) {
     return summary

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.Release;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.SyncProblem;
@@ -24,6 +25,7 @@ import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotServer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -58,6 +60,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final List<Link> links = new ArrayList<>();
   private final Set<DeviceSession> devices = new LinkedHashSet<>();
   private final List<PeriodicTask> periodicTasks = new ArrayList<>();
+  private final Set<Integer> olderDeviceIds = new HashSet<>();
   private final Throttle statsPublisher;
   private volatile DepotStats stats;
   private @Nullable CompactVector replicatedVector;
@@ -75,7 +78,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     readiness = new Readiness(this, services, clockMonitor, gossip, gapFiller);
     retention = new Retention(services, gossip, this::handleRaisedFloor);
     statistics = new DepotStatistics(services);
-    statusSchedule = new StatusSchedule(services);
+    statusSchedule = new StatusSchedule(services, this::completeStatus);
     fullReader = services.createReplicaWorker("full-read");
     snapshotServer =
         new SnapshotServer(
@@ -163,6 +166,11 @@ final class Depot implements Gossip.Host, LogService.Listener {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether this is the first round of that device of an earlier release. */
+  boolean recordOlderDevice(int siteId) {
+    return olderDeviceIds.add(siteId);
   }
 
   void removeDevice(DeviceSession device) {
@@ -267,6 +275,14 @@ final class Depot implements Gossip.Host, LogService.Listener {
     snapshotServer.invalidateSnapshot();
     statistics.invalidateLogSize();
     updateState();
+  }
+
+  private Status completeStatus(Status status) {
+    return status.toBuilder()
+        .setRelease(Release.NUMBER)
+        .setProblem(Objects.requireNonNullElse(getProblem(), status.getProblem()))
+        .addAllUnreachableDepotIds(gossip.getDialer().listUnreachableDepotIds())
+        .build();
   }
 
   private CompletableFuture<Void> publishOwnStatus(Optional<Status> status) {

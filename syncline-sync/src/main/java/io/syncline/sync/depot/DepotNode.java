@@ -101,6 +101,14 @@ public final class DepotNode implements AutoCloseable {
             });
   }
 
+  private void stopIfRevoked(NodeServices services) {
+    try {
+      services.getSite().getControlStore().checkNotRevoked();
+    } catch (SynclineException e) {
+      stopWithFailure(e);
+    }
+  }
+
   private void stopWithFailure(RuntimeException failure) {
     Depot.runInBackground(stop());
     fatalFailure.complete(failure);
@@ -109,7 +117,12 @@ public final class DepotNode implements AutoCloseable {
   private final class DepotLifecycle implements NodeSupervisor.Lifecycle<Depot> {
     @Override
     public CompletableFuture<Depot> startNode(NodeServices services) {
-      return DuplicateServerProbe.checkNoOtherCopyServes(services, address)
+      services.getControl().addListener(() -> stopIfRevoked(services));
+      return services
+          .getControl()
+          .refreshView()
+          .thenRun(services.getSite().getControlStore()::checkNotRevoked)
+          .thenCompose(unused -> DuplicateServerProbe.checkNoOtherCopyServes(services, address))
           .thenCompose(
               unused ->
                   services.restoreMissingDatabase(

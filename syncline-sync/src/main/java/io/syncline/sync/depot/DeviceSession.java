@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.Release;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.storage.log.Interval;
@@ -17,6 +18,7 @@ import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.protocol.wire.Report;
 import io.syncline.sync.protocol.wire.ReportReply;
 import io.syncline.sync.protocol.wire.SiteRecord;
@@ -34,6 +36,9 @@ final class DeviceSession implements Link.Listener {
   /** What the ranges queued for all devices may take, as long as the stored records are smaller. */
   private static final int MAX_TOTAL_RANGE_BYTES = 32 << 20;
 
+  /** Release 0.1.0 waits 120 heartbeats for the reply to a report. */
+  private static final int UPGRADE_REMINDER_TICK_COUNT = 100;
+
   private final Depot depot;
   private final NodeServices services;
   private final Link link;
@@ -43,6 +48,9 @@ final class DeviceSession implements Link.Listener {
   private boolean acceptsPushes;
   private boolean isWatching;
   private boolean isInRound = true;
+  private boolean isIsolationReported;
+  private int reminderTickCount;
+  private String upgradeRequest = "";
 
   DeviceSession(Depot depot, NodeServices services, Link link) {
     this.depot = depot;
@@ -56,6 +64,7 @@ final class DeviceSession implements Link.Listener {
   void start(Hello hello, Welcome.Builder welcome, VersionVector deviceVector) {
     link.setListener(this);
     depot.getDevices().add(this);
+    isIsolationReported = welcome.getIsIsolated();
     if (hello.getMode() == Hello.Mode.DIGEST) {
       link.send(Message.newBuilder().setWelcome(welcome));
       link.continueWith(
@@ -63,7 +72,17 @@ final class DeviceSession implements Link.Listener {
       return;
     }
     VersionVector heads = services.getLog().getHeads().createCopy();
-    List<Interval> backlog = deviceVector.listMissing(heads);
+    boolean isOlder = link.getPeerVersion().isOlder();
+    if (isOlder) {
+      // A device that cannot load the named snapshot pulls nothing, and still pushes and reports.
+      welcome.setSnapshotVersion(Integer.MAX_VALUE);
+      // A refusal sends a watching device to the next depot at once, so it is not repeated at once.
+      if (!depot.recordOlderDevice(link.getPeer().siteId())
+          && hello.getMode() == Hello.Mode.WATCH) {
+        reminderTickCount = UPGRADE_REMINDER_TICK_COUNT;
+      }
+    }
+    List<Interval> backlog = isOlder ? List.of() : deviceVector.listMissing(heads);
     int siteId = link.getPeer().siteId();
     PullPlan.SnapshotUse snapshotUse = chooseSnapshotUse(hello, deviceVector);
     link.suspendUntil(
@@ -78,7 +97,7 @@ final class DeviceSession implements Link.Listener {
                 (plan, unused) -> plan),
         plan -> {
           sendWelcome(welcome, plan, deviceVector);
-          if (!plan.isSnapshotNeeded()) {
+          if (!plan.isSnapshotNeeded() && !isOlder) {
             isWatching = hello.getMode() == Hello.Mode.WATCH;
             rangeSender.setRangeByteCount(() -> chooseRangeBytes(plan));
             if (hello.getFirstPartEditCount() > 0) {
@@ -115,6 +134,17 @@ final class DeviceSession implements Link.Listener {
       case REPORT -> receiveReport(message);
       case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
       default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  @Override
+  public void onHeartbeat() {
+    if (isWatching && isIsolationReported != depot.getGossip().isIsolated()) {
+      isIsolationReported = !isIsolationReported;
+      link.send(Message.newBuilder().setIsIsolated(isIsolationReported));
+    }
+    if (!isInRound && reminderTickCount > 0 && --reminderTickCount == 0) {
+      requestUpgrade();
     }
   }
 
@@ -222,21 +252,44 @@ final class DeviceSession implements Link.Listener {
   private void receiveReport(Message message) {
     Report report = message.getReport();
     int siteId = link.getPeer().siteId();
+    Status.Builder status =
+        copyStatus(report.getStatus()).setRelease(link.getPeerVersion().release());
+    if (link.getPeerVersion().isOlder()) {
+      upgradeRequest =
+          Text.format(
+              "upgrade Syncline on %s to %s or later to receive edits; %s",
+              link.getPeer().name(),
+              Release.NUMBER,
+              status.getPendingEditCount() == 0
+                  ? "its own edits were delivered"
+                  : status.getPendingEditCount() + " of its own edits are still unsent");
+      status.setProblem(upgradeRequest);
+    }
     if (report.getIsRoundEnd()) {
       isInRound = false;
       depot.getStatistics().recordRound(siteId, report.getStatus().getDurationMillis());
     }
     link.processMessage(
         message,
-        depot
-            .getGossip()
-            .publishSiteRecord(
-                siteId, SiteRecord.newBuilder().setStatus(copyStatus(report.getStatus()))),
-        unused ->
-            link.send(
-                Message.newBuilder()
-                    .setReportReply(
-                        ReportReply.newBuilder().setReplicated(depot.getReplicatedVector()))));
+        depot.getGossip().publishSiteRecord(siteId, SiteRecord.newBuilder().setStatus(status)),
+        unused -> answerReport());
+  }
+
+  private void answerReport() {
+    if (!link.getPeerVersion().isOlder()) {
+      link.send(
+          Message.newBuilder()
+              .setReportReply(ReportReply.newBuilder().setReplicated(depot.getReplicatedVector())));
+    } else if (reminderTickCount == 0) {
+      requestUpgrade();
+    }
+  }
+
+  private void requestUpgrade() {
+    link.refusePeer(
+        Refusal.newBuilder()
+            .setReason(Refusal.Reason.PROTOCOL_ERROR)
+            .setDescription(upgradeRequest));
   }
 
   /** Leaves out unknown fields and long text, which would be stored on every depot. */

@@ -3,6 +3,7 @@ package io.syncline.sync.depot;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.syncline.storage.log.SiteRecordStore;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.sync.control.PeerVersion;
 import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.PeerText;
@@ -79,7 +80,11 @@ public final class FleetStatus {
         status.getPendingEditCount(),
         status.getQuarantinedEditCount(),
         status.getDroppedValueCount(),
-        status.getProblem().isEmpty() ? null : PeerText.sanitizeText(status.getProblem()));
+        status.getProblem().isEmpty() ? null : PeerText.sanitizeText(status.getProblem()),
+        status.getRelease().isEmpty()
+            ? PeerVersion.FIRST.release()
+            : PeerText.sanitizeText(status.getRelease()),
+        status.getUnreachableDepotIdsList());
   }
 
   private static SiteStatus.@Nullable ClockRefusal toRefusal(@Nullable SiteRecord item) {

@@ -266,7 +266,12 @@ final class Gossip implements NeighbourDialer.Network {
   /** Dates a record about {@code siteId} and spreads it. */
   CompletableFuture<Void> publishSiteRecord(int siteId, SiteRecord.Builder item) {
     dateSiteRecord(siteId, item);
-    return mergeSiteRecords(List.of(item.build()), services.getSiteId());
+    return mergeSiteRecords(
+        List.of(
+            item.hasHoldings()
+                ? Holdings.signRecord(item.build(), services.getSite().getCredentials().signer())
+                : item.build()),
+        services.getSiteId());
   }
 
   @Override

@@ -85,6 +85,17 @@ final class NeighbourDialer {
         .anyMatch(successors -> !successors.isEmpty() && !network.isConnected(successors.get(0)));
   }
 
+  /** Returns the failing successors that the rings pass over. */
+  List<Integer> listUnreachableDepotIds() {
+    return rings.stream()
+        .flatMap(
+            successors -> successors.stream().takeWhile(depotId -> !network.isConnected(depotId)))
+        .distinct()
+        .filter(depotId -> attemptsByDepot.getOrDefault(depotId, new Attempts()).failureCount > 0)
+        .sorted()
+        .toList();
+  }
+
   void dialNeighbours() {
     Set<Integer> neighbourIds = new HashSet<>();
     for (List<Integer> successors : rings) {

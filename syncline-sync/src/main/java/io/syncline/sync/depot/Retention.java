@@ -91,7 +91,9 @@ final class Retention {
     VersionVector limit = heads;
     for (int peerId : peerIds) {
       CompactVector held =
-          holdings.getOrDefault(peerId, SiteRecord.getDefaultInstance()).getHoldings();
+          Holdings.readVerifiedVector(
+              holdings.getOrDefault(peerId, SiteRecord.getDefaultInstance()),
+              services.getControl().getView());
       limit = limit.intersectWith(VectorCodec.expandLowerBound(held, heads));
     }
     return new Findings(isPublishing, limit);

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the depots know about one site. Times are those of the depot that the site contacted. */
@@ -10,6 +11,7 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
    * @param depotId the depot that served it; a depot reports itself
    * @param pinnedVersion null if the site is not pinned
    * @param problem why the site does not apply or push changes; null if it does
+   * @param unreachableDepotIds of a depot: the neighbours that it fails to connect to
    */
   public record Sync(
       long epochMillis,
@@ -20,7 +22,9 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
       long pendingEditCount,
       long quarantinedEditCount,
       long droppedValueCount,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      String release,
+      List<Integer> unreachableDepotIds) {}
 
   /**
    * The site's last refusal for clock skew. It is over if {@code lastSync} is later.

@@ -57,6 +57,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private PullState pullState = PullState.RECEIVING;
   private @Nullable RuntimeException pushFailure;
   private @Nullable String pullProblem;
+  private boolean isDepotIsolated;
   private boolean isPushing;
   private boolean isReporting;
 
@@ -75,6 +76,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     this.round = round;
     this.agreement = agreement;
     link = agreement.link();
+    isDepotIsolated = agreement.welcome().getIsIsolated();
     pushSender =
         new PushSender(
             services,
@@ -114,6 +116,10 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     return link;
   }
 
+  boolean isDepotIsolated() {
+    return isDepotIsolated;
+  }
+
   PushSender getPushSender() {
     return pushSender;
   }
@@ -147,6 +153,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
               range -> recordRange(range, message.getRange().getIsPartEnd()));
       case RECEIPT -> pushSender.receiveReceipt(message.getReceipt());
       case REJECTION -> stopPush(describeRejection(message.getRejection()));
+      case IS_ISOLATED -> isDepotIsolated = message.getIsIsolated();
       case REPORT_REPLY -> reporter.receiveReply(message.getReportReply());
       case UNAVAILABLE ->
           throw Link.createUnreachableError("it truncated its log during the round");

@@ -7,11 +7,13 @@ import io.syncline.core.Text;
 public final class DepotUnreachableException extends SynclineException {
   private static final long serialVersionUID = 1;
 
-  /** Takes the last failure of each address that was tried, as one line of text. */
-  DepotUnreachableException(String failures) {
+  /** Takes the last failure of each address that was tried, and whether any depot answered. */
+  DepotUnreachableException(String failures, boolean hasAnswer) {
     super(
         Text.format(
-            "no depot is reachable (%s); local edits are saved, so check the network and sync again",
+            hasAnswer
+                ? "no depot completed the sync (%s); local edits are saved, so sync again when that is resolved"
+                : "no depot is reachable (%s); local edits are saved, so check the network and sync again",
             failures));
   }
 }

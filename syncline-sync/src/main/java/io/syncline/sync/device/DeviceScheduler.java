@@ -30,6 +30,7 @@ final class DeviceScheduler {
   private final NodeServices services;
   private final SyncListener listener;
   private final EventLoop eventLoop;
+  private final AlternativeDepotProbe depotProbe;
   private final Deque<Request> requests = new ArrayDeque<>();
   private final List<Failover<?>> failovers = new ArrayList<>();
   private final List<PeriodicTask> periodicTasks = new ArrayList<>();
@@ -52,6 +53,7 @@ final class DeviceScheduler {
   DeviceScheduler(NodeServices services, SyncListener listener) {
     this.services = services;
     this.listener = listener;
+    depotProbe = new AlternativeDepotProbe(services);
     eventLoop = services.getEnvironment().getEventLoop();
 
     services.getApplier().setListener(this::reportStep);
@@ -247,11 +249,16 @@ final class DeviceScheduler {
   private void stopTimers() {
     periodicTasks.forEach(PeriodicTask::cancel);
     periodicTasks.clear();
+    depotProbe.stopProbe();
   }
 
   private void runHeartbeat() {
     services.getClockRecorder().recordSample();
     List.copyOf(failovers).forEach(Failover::runHeartbeat);
+    DepotSession session = isLive ? getSession() : null;
+    depotProbe.runHeartbeat(
+        session != null && session.isDepotIsolated() ? session.getLink() : null,
+        () -> listAddresses(Objects.requireNonNullElse(watchedDepots, List.of())));
     if (watchedDepots != null && round == null) {
       services.getApplier().requestStep(); // Replays offline, for example after an unpin.
     }

@@ -18,6 +18,8 @@ import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -247,7 +249,9 @@ final class Failover<T> implements DepotDialer.Listener {
   /** Prefers a failure that says more than that a depot did not answer. */
   private RuntimeException summarizeFailures() {
     StringJoiner causes = new StringJoiner("; ").setEmptyValue("no depot address is known");
-    for (Map.Entry<Address, RuntimeException> entry : failures.entrySet()) {
+    List<Map.Entry<Address, RuntimeException>> entries = new ArrayList<>(failures.entrySet());
+    entries.sort(Comparator.comparing(entry -> !entry.getKey().equals(getLastAddress())));
+    for (Map.Entry<Address, RuntimeException> entry : entries) {
       RuntimeException failure = entry.getValue();
       if (failure instanceof ClockSkewException) {
         return failure;
@@ -258,7 +262,7 @@ final class Failover<T> implements DepotDialer.Listener {
         causes.add(describeFailure(entry.getKey(), failure));
       }
     }
-    return new DepotUnreachableException(causes.toString());
+    return new DepotUnreachableException(causes.toString(), attempt != null);
   }
 
   /** Names the address, unless the failure does. */

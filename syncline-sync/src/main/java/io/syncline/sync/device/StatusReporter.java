@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +46,7 @@ final class StatusReporter {
   StatusReporter(NodeServices services, Link link) {
     this.services = services;
     this.link = link;
-    schedule = new StatusSchedule(services);
+    schedule = new StatusSchedule(services, UnaryOperator.identity());
   }
 
   /** Completes with the reported status once the depot has confirmed it. */

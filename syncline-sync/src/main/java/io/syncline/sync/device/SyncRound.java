@@ -111,6 +111,12 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     return session.start().thenApply(status -> createResult(agreement, status));
   }
 
+  /** A watching device looks for a better depot while it stays connected. */
+  @Override
+  public boolean isProvisional(SyncResult outcome) {
+    return outcome.isIsolated() && !isWatching;
+  }
+
   @Override
   public long getProgress() {
     long entryCount = services.getCounters().getReceivedEntryCount() - initialEntryCount;

@@ -3,6 +3,7 @@ package io.syncline.sync.protocol;
 import io.syncline.sync.protocol.wire.Status;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatusSchedule {
   private final NodeServices services;
+  private final UnaryOperator<Status> completion;
   private @Nullable Status reportedStatus;
   private long tickCount;
   private boolean isReading;
 
-  public StatusSchedule(NodeServices services) {
+  /** {@code completion} adds what the replica does not know to each status. */
+  public StatusSchedule(NodeServices services, UnaryOperator<Status> completion) {
+    this.completion = completion;
     this.services = services;
   }
 
@@ -28,6 +32,7 @@ public final class StatusSchedule {
     return services
         .readStatus()
         .whenComplete((status, failure) -> isReading = false)
+        .thenApply(completion)
         .thenApply(this::selectIfDue);
   }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /** Copies a whole site, private keys included, to one file and back. Every method blocks. */
 public final class Backup {
@@ -72,6 +73,7 @@ public final class Backup {
     try {
       extractSite(staged.directory(), file, clock);
       checkSameSite(layout, staged, file);
+      keepSignedRecords(layout, staged, clock);
       DropArchiveEntries.moveMissingFiles(
           staged.getDropArchiveDirectory(), layout.getDropArchiveDirectory());
       return Optional.of(replaceDatabases(layout, staged));
@@ -108,6 +110,23 @@ public final class Backup {
         store.markRestored();
       }
       setup.commitSite(credentials, clock).close();
+    }
+  }
+
+  /**
+   * The directory can know revocations that are newer than the backup. Its publications are not
+   * kept, because a restore is also the remedy for a forked chain.
+   */
+  private static void keepSignedRecords(SiteLayout layout, SiteLayout staged, Clock clock) {
+    CredentialsFile identity = CredentialsFile.read(staged.getIdentityFile());
+    try (ControlStore current = ControlStore.open(layout.getControlFile(), identity, clock);
+        ControlStore restored = ControlStore.open(staged.getControlFile(), identity, clock)) {
+      restored.copyUnorderedRecords(current);
+    } catch (SynclineException e) {
+      LoggerFactory.getLogger(Backup.class)
+          .warn(
+              "the restored site lacks the records since its backup until it reaches another site: {}",
+              e.getMessage());
     }
   }
 

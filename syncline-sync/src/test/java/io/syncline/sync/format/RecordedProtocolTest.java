@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.syncline.core.batch.Batch;
 import io.syncline.sync.control.ControlProto.ControlFrame;
+import io.syncline.sync.depot.FleetStatus;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.runtime.Connection;
@@ -46,7 +47,15 @@ class RecordedProtocolTest extends FixtureTestBase {
       }
     }
 
-    assertThat(awaitMessage(Message::hasReportReply).getReportReply().hasReplicated()).isTrue();
+    if (parseControlFrame(laptopFrames.get(0)).getSummary().getRelease().isEmpty()) {
+      assertThat(awaitMessage(Message::hasRefusal).getRefusal().getDescription())
+          .contains("upgrade Syncline on laptop", "its own edits were delivered");
+      assertThat(FleetStatus.readSites(fleet.getSite("hq")))
+          .extracting(site -> site.lastSync().release())
+          .contains("0.1.0");
+    } else {
+      assertThat(awaitMessage(Message::hasReportReply).getReportReply().hasReplicated()).isTrue();
+    }
     waitUntil(
         "the depot applies the pushed edits",
         () -> readJobs("depot").containsAll(List.of("sealed='new'", "unsealed='new'")));

@@ -8,6 +8,7 @@ import io.syncline.storage.schema.MigrationWorkflow;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.security.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,16 @@ class BackupTest extends ControlFleetTestBase {
     headquarters.publishMigration(ControlFleet.CREATE_JOB);
     headquarters.executeSql("INSERT INTO job VALUES (1, randomblob(100000))");
     backupFile = fleet.createBackup(headquarters.startServing(), "hq.backup");
+  }
+
+  @Test
+  void keepsRevocationsThatAreNewerThanTheBackup() {
+    int siteId = fleet.enrollSite("stolen", Role.DEVICE).getIdentity().siteId();
+    Path file = fleet.createBackup(headquarters, "before-revocation");
+    ControlFleet.awaitResult(headquarters.getHeadquarters().revokeSite("stolen"));
+    fleet.closeNode(headquarters);
+
+    assertThat(fleet.restoreNode(file, "hq").getView().isRevoked(siteId)).isTrue();
   }
 
   @Test

@@ -1,0 +1,128 @@
+package io.syncline.cli.admin;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.FleetMember;
+import io.syncline.sync.depot.DepotStats;
+import io.syncline.sync.depot.SiteStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Decides which conditions of the fleet need an operator. The page and the metrics both use it. */
+final class FleetHealth {
+  private static final int MAX_LISTED_SUBJECT_COUNT = 5;
+
+  /** A running depot reports every five minutes. */
+  private static final Duration MAX_DEPOT_SILENCE = Duration.ofMinutes(11);
+
+  private FleetHealth() {}
+
+  /**
+   * One condition, which is healthy if it has no subjects.
+   *
+   * @param subjects the affected sites or constraints
+   */
+  record Check(String name, String title, String nextStep, List<String> subjects) {
+    int count() {
+      return subjects.size();
+    }
+
+    Report createReport() {
+      return new Report()
+          .addField("check", name)
+          .addField("title", title)
+          .addField("count", count())
+          .addField("subjects", subjects.stream().limit(MAX_LISTED_SUBJECT_COUNT).toList())
+          .addField("next_step", nextStep);
+    }
+  }
+
+  /** Returns every check, the most urgent first. */
+  static List<Check> listChecks(DepotObservation observation) {
+    DepotStats stats = observation.stats();
+    List<FleetMember> others =
+        observation.members().stream()
+            .filter(
+                member -> !member.isRevoked() && !getName(member).equals(observation.siteName()))
+            .toList();
+    List<String> ownProblems = new ArrayList<>(observation.listProblems());
+    Optional.ofNullable(stats.unavailableReason()).ifPresent(ownProblems::add);
+    if (stats.isIsolated()) {
+      ownProblems.add("it reaches no other depot");
+    }
+    return List.of(
+        new Check(
+            "this_depot",
+            "Problems of this depot",
+            "Follow the message. The directory logs/ of this site has the details.",
+            ownProblems),
+        new Check(
+            "unreachable_depots",
+            "Unreachable depots",
+            "Start 'syncline serve' there and check its network. If it is lost for good, run 'syncline revoke' at headquarters.",
+            listUnreachableDepots(observation)),
+        new Check(
+            "failing_depots",
+            "Depots that cannot sync or merge",
+            "Run 'syncline status' there and follow its message.",
+            listProblems(others, true)),
+        new Check(
+            "failing_devices",
+            "Devices whose last sync was incomplete",
+            "Run 'syncline sync' there and follow its message. Their edits are saved.",
+            listProblems(others, false)),
+        new Check(
+            "refused_clocks",
+            "Sites refused for a wrong clock",
+            "Set the clock there, then sync again. Their edits are saved.",
+            others.stream().filter(FleetMember::isClockRefused).map(FleetHealth::getName).toList()),
+        new Check(
+            "violated_constraints",
+            "Constraints that merged rows break",
+            "Run 'syncline violations' to list the rows, then edit or delete them on any site.",
+            Stream.ofNullable(observation.violations())
+                .flatMap(result -> result.constraints().stream())
+                .map(count -> count.tableName() + ": " + count.constraint())
+                .toList()));
+  }
+
+  /** Most depots are not this one's neighbours, so their own neighbours report their loss. */
+  private static List<String> listUnreachableDepots(DepotObservation observation) {
+    long cutoffMillis = observation.time().minus(MAX_DEPOT_SILENCE).toEpochMilli();
+    Set<Integer> reportingIds = new HashSet<>();
+    Set<Integer> suspectedIds = new HashSet<>();
+    for (FleetMember member : observation.members()) {
+      SiteStatus.Sync sync = member.lastSync();
+      if (sync != null && sync.epochMillis() >= cutoffMillis) {
+        reportingIds.add(member.identity().siteId());
+        suspectedIds.addAll(sync.unreachableDepotIds());
+      }
+    }
+    return observation.stats().peers().stream()
+        .filter(peer -> peer.address() != null && !peer.isConnected())
+        .filter(
+            peer -> suspectedIds.contains(peer.siteId()) || !reportingIds.contains(peer.siteId()))
+        .map(DepotStats.Peer::name)
+        .toList();
+  }
+
+  private static List<String> listProblems(List<FleetMember> members, boolean isDepot) {
+    return members.stream()
+        .filter(member -> member.identity().role().isDepot() == isDepot)
+        .flatMap(
+            member ->
+                Optional.ofNullable(member.lastSync())
+                    .map(SiteStatus.Sync::problem)
+                    .map(problem -> getName(member) + ": " + problem)
+                    .stream())
+        .toList();
+  }
+
+  private static String getName(FleetMember member) {
+    return member.identity().name();
+  }
+}

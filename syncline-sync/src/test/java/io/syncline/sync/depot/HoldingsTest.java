@@ -1,0 +1,36 @@
+package io.syncline.sync.depot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.SiteRecord;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.security.Signer;
+import io.syncline.sync.site.ControlFleetTestBase;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HoldingsTest extends ControlFleetTestBase {
+  @Test
+  void countsOnlyWhatTheDepotItselfHasSigned() {
+    SiteRecord record =
+        SiteRecord.newBuilder()
+            .setSiteId(headquarters.getSiteId())
+            .setHoldings(VectorCodec.encodeCompact(new VersionVector(Map.of(7L, 9L))))
+            .build();
+    Signer otherSigner = fleet.enrollSite("other", Role.DEPOT).credentials().signer();
+    SiteRecord signed = Holdings.signRecord(record, headquarters.site.getCredentials().signer());
+
+    assertThat(Holdings.readVerifiedVector(signed, headquarters.getView()))
+        .isEqualTo(record.getHoldings());
+    assertThat(
+            List.of(
+                record,
+                Holdings.signRecord(record, otherSigner),
+                signed.toBuilder().setEpochMillis(1).build()))
+        .allMatch(
+            forged -> !Holdings.readVerifiedVector(forged, headquarters.getView()).hasExplicit());
+  }
+}
