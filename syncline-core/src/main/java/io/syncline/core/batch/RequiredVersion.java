@@ -22,13 +22,14 @@ final class RequiredVersion {
     return version;
   }
 
-  /** An UPDATE needs its table and columns; an INSERT needs the table's whole column set. */
+  /** An edit needs its table and columns; an INSERT also the drop of each mandatory column. */
   void addRow(Table table, RowState row) {
     requireVersion(table.getCreatedVersion());
     if (row.insertTime() != null && insertedTableIds.add(table.getId())) {
       for (Column column : table.getColumns()) {
-        requireVersion(column.addedVersion());
-        requireVersion(column.droppedVersion());
+        if (!column.canStore(column.defaultValue().getStorageClass())) {
+          requireVersion(column.droppedVersion());
+        }
       }
     }
     for (Cell cell : row.cells()) {

@@ -7,9 +7,17 @@ import io.syncline.sim.model.SqlValue;
  *
  * @param id the generator's permanent id, which is unrelated to the id that a replica assigns
  */
-record ColumnDefinition(int id, String name, ColumnType type, SqlValue defaultValue) {
+record ColumnDefinition(int id, String name, ColumnType type, ColumnClauses clauses) {
+  SqlValue defaultValue() {
+    return clauses.defaultValue();
+  }
+
+  String formatDefinition(boolean isStrict) {
+    return (quoteName() + " " + type.formatDeclaration(isStrict)).strip() + clauses.formatSql();
+  }
+
   ColumnDefinition withName(String newName) {
-    return new ColumnDefinition(id, newName, type, defaultValue);
+    return new ColumnDefinition(id, newName, type, clauses);
   }
 
   String quoteName() {

@@ -71,7 +71,11 @@ final class DroppedValueChecker {
 
   private List<Integer> findDroppedColumnIds(SealedBatch batch, int arrivalVersion) {
     int authorVersion = batch.batch().header().schemaVersion();
-    List<Integer> liveIds = listValueColumnIds(Math.max(authorVersion, arrivalVersion));
+    int version = Math.max(authorVersion, arrivalVersion);
+    List<Integer> liveIds =
+        listValueColumnIds(version).stream()
+            .flatMap(schema.getVersion(version)::streamContinuedIds)
+            .toList();
     return listValueColumnIds(authorVersion).stream().filter(id -> !liveIds.contains(id)).toList();
   }
 

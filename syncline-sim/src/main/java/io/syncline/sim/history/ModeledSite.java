@@ -107,6 +107,11 @@ final class ModeledSite implements AutoCloseable {
       int distance = Math.abs(sealedBatch.batch().header().schemaVersion() - version);
       log.addCountIf(Counter.BATCHES_TEN_VERSIONS_APART, distance >= 10);
       if (!received.containsBatch(sealedBatch)) {
+        log.addCount(
+            Counter.LATE_TRANSFORMED_UPDATES,
+            sealedBatch.edits().stream()
+                .filter(schema.getVersion(version)::transformsUpdate)
+                .count());
         droppedValueChecker.recordArrival(sealedBatch, version);
       }
     }
@@ -195,7 +200,7 @@ final class ModeledSite implements AutoCloseable {
   private void compareTables(List<SealedBatch> appliedBatches) {
     List<Edit> unsealedEdits =
         unsealed.isEmpty() ? List.of() : unsealed.readEdits(getReplica(), hadClockError);
-    ReferenceModel model = new ReferenceModel();
+    ReferenceModel model = schema.createModel();
     schema.getAdoptedEdits().forEach(model::addEdit);
     appliedBatches.forEach(batch -> batch.edits().forEach(model::addEdit));
     unsealedEdits.forEach(model::addEdit);

@@ -1,8 +1,11 @@
 package io.syncline.sim.history;
 
 import io.syncline.core.schema.Migration;
+import io.syncline.sim.model.DerivedColumn;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
+import io.syncline.sim.model.ReferenceModel;
+import io.syncline.sim.model.SqlValue;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
@@ -10,18 +13,24 @@ import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Generated schema versions, planned as headquarters would plan them, and the adopted rows. */
 final class PublishedSchema {
   private final List<SchemaVersion> versions;
   private final List<Migration> migrations = new ArrayList<>();
   private final List<Edit> adoptedEdits = new ArrayList<>();
+  private final Map<Integer, DerivedColumn> derivedColumns = new HashMap<>();
   private final FleetOrigin origin;
 
   /** Replaces all files in {@code directory}. Throws if a generated migration is refused. */
   PublishedSchema(List<SchemaVersion> versions, RandomSource random, Path directory) {
     this.versions = versions;
+    getVersion(versions.size())
+        .derivedColumns()
+        .forEach((id, column) -> derivedColumns.put(id, cacheResults(column)));
     Directories.createEmptyDirectory(directory);
     origin =
         random.nextBoolean(65)
@@ -34,6 +43,10 @@ final class PublishedSchema {
         migrations.add(planner.planMigration("generated", version.migrationSql()).migration());
       }
     }
+  }
+
+  ReferenceModel createModel() {
+    return new ReferenceModel(derivedColumns);
   }
 
   int getLatestVersion() {
@@ -64,6 +77,14 @@ final class PublishedSchema {
       Replica.createFromSnapshot(file, siteId, FleetOrigin.CLOCK).close();
     }
     return file;
+  }
+
+  private static DerivedColumn cacheResults(DerivedColumn column) {
+    Map<Map<Integer, SqlValue>, SqlValue> results = new HashMap<>();
+    return new DerivedColumn(
+        column.sourceDefaults(),
+        column.replacedIds(),
+        values -> results.computeIfAbsent(values, column.expression()));
   }
 
   private void populateDatabase(Database plain, RandomSource random) {

@@ -1,5 +1,6 @@
 package io.syncline.sim.history;
 
+import io.syncline.sim.model.DerivedColumn;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ final class SchemaDraft {
   private final Map<Integer, TableDefinition> tablesById = new TreeMap<>();
   private final Set<Integer> referencedIds = new HashSet<>();
   private final List<String> statements = new ArrayList<>();
+  private final Map<Integer, DerivedColumn> derivedColumns = new TreeMap<>();
   private int lastId;
   private int version;
   private boolean hasIndirectWrites;
@@ -42,6 +44,10 @@ final class SchemaDraft {
 
   void putTable(TableDefinition table) {
     tablesById.put(table.id(), table);
+  }
+
+  void putDerivedColumn(int columnId, DerivedColumn column) {
+    derivedColumns.put(columnId, column);
   }
 
   void removeTable(TableDefinition table) {
@@ -76,6 +82,7 @@ final class SchemaDraft {
     String migrationSql = String.join("\n", statements);
     statements.clear();
     hasIndirectWrites |= migrationSql.contains("TRIGGER") || migrationSql.contains("REFERENCES");
-    return new SchemaVersion(++version, migrationSql, getTables(), hasIndirectWrites);
+    return new SchemaVersion(
+        ++version, migrationSql, getTables(), hasIndirectWrites, Map.copyOf(derivedColumns));
   }
 }

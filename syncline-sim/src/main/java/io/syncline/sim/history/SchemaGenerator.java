@@ -1,12 +1,13 @@
 package io.syncline.sim.history;
 
 import io.syncline.core.Text;
-import io.syncline.sim.history.TableGenerator.DeclaredColumn;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Generates an initial schema and a sequence of valid migrations. */
 final class SchemaGenerator {
@@ -18,6 +19,9 @@ final class SchemaGenerator {
 
   /** The statement that drops the latest index or trigger of a table, by table id. */
   private final Map<Integer, String> dropStatements = new HashMap<>();
+
+  /** The tables with a trigger or an added NOT NULL, which {@link RowScript} lacks. */
+  private final Set<Integer> unmodeledUpdateTableIds = new HashSet<>();
 
   private SchemaGenerator(RandomSource random) {
     this.random = random;
@@ -46,10 +50,33 @@ final class SchemaGenerator {
   }
 
   private SchemaVersion generateMigration() {
+    if (random.nextBoolean(55) && tryTransform(random.chooseElement(draft.getTables()))) {
+      return draft.completeVersion();
+    }
     do {
       generateChange(random.chooseElement(draft.getTables()));
     } while (!draft.hasStatements() || random.nextBoolean(35));
     return draft.completeVersion();
+  }
+
+  private boolean tryTransform(TableDefinition table) {
+    if (table.valueColumns().isEmpty()) {
+      return false;
+    }
+    TransformGenerator generator = new TransformGenerator(random, draft, table);
+    if (!draft.isReferenced(table.id()) && random.nextBoolean(45)) {
+      boolean addsNotNull = random.nextBoolean(25);
+      generator.generateRebuild(addsNotNull);
+      dropStatements.remove(table.id());
+      if (addsNotNull) {
+        unmodeledUpdateTableIds.add(table.id());
+      } else {
+        unmodeledUpdateTableIds.remove(table.id());
+      }
+    } else if (!unmodeledUpdateTableIds.contains(table.id())) {
+      generator.generateUpdates();
+    }
+    return draft.hasStatements();
   }
 
   /** Adds the statements of one change, or none if the chosen change does not fit the table. */
@@ -90,11 +117,14 @@ final class SchemaGenerator {
   }
 
   private void addColumn(TableDefinition table, String name) {
-    DeclaredColumn declared =
+    ColumnDefinition column =
         TableGenerator.generateValueColumn(random, draft.allocateId(), name, table.isStrict());
     List<ColumnDefinition> columns = new ArrayList<>(table.valueColumns());
-    columns.add(declared.column());
-    alterTable(table, "ADD COLUMN " + declared.clause(), table.withValueColumns(columns));
+    columns.add(column);
+    alterTable(
+        table,
+        "ADD COLUMN " + column.formatDefinition(table.isStrict()),
+        table.withValueColumns(columns));
   }
 
   private Optional<ColumnDefinition> chooseDroppableColumn(TableDefinition table) {
@@ -148,6 +178,7 @@ final class SchemaGenerator {
               String name = SqlText.quoteIdentifier(draft.allocateName("r"));
               draft.addStatement("CREATE TRIGGER " + name + " " + definition);
               dropStatements.put(table.id(), "DROP TRIGGER " + name);
+              unmodeledUpdateTableIds.add(table.id());
             });
   }
 

@@ -52,11 +52,7 @@ record SealedBatch(Batch batch, List<Edit> edits) {
    */
   private void checkRequiredVersion(PublishedSchema schema) {
     int neededVersion = batch.header().schemaVersion();
-    boolean hasInsert = edits.stream().anyMatch(edit -> edit.kind() == Edit.Kind.INSERT);
-    // One migration can add and drop a column, which counts as a change of the column set.
-    while (neededVersion > 1
-        && !(hasInsert && schema.getVersion(neededVersion).migrationSql().contains("DROP COLUMN"))
-        && fitsVersion(schema.getVersion(neededVersion - 1))) {
+    while (neededVersion > 1 && fitsVersion(schema.getVersion(neededVersion - 1))) {
       neededVersion--;
     }
     if (batch.header().requiredVersion() > neededVersion) {

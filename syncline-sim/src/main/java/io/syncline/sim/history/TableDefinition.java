@@ -41,6 +41,12 @@ record TableDefinition(
     return SqlText.quoteIdentifier(name);
   }
 
+  /** Returns what follows the column list in CREATE TABLE. */
+  String formatOptions() {
+    String rowidOption = isStrict ? ", WITHOUT ROWID" : " WITHOUT ROWID";
+    return (isStrict ? " STRICT" : "") + (rowid == Rowid.ABSENT ? rowidOption : "");
+  }
+
   /** Returns the key columns followed by the value columns. */
   List<ColumnDefinition> getColumns() {
     return Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
@@ -52,12 +58,10 @@ record TableDefinition(
     return defaults;
   }
 
-  /** An INSERT needs exactly its author's columns; other edits need the ones that they write. */
+  /** An edit needs the columns that it writes. */
   boolean fitsEdit(Edit edit) {
     Set<Integer> columnIds = getColumnDefaults().keySet();
-    return edit.rowId().tableId() == id
-        && columnIds.containsAll(edit.values().keySet())
-        && (edit.kind() != Edit.Kind.INSERT || columnIds.size() == edit.values().size());
+    return edit.rowId().tableId() == id && columnIds.containsAll(edit.values().keySet());
   }
 
   RowId createRowId(List<SqlValue> keyValues) {

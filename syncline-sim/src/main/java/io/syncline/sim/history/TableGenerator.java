@@ -20,9 +20,6 @@ final class TableGenerator {
   private final List<String> columnClauses = new ArrayList<>();
   private final List<String> constraintClauses = new ArrayList<>();
 
-  /** A value column and its clause in {@code CREATE TABLE} or {@code ADD COLUMN}. */
-  record DeclaredColumn(ColumnDefinition column, String clause) {}
-
   TableGenerator(RandomSource random, SchemaDraft draft) {
     this.random = random;
     this.draft = draft;
@@ -31,19 +28,16 @@ final class TableGenerator {
   }
 
   /** Generates a column that {@code ADD COLUMN} accepts whatever rows the table has. */
-  static DeclaredColumn generateValueColumn(
+  static ColumnDefinition generateValueColumn(
       RandomSource random, int columnId, String name, boolean isStrict) {
     ColumnType type = ColumnType.chooseType(random, isStrict);
     boolean hasDefault = random.nextBoolean(40);
-    ColumnDefinition column =
-        new ColumnDefinition(
-            columnId, name, type, hasDefault ? type.getDefaultValue() : SqlValue.NULL);
-    String clause = formatNameAndType(column, isStrict);
-    if (hasDefault) {
-      clause += random.chooseOrOmit(30, " NOT NULL") + " DEFAULT " + column.defaultValue();
-    }
-    clause += random.chooseOrOmit(15, random.chooseString(" COLLATE NOCASE", " COLLATE RTRIM"));
-    return new DeclaredColumn(column, clause);
+    ColumnClauses clauses =
+        new ColumnClauses(
+            hasDefault && random.nextBoolean(30),
+            hasDefault ? type.getDefaultValue() : SqlValue.NULL,
+            random.chooseOrOmit(15, random.chooseString(" COLLATE NOCASE", " COLLATE RTRIM")));
+    return new ColumnDefinition(columnId, name, type, clauses);
   }
 
   void generateTable(String name) {
@@ -73,16 +67,9 @@ final class TableGenerator {
   private String formatStatement(TableDefinition table) {
     List<String> clauses = random.shuffleElements(columnClauses);
     clauses.addAll(constraintClauses);
-    List<String> options = new ArrayList<>();
-    if (isStrict) {
-      options.add(" STRICT");
-    }
-    if (rowid == Rowid.ABSENT) {
-      options.add(" WITHOUT ROWID");
-    }
     return Text.format(
         "CREATE TABLE %s(%s)%s",
-        table.quoteName(), String.join(", ", clauses), String.join(",", options));
+        table.quoteName(), String.join(", ", clauses), table.formatOptions());
   }
 
   private void addRowidKey() {
@@ -106,13 +93,18 @@ final class TableGenerator {
               : random.chooseElement(List.of(KeyCollation.values()));
       String collateClause = collation == KeyCollation.BINARY ? "" : " COLLATE " + collation;
       boolean collatesColumn = random.nextBoolean(75);
-      keyColumns.add(column);
+      keyColumns.add(
+          new ColumnDefinition(
+              column.id(),
+              column.name(),
+              type,
+              new ColumnClauses(false, SqlValue.NULL, collatesColumn ? collateClause : "")));
       keyCollations.add(collation);
       // INT instead of INTEGER keeps the column from becoming an alias of the rowid.
       String declaration =
           type == ColumnType.INTEGER && rowid == Rowid.HIDDEN
               ? column.quoteName() + " INT"
-              : formatNameAndType(column, isStrict);
+              : column.formatDefinition(isStrict);
       columnClauses.add(
           declaration
               + random.chooseOrOmit(80, " NOT NULL")
@@ -127,12 +119,12 @@ final class TableGenerator {
   }
 
   private void addValueColumn() {
-    DeclaredColumn declared =
+    ColumnDefinition column =
         generateValueColumn(random, draft.allocateId(), draft.allocateName("c"), isStrict);
-    valueColumns.add(declared.column());
-    String clause = declared.clause();
+    valueColumns.add(column);
+    String clause = column.formatDefinition(isStrict);
     if (random.nextBoolean(10)) {
-      draft.markReferenced(declared.column().id());
+      draft.markReferenced(column.id());
       clause += " UNIQUE" + chooseConflictClause(25);
     }
     columnClauses.add(clause);
@@ -185,7 +177,7 @@ final class TableGenerator {
     columnClauses.add(
         Text.format(
             "%s REFERENCES %s ON DELETE %s ON UPDATE %s",
-            formatNameAndType(column, isStrict),
+            column.formatDefinition(isStrict),
             parent.get().quoteName(),
             chooseForeignKeyAction(),
             chooseForeignKeyAction()));
@@ -205,10 +197,6 @@ final class TableGenerator {
 
   private ColumnDefinition createColumn(String namePrefix, ColumnType type) {
     return new ColumnDefinition(
-        draft.allocateId(), draft.allocateName(namePrefix), type, SqlValue.NULL);
-  }
-
-  private static String formatNameAndType(ColumnDefinition column, boolean isStrict) {
-    return (column.quoteName() + " " + column.type().formatDeclaration(isStrict)).strip();
+        draft.allocateId(), draft.allocateName(namePrefix), type, ColumnClauses.NONE);
   }
 }

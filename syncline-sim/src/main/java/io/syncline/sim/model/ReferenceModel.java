@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReferenceModel {
   private final Map<RowId, List<Edit>> editsByRow = new LinkedHashMap<>();
+  private final Map<Integer, DerivedColumn> derivedColumns;
+
+  /** Creates a model of migrations without transforms. */
+  public ReferenceModel() {
+    this(Map.of());
+  }
+
+  /** Creates a model in which the ids in {@code derivedColumns} are the results of transforms. */
+  public ReferenceModel(Map<Integer, DerivedColumn> derivedColumns) {
+    this.derivedColumns = derivedColumns;
+  }
 
   public void addEdit(Edit edit) {
     editsByRow.computeIfAbsent(edit.rowId(), rowId -> new ArrayList<>(2)).add(edit);
@@ -61,11 +73,33 @@ public final class ReferenceModel {
     if (edits.stream().noneMatch(edit -> edit.kind() == Edit.Kind.INSERT)) {
       return Optional.empty();
     }
+    return Optional.of(evaluateColumns(edits, columnDefaults));
+  }
+
+  private Map<Integer, SqlValue> evaluateColumns(
+      List<Edit> edits, Map<Integer, SqlValue> columnDefaults) {
     Map<Integer, SqlValue> row = new TreeMap<>();
     columnDefaults.forEach(
         (columnId, defaultValue) ->
-            row.put(columnId, findLatestWrite(edits, columnId).orElse(defaultValue)));
-    return Optional.of(row);
+            row.put(columnId, evaluateColumn(edits, columnId).orElse(defaultValue)));
+    return row;
+  }
+
+  /** A column's own write wins unless a column that it replaces has a later one. */
+  private Optional<SqlValue> evaluateColumn(List<Edit> edits, int columnId) {
+    EditTime latestTime = findLatestTime(edits, columnId);
+    return edits.stream()
+        .filter(edit -> edit.time().equals(latestTime))
+        .flatMap(edit -> Stream.ofNullable(edit.values().get(columnId)))
+        .max(Comparator.naturalOrder())
+        .or(
+            () ->
+                Optional.ofNullable(derivedColumns.get(columnId))
+                    .map(
+                        column ->
+                            column
+                                .expression()
+                                .apply(evaluateColumns(edits, column.sourceDefaults()))));
   }
 
   private static Optional<EditTime> findLatestDeleteTime(List<Edit> edits) {
@@ -75,10 +109,14 @@ public final class ReferenceModel {
         .max(Comparator.naturalOrder());
   }
 
-  private static Optional<SqlValue> findLatestWrite(List<Edit> edits, int columnId) {
-    return edits.stream()
-        .filter(edit -> edit.values().containsKey(columnId))
-        .max(Comparator.comparing(Edit::time).thenComparing(edit -> edit.values().get(columnId)))
-        .map(edit -> edit.values().get(columnId));
+  /** Returns the time of the latest write to {@code columnId} or to a column that it replaces. */
+  private EditTime findLatestTime(List<Edit> edits, int columnId) {
+    return Stream.concat(
+            edits.stream().filter(edit -> edit.values().containsKey(columnId)).map(Edit::time),
+            Stream.ofNullable(derivedColumns.get(columnId))
+                .flatMap(column -> column.replacedIds().stream())
+                .map(replacedId -> findLatestTime(edits, replacedId)))
+        .max(Comparator.naturalOrder())
+        .orElse(EditTime.ZERO);
   }
 }

@@ -1,9 +1,7 @@
 package io.syncline.sim.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import java.nio.file.Path;
 import java.util.List;
@@ -189,14 +187,14 @@ class SchemaChangeScenarioTest extends ScenarioTestBase {
         ALTER TABLE ticket ADD COLUMN phase TEXT;
         UPDATE ticket SET phase = status;
         ALTER TABLE ticket DROP COLUMN status;
+        ALTER TABLE ticket RENAME COLUMN phase TO status;
         """
       })
-  void refusesMigrationThatDropsWhatItCopies(String migrationSql) {
+  void carriesOfflineEditThroughMigrationThatDropsWhatItCopies(String migrationSql) {
     startFleet(TICKETS);
     executeSql(third, "UPDATE ticket SET status = 'offline' WHERE code = 't1'");
 
-    assertThatThrownBy(() -> applyMigration(first, migrationSql))
-        .isInstanceOf(SynclineException.class);
+    applyMigration(first, migrationSql);
 
     executeSql(first, "INSERT INTO ticket(code, status) VALUES ('t3', 'after')");
     assertConvergedRows("SELECT status FROM ticket", "'after'", "'offline'", "'queued'");

@@ -13,7 +13,6 @@ import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Derivation;
 import io.syncline.core.schema.Table;
-import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
@@ -35,10 +34,6 @@ import java.util.stream.Stream;
 final class DerivedValues implements AutoCloseable {
   static final String ROW_ALIAS = "_syncline_row";
   private static final String STAGING_TABLE = "temp._syncline_derived";
-
-  /** Outside a generated column, these read the clock if a stored value is 'now'. */
-  private static final List<String> TIME_FUNCTIONS =
-      List.of("date", "time", "datetime", "julianday", "unixepoch", "strftime", "timediff");
 
   private final Database database;
   private final Table table;
@@ -68,9 +63,7 @@ final class DerivedValues implements AutoCloseable {
   /** SQL cannot give an intermediate result the affinity of its column. */
   boolean canInline(Column column) {
     Derivation derivation = Objects.requireNonNull(findOriginal(column).derivation());
-    SqlStatement query = SqlStatement.parse("SELECT " + derivation.expression());
-    return TIME_FUNCTIONS.stream().noneMatch(name -> query.containsSequence(name, "("))
-        && derivation.sources().stream()
+    return derivation.sources().stream()
             .map(source -> findOriginal(table.getColumn(source.columnId())))
             .allMatch(source -> storedNames.containsKey(source.id()) || isCastableConstant(source))
         && succeedsOnEveryRow(column);

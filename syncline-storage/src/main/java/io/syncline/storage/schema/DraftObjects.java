@@ -109,6 +109,13 @@ final class DraftObjects {
     lineagesByName.put(foldCase(name), lineage);
   }
 
+  /** Reads every definition again, because a rename also rewrites other tables' foreign keys. */
+  void refreshDefinitions() {
+    getLineages()
+        .forEach(
+            lineage -> lineage.setDefinition(lineage.getInfo(), readDefinition(lineage.getName())));
+  }
+
   private TableDefinition readDefinition(String name) {
     return TableDefinition.parse(findObject("table", name).orElseThrow().sql());
   }

@@ -32,6 +32,7 @@ final class TargetSchemaBuilder {
     this.evaluator = evaluator;
     this.locations = locations;
     this.findings = findings;
+    draft.refreshDefinitions();
     uniqueIndexes = new UniqueIndexes(database, previous, locations.keySet());
   }
 

@@ -14,6 +14,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
@@ -72,9 +73,19 @@ public record BatchEncoder(
     Timestamp timestamp = new Timestamp(edit.clock(), edit.author().siteId());
     List<Cell> cells = new ArrayList<>();
     for (int columnIndex : TableSpec.listColumnIndexes(edit.columnMask())) {
-      Column column = table.getColumns().get(table.getKeyColumns().size() + columnIndex);
-      cells.add(new Cell(column.id(), timestamp, valueSource.apply(edit, columnIndex)));
+      ColumnSpec spec = edit.table().columns().get(columnIndex);
+      int version = edit.author().schemaVersion();
+      Column column =
+          spec.isConvertedAt(version)
+              ? table.getLineage().getDerivedColumns().get(0)
+              : table.getColumns().get(table.getKeyColumns().size() + columnIndex);
+      cells.add(
+          new Cell(
+              column.id(),
+              timestamp,
+              spec.convertValue(valueSource.apply(edit, columnIndex), version)));
     }
+    cells.sort(Comparator.comparingInt(Cell::columnId));
     return switch (edit.kind()) {
       case INSERT -> RowState.ofInsert(key, timestamp, cells);
       case UPDATE -> RowState.ofUpdate(key, cells);

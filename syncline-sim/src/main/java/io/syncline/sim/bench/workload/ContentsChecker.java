@@ -93,7 +93,7 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
           List<Value> expectedValues =
               expected
                   .findRow(table, rowIndex)
-                  .map(row -> listValues(row, columnIndexes))
+                  .map(row -> listValues(table, row, columnIndexes))
                   .orElse(null);
           if (!Objects.equals(actualValues, expectedValues)
               || !key.equals(table.createKey(rowIndex))) {
@@ -122,10 +122,11 @@ public record ContentsChecker(ExpectedContents expected, int schemaVersion) {
             .sum();
   }
 
-  private static List<Value> listValues(IntFunction<Value> row, int[] columnIndexes) {
+  private List<Value> listValues(TableSpec table, IntFunction<Value> row, int[] columnIndexes) {
     List<Value> values = new ArrayList<>(columnIndexes.length);
     for (int columnIndex : columnIndexes) {
-      values.add(row.apply(columnIndex));
+      values.add(
+          table.columns().get(columnIndex).convertValue(row.apply(columnIndex), schemaVersion));
     }
     return values;
   }

@@ -126,7 +126,7 @@ final class EditGenerator {
   private void addUpdate(TableSpec table, long rowIndex) {
     int[] candidates = updatedColumnsByTable.get(table.index());
     int columnCount = Math.min(candidates.length, random.nextInt(1, 4));
-    long columnMask = 0;
+    long columnMask = workload.profile().getRequiredColumnMask();
     while (Long.bitCount(columnMask) < columnCount) {
       columnMask |= 1L << candidates[random.nextInt(candidates.length)];
     }

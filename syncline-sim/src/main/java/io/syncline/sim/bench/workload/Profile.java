@@ -22,15 +22,33 @@ public enum Profile {
   /** The reference schema, with transactions of 100,000 edits. */
   LARGE_TRANSACTIONS,
   /** The reference schema, with a column of the largest table dropped by the last migration. */
-  DROP_COLUMN;
+  DROP_COLUMN,
+  /** One table, rebuilt in version 3 to convert a column that every insert and update writes. */
+  CONVERSION,
+  /**
+   * The edits of {@link #CONVERSION} with none made before version 3, to show what late ones cost.
+   */
+  CONVERSION_CONTROL;
+
+  static final int CONVERSION_VERSION = 3;
 
   private static final int MIN_ROW_COUNT = 200;
+  private static final int AMOUNT_INDEX = 4;
   private static final int TITLE_INDEX = 5;
   private static final int NOTES_INDEX = 6;
 
   /** Returns the first profile that has the same version 1 schema and base rows. */
   public Profile getBaseProfile() {
-    return this == WIDE || this == NARROW ? this : REFERENCE;
+    return switch (this) {
+      case WIDE, NARROW -> this;
+      case CONVERSION, CONVERSION_CONTROL -> CONVERSION;
+      default -> REFERENCE;
+    };
+  }
+
+  /** Returns the columns that every update writes. */
+  long getRequiredColumnMask() {
+    return getBaseProfile() == CONVERSION ? 1L << AMOUNT_INDEX : 0;
   }
 
   EditMix getEditMix() {
@@ -44,7 +62,9 @@ public enum Profile {
 
   List<TableSpec> createTables(double scale) {
     List<TableSpec> tables = new ArrayList<>();
-    if (this == WIDE || this == NARROW) {
+    if (getBaseProfile() == CONVERSION) {
+      return List.of(createConvertedTable(scaleRowCount(2_000_000, scale)));
+    } else if (this == WIDE || this == NARROW) {
       for (int tableIndex = 0; tableIndex < 4; tableIndex++) {
         tables.add(
             this == WIDE
@@ -104,6 +124,18 @@ public enum Profile {
             createUpdated("notes", ValueKind.NOTES),
             createConstant("created_at", ValueKind.EPOCH_SECONDS),
             createUpdated("updated_at", ValueKind.EPOCH_SECONDS)));
+  }
+
+  private static TableSpec createConvertedTable(int rowCount) {
+    List<ColumnSpec> columns = createReferenceColumns();
+    columns.set(AMOUNT_INDEX, columns.get(AMOUNT_INDEX).withConversion(CONVERSION_VERSION));
+    return new TableSpec(
+        0,
+        "work_order",
+        KeyKind.INTEGER,
+        rowCount,
+        columns,
+        List.of(new IndexSpec("parent_id", 1)));
   }
 
   private static TableSpec createWideTable(int index, int rowCount) {

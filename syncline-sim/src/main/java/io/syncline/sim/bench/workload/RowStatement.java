@@ -33,7 +33,11 @@ public final class RowStatement {
     sql = SQL_BY_SHAPE.computeIfAbsent(shape, absent -> createSql(shape, key.size()));
     List<Value> values = new ArrayList<>();
     for (int columnIndex : TableSpec.listColumnIndexes(columnMask)) {
-      values.add(valueByColumnIndex.apply(columnIndex));
+      values.add(
+          table
+              .columns()
+              .get(columnIndex)
+              .convertValue(valueByColumnIndex.apply(columnIndex), version));
     }
     values.addAll(kind == Edit.Kind.INSERT ? 0 : values.size(), key);
     parameters = values.toArray(Value[]::new);

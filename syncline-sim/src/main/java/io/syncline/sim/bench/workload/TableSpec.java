@@ -64,9 +64,13 @@ public record TableSpec(
 
   /** Returns the statements that take this table from the previous version to {@code version}. */
   List<String> createDdl(int version) {
-    List<String> statements = version == 1 ? createTableDdl() : createAlterDdl(version);
+    boolean isRebuilt = columns.stream().anyMatch(column -> column.convertedVersion() == version);
+    List<String> statements = version == 1 ? createTableDdl(name, 1) : createAlterDdl(version);
+    if (isRebuilt) {
+      statements.addAll(createRebuildDdl(version));
+    }
     for (IndexSpec spec : indexes) {
-      if (spec.addedVersion() == version) {
+      if (spec.addedVersion() == version || (isRebuilt && spec.addedVersion() < version)) {
         statements.add(
             Text.format(
                 "CREATE INDEX %s_by_%s ON %s (%s)",
@@ -76,22 +80,39 @@ public record TableSpec(
     return statements;
   }
 
-  private List<String> createTableDdl() {
+  private List<String> createRebuildDdl(int version) {
+    List<String> values = new ArrayList<>(keyKind.getColumnNames());
+    for (int columnIndex : listColumnIndexes(getColumnMask(version))) {
+      ColumnSpec column = columns.get(columnIndex);
+      String columnName = column.getName(version);
+      values.add(
+          column.convertedVersion() == version
+              ? "CAST(round(" + columnName + " * 100) AS INTEGER)"
+              : columnName);
+    }
+    List<String> statements = createTableDdl("rebuilt", version);
+    statements.add("INSERT INTO rebuilt SELECT " + String.join(", ", values) + " FROM " + name);
+    statements.add("DROP TABLE " + name);
+    statements.add("ALTER TABLE rebuilt RENAME TO " + name);
+    return statements;
+  }
+
+  private List<String> createTableDdl(String tableName, int version) {
     String keyColumns =
         keyKind.getColumnNames().stream()
             .map(keyName -> keyName + " " + keyKind.getDeclaration())
             .collect(Collectors.joining(", "));
     String valueColumns =
         columns.stream()
-            .filter(column -> column.existsAt(1))
-            .map(column -> column.initialName() + " " + column.kind().getDeclaration())
+            .filter(column -> column.existsAt(version))
+            .map(column -> column.formatDefinition(version))
             .collect(Collectors.joining(", "));
     String key = String.join(", ", keyKind.getColumnNames());
     return new ArrayList<>(
         List.of(
             Text.format(
                 "CREATE TABLE %s (%s, %s, PRIMARY KEY (%s))",
-                name, keyColumns, valueColumns, key)));
+                tableName, keyColumns, valueColumns, key)));
   }
 
   private List<String> createAlterDdl(int version) {

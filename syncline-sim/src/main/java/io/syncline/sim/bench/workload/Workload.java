@@ -55,8 +55,13 @@ public record Workload(Profile profile, List<TableSpec> tables, long seed, long 
   /** Returns backlog writers, spread over the versions before, at and after the laptop's. */
   public List<Author> createWriters(List<Integer> siteIds, int editCount) {
     return IntStream.range(0, siteIds.size())
-        .mapToObj(index -> createAuthor(siteIds.get(index), 1 + index % LATEST_VERSION, editCount))
+        .mapToObj(index -> createAuthor(siteIds.get(index), getWriterVersion(index), editCount))
         .toList();
+  }
+
+  private int getWriterVersion(int writerIndex) {
+    int minVersion = profile == Profile.CONVERSION_CONTROL ? Profile.CONVERSION_VERSION : 1;
+    return Math.max(minVersion, 1 + writerIndex % LATEST_VERSION);
   }
 
   /** Returns the site's edits in commit order. */

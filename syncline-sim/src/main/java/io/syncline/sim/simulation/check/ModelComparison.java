@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation.check;
 
 import io.syncline.core.Text;
+import io.syncline.sim.model.DerivedColumn;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
@@ -17,7 +18,9 @@ final class ModelComparison {
   private ModelComparison() {}
 
   static void checkRows(History history, Observation observation) {
-    ReferenceModel model = new ReferenceModel();
+    Map<Integer, DerivedColumn> derivedColumns = new TreeMap<>();
+    observation.columns().forEach(column -> column.collectTransforms(derivedColumns));
+    ReferenceModel model = new ReferenceModel(derivedColumns);
     for (Transaction transaction : history.transactions()) {
       for (ItemEdit edit : transaction.edits()) {
         EditTime time = history.editTimes().get(edit.id());
