@@ -24,13 +24,15 @@ final class BackgroundSync implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundSync.class);
 
   private final Site site;
+  private final ConflictMonitor conflicts;
   private final NettyRuntime runtime = new NettyRuntime(1);
   private final ListenerQueue listeners = new ListenerQueue();
   private volatile @Nullable DeviceNode node;
   private boolean isWatching;
 
   /** Takes ownership of {@code site}. */
-  BackgroundSync(Site site) {
+  BackgroundSync(Site site, ConflictMonitor conflicts) {
+    this.conflicts = conflicts;
     this.site = site;
   }
 
@@ -100,17 +102,22 @@ final class BackgroundSync implements AutoCloseable {
     @Override
     public void onProgress(SyncProgress progress) {
       listeners.postProgress(progress);
+      if (progress.phase() == SyncProgress.Phase.PUSH) {
+        listeners.postConflictCheck(conflicts); // A seal lists the edits that had already lost.
+      }
     }
 
     @Override
     public void onMerge(MergeResult result, VersionVector appliedVector) {
       if (!result.getChangedTables().isEmpty()) {
         listeners.postChanges(result);
+        listeners.postConflictCheck(conflicts);
       }
     }
 
     @Override
     public void onRoundComplete(SyncResult result) {
+      listeners.postConflictCheck(conflicts);
       listeners.postEvent(listener -> listener.onSyncComplete(result));
     }
 

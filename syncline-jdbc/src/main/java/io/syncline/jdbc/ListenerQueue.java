@@ -56,6 +56,13 @@ final class ListenerQueue implements AutoCloseable {
     combinedChanges.addResult(result);
   }
 
+  /** Queries on the listeners' thread, so that sync never waits for it. */
+  void postConflictCheck(ConflictMonitor conflicts) {
+    if (!listeners.isEmpty() && conflicts.requestCheck()) {
+      enqueueEvent(conflicts::checkConflicts);
+    }
+  }
+
   void postEvent(Consumer<SiteListener> event) {
     enqueueEvent(() -> event);
   }

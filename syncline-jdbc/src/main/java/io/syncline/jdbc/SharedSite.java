@@ -3,6 +3,7 @@ package io.syncline.jdbc;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,10 +128,14 @@ final class SharedSite {
     return replica.getStatus();
   }
 
+  synchronized long queryConflicts(ToLongFunction<Conflicts> query) {
+    return query.applyAsLong(new Conflicts(replica.getDatabase()));
+  }
+
   /** Loads the network stack on first use. */
   synchronized BackgroundSync getSync() {
     if (sync == null) {
-      sync = new BackgroundSync(Site.open(directory, key.clock));
+      sync = new BackgroundSync(Site.open(directory, key.clock), new ConflictMonitor(this));
     }
     return sync;
   }

@@ -8,6 +8,9 @@ public interface SiteListener {
   /** Called after other sites' changes were committed. */
   default void onChange(ChangeSet changes) {}
 
+  /** Called when sync has changed {@code syncline_conflicts}, with the view's row count. */
+  default void onConflicts(long conflictCount) {}
+
   default void onProgress(SyncProgress progress) {}
 
   /** Called each time background sync has connected and caught up. */

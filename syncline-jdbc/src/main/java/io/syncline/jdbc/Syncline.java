@@ -1,8 +1,12 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.storage.capture.Violation;
+import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -85,6 +89,15 @@ public final class Syncline implements AutoCloseable {
 
   public ReplicaStatus getStatus() {
     return getOpenSite().getStatus();
+  }
+
+  /** Returns up to {@code maxCount} merged rows that break a constraint. It scans the tables. */
+  public List<Violation> listViolations(int maxCount) {
+    try (Site opened = Site.open(directory, getOpenSite().getClock());
+        Replica replica = opened.openReplica()) {
+      return new Violations(replica.getDatabase(), replica.getSchema().getCatalog())
+          .listViolations(maxCount);
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.StateViews;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.Digest;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.WriteHistory;
@@ -104,6 +105,7 @@ public final class Replica implements AutoCloseable {
     AppliedBatches.createTables(database);
     HeldBatches.createTables(database);
     DroppedValues.createTables(database);
+    Conflicts.createTables(database);
     Merger.createTables(database);
     Outbox.createTables(database);
     ReplicaSchema.createTables(database);

@@ -6,6 +6,7 @@ import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -68,6 +69,7 @@ final class SnapshotWriter {
         .forEach(name -> statements.add("DROP TABLE IF EXISTS " + SqlText.quoteIdentifier(name)));
     statements.forEach(copy::executeScript);
     new SealedBatches(copy).clear();
+    new Conflicts(copy).clear();
     new Differences(copy).clear();
     outbox.clear();
     schema.clearSiteState();

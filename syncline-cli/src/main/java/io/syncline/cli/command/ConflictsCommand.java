@@ -1,30 +1,88 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.report.SiteNames;
 import io.syncline.cli.report.WriteReports;
+import io.syncline.core.row.Timestamp;
 import io.syncline.storage.Replica;
+import io.syncline.storage.conflict.Conflict;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.sync.site.Site;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
-    description = "On a depot: list a site's writes that no longer show, and what replaced them.",
-    footer = {"%nExample:", "  syncline conflicts hq --site laptop-17"})
+    description = "List this site's writes that lost to a write whose author had not seen them.",
+    footer = {
+      "%nExamples:",
+      "  syncline conflicts laptop",
+      "  syncline conflicts hq --site laptop-17"
+    })
 final class ConflictsCommand extends ReplicaCommand {
-  @Option(names = "--site", required = true, paramLabel = "NAME", description = "The author.")
-  String authorName;
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "On a depot: search the log for all writes of NAME that another site replaced.")
+  @Nullable String authorName;
+
+  @Mixin LimitOption limitOption;
 
   @Override
   int runOnReplica(Site site, Replica replica) {
-    checkDepot(site);
-    List<Report> conflicts = new WriteReports(site, replica).listLostWrites(authorName);
+    String name = Objects.requireNonNullElse(authorName, site.getIdentity().name());
+    if (authorName == null
+        || (name.equals(site.getIdentity().name()) && !site.getIdentity().role().isDepot())) {
+      printStoredConflicts(site, replica);
+    } else {
+      checkDepot(site);
+      List<Report> writes = new WriteReports(site, replica).listLostWrites(name);
+      printConflicts(name, writes.size(), writes);
+    }
+    return ExitCode.DONE;
+  }
+
+  private void printStoredConflicts(Site site, Replica replica) {
+    Conflicts conflicts = new Conflicts(replica.getDatabase());
+    SiteNames names = new SiteNames(site);
+    long conflictCount = conflicts.countConflicts();
+    printConflicts(
+        site.getIdentity().name(),
+        conflictCount,
+        conflicts.listConflicts(replica.getSiteId(), limitOption.getLimit()).stream()
+            .map(conflict -> describeConflict(conflict, names))
+            .toList());
+    if (conflictCount > limitOption.getLimit()) {
+      printWarning("only the latest " + limitOption.getLimit() + " are listed; raise --limit");
+    }
+  }
+
+  private void printConflicts(String siteName, long conflictCount, List<Report> conflicts) {
     reportOption.printReport(
         getContext(),
         new Report()
-            .addField("site", authorName)
-            .addField("conflict_count", conflicts.size())
+            .addField("site", siteName)
+            .addField("conflict_count", conflictCount)
             .addField("conflicts", conflicts));
-    return ExitCode.DONE;
+  }
+
+  private static Report describeConflict(Conflict conflict, SiteNames names) {
+    Optional<Timestamp> winnerTime = Optional.ofNullable(conflict.winnerTime());
+    return new Report()
+        .addField("time", Instant.ofEpochMilli(conflict.lostTime().getEpochMillis()))
+        .addField("table", conflict.tableName())
+        .addField("key", conflict.key())
+        .addField("column", conflict.columnName())
+        .addField("value", conflict.lostValue())
+        .addField("kind", conflict.kind())
+        .addField("winner_site", winnerTime.map(time -> names.getName(time.siteId())).orElse(null))
+        .addField(
+            "winner_time",
+            winnerTime.map(time -> Instant.ofEpochMilli(time.getEpochMillis())).orElse(null));
   }
 }

@@ -34,7 +34,8 @@ final class RestoreCommand extends BaseCommand {
         path ->
             printWarning(
                 Text.format(
-                    "the previous files are in %1$s; run 'syncline sync %1$s' to send the edits that only they hold",
+                    "the previous files are in %1$s; run 'syncline sync %1$s' to send the edits that only they hold,"
+                        + " or 'syncline export %1$s FILE' to write them as SQL",
                     path)));
     return ExitCode.DONE;
   }

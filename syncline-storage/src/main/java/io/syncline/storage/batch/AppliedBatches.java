@@ -5,7 +5,6 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
-import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -47,7 +46,6 @@ public final class AppliedBatches {
 
   /** Converts the records of format version 1, which had one per batch. */
   public static void upgradeTables(Database database) {
-    Conflicts.createTables(database);
     database.executeScript(CREATE_CHAIN_TABLE);
     Map<Integer, AppliedChain> chains = new TreeMap<>();
     database.forEachRow(

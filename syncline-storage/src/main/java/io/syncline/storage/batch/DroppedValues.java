@@ -9,6 +9,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.RowPurger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -114,17 +115,19 @@ public final class DroppedValues {
 
   /** Deletes the values received before {@code beforeMillis} and returns their count. */
   public long purgeValues(long beforeMillis) {
-    return database.callInTransaction(
-        () -> {
-          long purgedCount = 0;
-          for (String tableName : TABLES) {
-            purgedCount +=
-                database.execute(
-                    "DELETE FROM " + tableName + " WHERE received_at < ?", beforeMillis);
-          }
-          metadata.addToCounter(COUNTER_NAME, -purgedCount);
-          return purgedCount;
-        });
+    List<String> keyColumns = List.of("table_id", "row_key", "column_id", "clock", "site_id");
+    long purgedCount = 0;
+    for (String tableName : TABLES) {
+      purgedCount +=
+          RowPurger.purgeRows(
+              database,
+              tableName,
+              keyColumns,
+              "received_at",
+              beforeMillis,
+              rowCount -> addToValueCount(-rowCount));
+    }
+    return purgedCount;
   }
 
   /** Adds the values that another replica's file keeps. */

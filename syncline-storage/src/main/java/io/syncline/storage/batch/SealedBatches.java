@@ -3,13 +3,13 @@ package io.syncline.storage.batch;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
-import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The site's own batches, kept until enough depots hold them. A batch's receipt is the stream
@@ -19,6 +19,7 @@ public final class SealedBatches {
   private static final String SELECT =
       "SELECT header, hash, body_id, body_size FROM _syncline_sealed ";
   private static final int NO_RECEIPT = -1;
+  private static final String REPLICATED_SEQUENCE = "replicated_sequence";
 
   private final Database database;
   private final BodyStore bodies;
@@ -32,7 +33,6 @@ public final class SealedBatches {
 
   public static void createTables(Database database) {
     BodyStore.createTables(database);
-    Conflicts.createTables(database);
     database.executeScript(
         """
         CREATE TABLE _syncline_sealed(sequence INTEGER PRIMARY KEY, hash BLOB NOT NULL,
@@ -109,6 +109,31 @@ public final class SealedBatches {
                 lastSequence));
   }
 
+  /** Returns the sequence up to which several depots are known to hold the batches. */
+  public long getReplicatedSequence() {
+    return metadata.getLong(REPLICATED_SEQUENCE);
+  }
+
+  /** Records that several depots hold {@code replicatedVector}. */
+  public void recordReplicated(Map<Long, Long> replicatedVector) {
+    long knownSequence = getReplicatedSequence();
+    long headSequence = getChainHead().sequence();
+    List<Batch> missing = listMissing(replicatedVector, knownSequence, 1);
+    long sequence = missing.isEmpty() ? headSequence : missing.get(0).header().sequence() - 1;
+    if (sequence > knownSequence) {
+      metadata.setValue(REPLICATED_SEQUENCE, sequence);
+    }
+  }
+
+  /** Passes, in order, each batch that has no receipt or follows {@code afterSequence}. */
+  public void forEachUnconfirmedBatch(long afterSequence, Consumer<Batch> consumer) {
+    database.forEachRow(
+        "SELECT sequence FROM _syncline_sealed WHERE receipt_offset = ? OR sequence > ? ORDER BY 1",
+        row -> listBatches(row.getLong(0) - 1, 1).forEach(consumer),
+        NO_RECEIPT,
+        afterSequence);
+  }
+
   /** Makes a batch count as unsent, so that it is pushed again. */
   public void clearReceipt(long sequence) {
     recordReceipt(sequence, sequence, 0, NO_RECEIPT);
@@ -117,22 +142,32 @@ public final class SealedBatches {
   /** Deletes the batches sealed before a time whose receipt {@code replicatedVector} covers. */
   public void deleteReplicated(Map<Long, Long> replicatedVector, long sealedBeforeMillis) {
     for (long streamId : listReceiptStreams()) {
-      String condition =
-          " FROM _syncline_sealed WHERE receipt_stream = ? AND receipt_offset BETWEEN 0 AND ? AND sealed_at < ?";
+      // The oldest batches that fit one short transaction.
+      String sequencesSql =
+          """
+          SELECT sequence FROM (
+            SELECT sequence, sum(body_size) OVER (ORDER BY sequence) - body_size AS byte_count FROM (
+              SELECT sequence, body_size FROM _syncline_sealed
+              WHERE receipt_stream = ? AND receipt_offset BETWEEN 0 AND ? AND sealed_at < ?
+              ORDER BY receipt_offset, sequence LIMIT 1000))
+          WHERE byte_count < 16 << 20""";
       long offset = replicatedVector.getOrDefault(streamId, 0L);
-      if (database.queryLong(
-              "SELECT EXISTS (SELECT 1" + condition + ")", streamId, offset, sealedBeforeMillis)
-          != 0) {
-        deleteBatches(condition, streamId, offset, sealedBeforeMillis);
+      while (database.queryLong(sequencesSql, streamId, offset, sealedBeforeMillis) != 0) {
+        deleteBatches(
+            " FROM _syncline_sealed WHERE sequence IN (" + sequencesSql + ")",
+            streamId,
+            offset,
+            sealedBeforeMillis);
       }
     }
   }
 
   /** Deletes all batches and the chain, for a copy that becomes another site. */
   public void clear() {
-    new Conflicts(database).clear();
+
     deleteBatches(" FROM _syncline_sealed");
     setChainHead(ChainHead.EMPTY);
+    metadata.setValue(REPLICATED_SEQUENCE, 0);
   }
 
   /** Appends {@code batch}, which follows the chain head, inside the caller's transaction. */

@@ -9,6 +9,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.RowPurger;
 import io.syncline.storage.sqlite.Statement;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +23,6 @@ public final class Conflicts {
   public static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
 
   private static final String TABLE = "_syncline_conflict";
-  private static final int MAX_PURGED_ROWS_PER_TRANSACTION = 5_000;
 
   private final Database database;
 
@@ -51,6 +51,11 @@ public final class Conflicts {
     return database.queryLong("SELECT count(*) FROM _syncline_conflict");
   }
 
+  /** Returns a sum over the listed writes, which changes with the list and is 0 if it is empty. */
+  public long computeChecksum() {
+    return database.queryLong("SELECT sum(1 + clock % 1000000007) FROM _syncline_conflict");
+  }
+
   /** Returns the {@code limit} conflicts that were found last, of the site {@code siteId}. */
   public List<Conflict> listConflicts(int siteId, int limit) {
     return database.queryList(
@@ -71,16 +76,13 @@ public final class Conflicts {
 
   /** Deletes the conflicts that were found before {@code beforeMillis}, in short transactions. */
   public void purgeConflicts(long beforeMillis) {
-    String oldRowsSql =
-        "SELECT table_id, row_key, column_id, clock FROM _syncline_conflict WHERE detected_at < ? LIMIT "
-            + MAX_PURGED_ROWS_PER_TRANSACTION;
-    while (database.queryLong("SELECT EXISTS (" + oldRowsSql + ")", beforeMillis) != 0) {
-      database.execute(
-          "DELETE FROM _syncline_conflict WHERE (table_id, row_key, column_id, clock) IN ("
-              + oldRowsSql
-              + ")",
-          beforeMillis);
-    }
+    RowPurger.purgeRows(
+        database,
+        TABLE,
+        List.of("table_id", "row_key", "column_id", "clock"),
+        "detected_at",
+        beforeMillis,
+        rowCount -> {});
   }
 
   /** Shows the conflicts under the names in {@code catalog}. Call it with each migration. */

@@ -4,6 +4,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.SqlTableWriter;
+import io.syncline.storage.row.TableRows;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
@@ -26,7 +27,8 @@ public final class SnapshotConflicts {
     InternalRowWriter writer = new SqlInternalRowWriter(database);
     RowClocks clocks = new RowClocks(database);
     RowClocks.Cursor snapshotClocks = new RowClocks(snapshot).openCursor(table);
-    try (SqlTableWriter rows = new SqlTableWriter(database, table)) {
+    try (SqlTableWriter rows = new SqlTableWriter(database, table);
+        TableRows snapshotRows = new TableRows(snapshot, table)) {
       ConflictDetector detector = new ConflictDetector(database, table, rows, writer, context);
       RowClocks.Cursor cursor = clocks.openCursor(table);
       unsealedRows.forEachKey(
@@ -38,6 +40,10 @@ public final class SnapshotConflicts {
           clock -> {
             RowState change = snapshotClocks.findClock(clock.key());
             if (change != null && !change.equals(clock)) {
+              if (change.isVisible() && change.hasAuthor(context.siteId())) {
+                // A restored site can lack the values of its own writes.
+                change = snapshotRows.loadValues(change.key(), change);
+              }
               detector.updateConflicts(
                   List.of(change),
                   clock,

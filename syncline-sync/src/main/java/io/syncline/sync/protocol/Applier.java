@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,10 +132,19 @@ public final class Applier {
     // A command that syncs once is never idle, and would accumulate runs of row clocks.
     long stepCount =
         Math.min(MAX_FINAL_COMPACTION_STEP_COUNT, mergedEditCount / EDITS_PER_COMPACTION_STEP);
-    for (long index = 0; index < stepCount; index++) {
-      compactRowClocks();
+    if (stepCount == 0) {
+      return CompletableFuture.allOf(replica.close(stepper::close));
     }
-    return CompletableFuture.allOf(replica.close(stepper::close));
+    return replica
+        .submit(
+            opened -> LongStream.range(0, stepCount).allMatch(index -> opened.compactRowClocks()))
+        .exceptionally(Applier::logCompactionFailure)
+        .thenCompose(unused -> CompletableFuture.allOf(replica.close(stepper::close)));
+  }
+
+  private static boolean logCompactionFailure(Throwable failure) {
+    LOGGER.warn("cannot compact row clocks: {}", Futures.unwrapFailure(failure).getMessage());
+    return false;
   }
 
   private void finishStep(MergeStepper.Step step, List<Waiter> earlierWaiters) {
@@ -173,7 +183,9 @@ public final class Applier {
         },
         failure -> {
           isCompacting = false;
-          LOGGER.warn("cannot compact row clocks: {}", failure.getMessage());
+          if (!isClosed) {
+            logCompactionFailure(failure);
+          }
         });
   }
 

@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.storage.Replica;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.sqlite.Metadata;
 import java.time.Duration;
@@ -24,8 +25,8 @@ public final class Pruner {
   }
 
   /**
-   * If it is due, deletes the old own batches that {@code replicated} covers and, on a device, old
-   * dropped values.
+   * If it is due, deletes the old own batches that {@code replicated} covers, old conflicts and, on
+   * a device, old dropped values.
    */
   public CompletableFuture<Boolean> pruneReplica(VersionVector replicated) {
     long nowMillis = services.getClock().getEpochMillis();
@@ -49,22 +50,34 @@ public final class Pruner {
   }
 
   private void pruneIfDue(Replica replica, VersionVector replicated, long nowMillis) {
+    if (services.getSite().getControlStore().getView().getDepots().size() > 1) {
+      replica
+          .getDatabase()
+          .runWithoutFsync(
+              () -> replica.getSealedBatches().recordReplicated(replicated.getOffsets()));
+    }
     SyncSettings settings = services.getSettings();
     Metadata metadata = new Metadata(replica.getDatabase());
     if (Math.abs(nowMillis - metadata.getLong(LAST_PRUNE_KEY))
         < computePeriodMillis(settings.ownBatchRetentionMillis())) {
       return;
     }
-    replica.runWithoutFsync(
-        () -> {
-          replica
-              .getSealedBatches()
-              .deleteReplicated(
-                  replicated.getOffsets(), nowMillis - settings.ownBatchRetentionMillis());
-          if (!services.getSite().getIdentity().role().isDepot()) {
-            replica.getQuarantine().purgeDroppedValues(nowMillis - DROPPED_VALUE_RETENTION_MILLIS);
-          }
-          metadata.setValue(LAST_PRUNE_KEY, nowMillis);
-        });
+    replica
+        .getDatabase()
+        .runWithoutFsync(
+            () -> {
+              replica
+                  .getSealedBatches()
+                  .deleteReplicated(
+                      replicated.getOffsets(), nowMillis - settings.ownBatchRetentionMillis());
+              if (!services.getSite().getIdentity().role().isDepot()) {
+                replica
+                    .getQuarantine()
+                    .purgeDroppedValues(nowMillis - DROPPED_VALUE_RETENTION_MILLIS);
+              }
+              new Conflicts(replica.getDatabase())
+                  .purgeConflicts(nowMillis - Conflicts.RETENTION_MILLIS);
+              metadata.setValue(LAST_PRUNE_KEY, nowMillis);
+            });
   }
 }

@@ -1,0 +1,68 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
+import io.syncline.core.SynclineException;
+import io.syncline.storage.EditExporter;
+import io.syncline.storage.Replica;
+import io.syncline.sync.files.DurableFiles;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Opens only {@code data.db}, so it also works on a revoked site and on a replaced directory. */
+@Command(
+    description = "Write a site's unsent edits as a SQL script to review and run on another site.",
+    footer = {
+      "%nExample:",
+      "  syncline export laptop unsent.sql",
+      "  syncline sql new-laptop < unsent.sql"
+    })
+final class ExportCommand extends BaseCommand {
+  @Parameters(index = "0", paramLabel = "DIR", description = "The directory that has data.db.")
+  Path directory;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "The file to write.")
+  Path file;
+
+  @Option(
+      names = "--unreplicated",
+      description = "Add the edits that only one depot has confirmed.")
+  boolean includesUnreplicated;
+
+  @Mixin ReportOption reportOption;
+
+  private long editCount;
+
+  @Override
+  public Integer call() {
+    Path databaseFile = directory.resolve("data.db");
+    if (!Files.isRegularFile(databaseFile)) {
+      throw new SynclineException(directory + " has no data.db; name the directory of a site");
+    }
+    DurableFiles.checkReplaceable(file, EditExporter.FIRST_LINE);
+    try (Replica replica = Replica.open(databaseFile, getContext().clock())) {
+      DurableFiles.writePrivateFile(file, stream -> writeScript(replica, stream));
+    }
+    reportOption.printOutcome(
+        getContext(),
+        new Report().addField("file", file).addField("edit_count", editCount),
+        "Wrote " + TextFormat.formatCount(editCount, "edit") + " to " + file + ".");
+    return ExitCode.DONE;
+  }
+
+  private void writeScript(Replica replica, OutputStream stream) throws IOException {
+    PrintWriter output = new PrintWriter(stream, false, StandardCharsets.UTF_8);
+    editCount = EditExporter.exportEdits(replica, includesUnreplicated, output);
+    if (output.checkError()) {
+      throw new IOException("a write failed; check the free disk space");
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.syncline.storage;
+
+import io.syncline.core.row.Value;
+import io.syncline.core.row.Value.RealValue;
+import io.syncline.core.row.Value.TextValue;
+import io.syncline.storage.sqlite.Database;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Formats values as SQL expressions that SQLite evaluates to the same type and bytes. */
+final class SqlLiterals {
+  /** A terminal would interpret these, or an editor convert them. */
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
+
+  /** Stays far below SQLite's limit on the depth of an expression. */
+  private static final int MAX_CONCATENATION_COUNT = 100;
+
+  private static final int FRACTION_BITS = 52;
+  private static final int MAX_SHIFT_BITS = 62;
+
+  private final Database database;
+
+  SqlLiterals(Database database) {
+    this.database = database;
+  }
+
+  String formatValue(Value value) {
+    if (value instanceof RealValue real) {
+      return formatReal(real.value());
+    }
+    return value instanceof TextValue text ? formatText(text) : value.toString();
+  }
+
+  private static String formatText(TextValue text) {
+    Matcher controls = CONTROL_CHARACTER.matcher(text.toString());
+    if (!Value.ofText(text.toObject()).equals(text)
+        || controls.results().count() > MAX_CONCATENATION_COUNT) {
+      return "CAST(" + Value.ofBlob(text.getBytes()) + " AS TEXT)";
+    }
+    return controls.replaceAll(match -> "' || char(" + (int) match.group().charAt(0) + ") || '");
+  }
+
+  /** SQLite rounds some decimal literals wrongly, but scales by powers of two exactly. */
+  private String formatReal(double real) {
+    String decimal = Double.toString(real).replace("Infinity", "9e999");
+    Value parsed =
+        database
+            .queryFirst("SELECT CAST(? AS REAL)", row -> row.getValue(0), decimal)
+            .orElseThrow();
+    if (parsed.equals(Value.ofReal(real))) {
+      return decimal;
+    }
+    int exponent = Math.getExponent(real) - FRACTION_BITS;
+    StringBuilder sql =
+        new StringBuilder("CAST(" + (long) Math.scalb(real, -exponent) + " AS REAL)");
+    for (int bitCount = Math.abs(exponent); bitCount > 0; bitCount -= MAX_SHIFT_BITS) {
+      sql.append(exponent < 0 ? " / " : " * ").append(1L << Math.min(bitCount, MAX_SHIFT_BITS));
+    }
+    return sql + " /* " + decimal + " */";
+  }
+}

@@ -1,0 +1,111 @@
+package io.syncline.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EditExporterTest {
+  private ReplicaFixture fleet;
+  private Replica source;
+  private Replica target;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration(
+        """
+        CREATE TABLE job(id INTEGER PRIMARY KEY, "a""b", note TEXT, code TEXT UNIQUE);
+        CREATE TABLE tag(job_id INTEGER NOT NULL REFERENCES job, name TEXT NOT NULL,
+          PRIMARY KEY(job_id, name COLLATE NOCASE))""");
+    target = fleet.createReplica();
+    fleet.executeSql(
+        target,
+        "INSERT INTO job(id, code) VALUES (1, 'a'), (2, 'b'); INSERT INTO tag VALUES (1, 'Old')");
+    source = fleet.joinFrom(target);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reproducesExactValues(boolean isSealed) {
+    fleet.executeSql(
+        source,
+        """
+        DELETE FROM tag; DELETE FROM job WHERE id = 1; UPDATE job SET code = 'a';
+        INSERT INTO job(id) VALUES (3); INSERT INTO tag VALUES (3, 'New');
+        UPDATE job SET note = 'it''s' || char(13, 10, 0) || '; -- é' WHERE id = 3;
+        INSERT INTO job("a""b") VALUES (-0.0), (1.0), (9e999), (-9e999), (-9223372036854775808),
+          (x''), (x'00ff'), ('1'), (CAST(x'ff' AS TEXT)), (0.1 + 0.2), (5e-324)""");
+    source
+        .getDatabase()
+        .runInTransaction(
+            () ->
+                new Random(1)
+                    .longs(500)
+                    .mapToDouble(Double::longBitsToDouble)
+                    .filter(Double::isFinite)
+                    .forEach(
+                        real ->
+                            source
+                                .getDatabase()
+                                .execute("INSERT INTO job(\"a\"\"b\") VALUES (?)", real)));
+    if (isSealed) {
+      source.sealEdits();
+    }
+
+    fleet.executeSql(target, "PRAGMA foreign_keys = ON;" + exportEdits(false));
+
+    assertThat(target.computeDigest().hash()).isEqualTo(source.computeDigest().hash());
+  }
+
+  @Test
+  void selectsEditsByTheirConfirmations() {
+    for (String note : List.of("replicated", "confirmed", "sealed")) {
+      fleet.commitBatch(source, "UPDATE job SET note = '" + note + "'");
+    }
+    source.getSealedBatches().recordReceipt(1, 1, 7, 1);
+    source.getSealedBatches().recordReceipt(2, 2, 7, 2);
+    source.getSealedBatches().recordReplicated(Map.of(7L, 1L));
+
+    assertThat(exportEdits(false))
+        .contains("'sealed'")
+        .doesNotContain("'confirmed'", "'replicated'");
+    assertThat(exportEdits(true))
+        .contains("'sealed'", "'confirmed'")
+        .doesNotContain("'replicated'");
+  }
+
+  @Test
+  void usesCurrentNamesAndWritesDroppedValuesAsComments() {
+    fleet.executeSql(
+        source, "UPDATE job SET note = 'x\nDELETE FROM task;', code = 'c' WHERE id = 1");
+    fleet.publishMigration("ALTER TABLE job DROP COLUMN note; ALTER TABLE job RENAME TO task");
+    List.of(source, target).forEach(fleet::applyMigrations);
+
+    fleet.executeSql(target, exportEdits(false));
+
+    assertThat(exportEdits(false)).contains("-- DELETE FROM task;");
+    assertThat(target.computeDigest().hash()).isEqualTo(source.computeDigest().hash());
+  }
+
+  private String exportEdits(boolean includesUnreplicated) {
+    StringWriter script = new StringWriter();
+    EditExporter.exportEdits(source, includesUnreplicated, new PrintWriter(script));
+    return script.toString();
+  }
+}
