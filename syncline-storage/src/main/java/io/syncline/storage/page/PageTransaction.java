@@ -6,14 +6,12 @@ import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.file.PageCommit;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalTransaction;
-import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,17 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class PageTransaction implements AutoCloseable {
   private final WalTransaction store;
   private final SchemaLayouts layouts;
-  private final Database connection;
+  private final TransactionScope scope;
   private final TaskPool tasks;
-  private final Consumer<Boolean> closeListener;
+
   private final PageOwners owners;
   private final Map<String, TableWorker> workers = new ConcurrentSkipListMap<>();
 
   /** During a rebase, planning waits until the caller has replaced the rows that became stale. */
   private volatile boolean isRebasing;
-
-  private boolean isCommitted;
-  private boolean isClosed;
 
   /** Plans one table's changes, in the order of their arrival and in one task at a time. */
   private final class TableWorker {
@@ -85,18 +80,11 @@ public final class PageTransaction implements AutoCloseable {
     }
   }
 
-  /** {@code closeListener} learns whether the transaction committed. */
-  PageTransaction(
-      WalTransaction store,
-      SchemaLayouts layouts,
-      Database connection,
-      TaskPool tasks,
-      Consumer<Boolean> closeListener) {
-    this.store = store;
-    this.layouts = layouts;
-    this.connection = connection;
-    this.tasks = tasks;
-    this.closeListener = closeListener;
+  PageTransaction(TransactionScope scope) {
+    this.scope = scope;
+    store = scope.store;
+    layouts = scope.layouts;
+    tasks = scope.tasks;
     owners = new PageOwners(store);
     tasks.submitTask(layouts::loadSchema);
   }
@@ -143,7 +131,7 @@ public final class PageTransaction implements AutoCloseable {
   /** Waits until every row is resolved against the present snapshot. */
   public void awaitRows() {
     workers.values().forEach(TableWorker::schedulePlanning);
-    awaitTasks();
+    scope.awaitTasks();
   }
 
   /**
@@ -159,15 +147,12 @@ public final class PageTransaction implements AutoCloseable {
     }
     completePlans();
     isRebasing = true;
-    PageCommit commit =
-        store.commitPlan(
-            changedPages -> {
-              validatePlans(changedPages);
-              onRebase.run();
-              completePlans();
-            });
-    isCommitted = true;
-    return commit;
+    return scope.commitPlan(
+        changedPages -> {
+          validatePlans(changedPages);
+          onRebase.run();
+          completePlans();
+        });
   }
 
   private void validatePlans(BitSet changedPages) {
@@ -182,7 +167,7 @@ public final class PageTransaction implements AutoCloseable {
         worker.addChanges(List.of());
       }
     }
-    awaitTasks();
+    scope.awaitTasks();
   }
 
   private void completePlans() {
@@ -192,7 +177,7 @@ public final class PageTransaction implements AutoCloseable {
         tasks.submitTask(worker.plan::checkUniqueness);
       }
     }
-    awaitTasks();
+    scope.awaitTasks();
     putSequenceRows();
   }
 
@@ -209,31 +194,14 @@ public final class PageTransaction implements AutoCloseable {
       }
     }
     if (!maxRowidsByTable.isEmpty()) {
-      putRows(SequenceCounters.createChanges(connection, maxRowidsByTable));
+      putRows(SequenceCounters.createChanges(layouts.getConnection(), maxRowidsByTable));
     }
     awaitRows();
-  }
-
-  private void awaitTasks() {
-    try {
-      tasks.awaitTasks();
-    } catch (RuntimeException e) {
-      throw PlanningErrors.translateError(e);
-    }
   }
 
   /** Waits for the running tasks and releases the snapshot, so that a checkpoint can pass it. */
   @Override
   public void close() {
-    if (isClosed) {
-      return;
-    }
-    isClosed = true;
-    tasks.cancelTasks();
-    try {
-      store.close();
-    } finally {
-      closeListener.accept(isCommitted);
-    }
+    scope.close();
   }
 }

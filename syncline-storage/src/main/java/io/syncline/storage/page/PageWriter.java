@@ -51,10 +51,17 @@ public final class PageWriter implements AutoCloseable {
    */
   public PageTransaction beginTransaction(Runnable onSnapshot) {
     PlatformSelfTest.checkPlatform(file);
-    return beginWithoutSelfTest(onSnapshot);
+    return new PageTransaction(openScope(onSnapshot));
   }
 
-  PageTransaction beginWithoutSelfTest(Runnable onSnapshot) {
+  /** Like {@link #beginTransaction}, for whole tables. */
+  public BulkTransaction beginBulkTransaction() {
+    PlatformSelfTest.checkPlatform(file);
+    return new BulkTransaction(
+        openScope(() -> {}), file.resolveSibling(file.getFileName() + "-sort"));
+  }
+
+  TransactionScope openScope(Runnable onSnapshot) {
     if (isInTransaction) {
       throw new IllegalStateException("the previous transaction is not closed: " + file);
     }
@@ -73,12 +80,8 @@ public final class PageWriter implements AutoCloseable {
       layouts = new SchemaLayouts(database.getSqlConnection(), store.getSchemaCookie());
     }
     isInTransaction = true;
-    return new PageTransaction(
-        store,
-        layouts,
-        database.getSqlConnection(),
-        new TaskPool(executor, taskEditCount),
-        this::endTransaction);
+    return new TransactionScope(
+        store, layouts, new TaskPool(executor, taskEditCount), this::endTransaction);
   }
 
   /** After a failure nothing is reused: an interrupt, for example, has closed the WAL's channel. */

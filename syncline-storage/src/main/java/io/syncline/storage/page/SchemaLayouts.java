@@ -26,6 +26,11 @@ final class SchemaLayouts implements AutoCloseable {
     this.schemaCookie = schemaCookie;
   }
 
+  /** Returns the connection, on which threads synchronize. */
+  Database getConnection() {
+    return connection;
+  }
+
   int getSchemaCookie() {
     return schemaCookie;
   }

@@ -19,6 +19,7 @@ final class MigrationRunner {
   private final int siteId;
   private final Outbox outbox;
   private final SchemaBaseline baseline;
+  private final OnlineMigrator onlineMigrator;
   private final ReplicaTransition transition;
   private final StagedEdits stagedEdits;
 
@@ -28,7 +29,12 @@ final class MigrationRunner {
     this.outbox = new Outbox(database, siteId, clock);
     this.stagedEdits = new StagedEdits(database);
     this.baseline = new SchemaBaseline(database);
-    this.transition = new ReplicaTransition(database, siteId, clock);
+    this.onlineMigrator = new OnlineMigrator(database);
+    this.transition = new ReplicaTransition(database, siteId, clock, onlineMigrator);
+  }
+
+  OnlineMigrator getOnlineMigrator() {
+    return onlineMigrator;
   }
 
   /** Runs {@code work} in one write transaction without foreign keys. */

@@ -39,6 +39,7 @@ final class PendingMigrations {
   }
 
   void applyAll() {
+    runner.getOnlineMigrator().dropAbandonedCopies();
     boolean isProgressing = isRetryDue();
     while (isProgressing) {
       List<Migration> group = findNextGroup();
@@ -70,14 +71,18 @@ final class PendingMigrations {
 
   /**
    * Migrations share a transaction, and the cost of reinstalling capture, unless one has staged
-   * edits or an archive.
+   * edits or an archive, or scans a large table.
    */
   private List<Migration> findNextGroup() {
     List<Migration> group = new ArrayList<>();
     int targetVersion = getTargetVersion();
     for (int version = schema.getVersion() + 1; version <= targetVersion; version++) {
       Migration migration = store.findMigration(version).orElseThrow();
-      if (needsOwnTransaction(migration)) {
+      if (needsOwnTransaction(migration)
+          || !runner
+              .getOnlineMigrator()
+              .findLargeTables(schema.getCatalog(), migration)
+              .isEmpty()) {
         return group.isEmpty() ? List.of(migration) : group;
       }
       group.add(migration);
@@ -98,11 +103,14 @@ final class PendingMigrations {
     Runnable transaction = () -> runner.runInTransaction(() -> runIfNext(group));
     long startNanos = clock.getMonotonicNanos();
     try {
-      if (needsOwnTransaction(group.get(0))) {
-        transaction.run();
-      } else {
-        database.runWithoutFsync(transaction);
-      }
+      runner
+          .getOnlineMigrator()
+          .runMigration(
+              schema.getCatalog(),
+              group.get(0),
+              needsOwnTransaction(group.get(0))
+                  ? transaction
+                  : () -> database.runWithoutFsync(transaction));
       return true;
     } catch (SynclineException e) {
       if (e instanceof StorageException storageError && storageError.isBusy()) {

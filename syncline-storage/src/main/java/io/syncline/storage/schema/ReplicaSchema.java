@@ -217,6 +217,10 @@ public final class ReplicaSchema implements SchemaHistory {
     return pendingMigrations;
   }
 
+  public OnlineMigrator getOnlineMigrator() {
+    return runner.getOnlineMigrator();
+  }
+
   MigrationRunner getRunner() {
     return runner;
   }

@@ -16,10 +16,12 @@ import io.syncline.storage.sqlite.Database;
 /** Moves a replica's rows, row clocks and quarantine to the next schema version. */
 final class ReplicaTransition {
   private final Database database;
+  private final OnlineMigrator onlineMigrator;
   private final Outbox outbox;
   private final MissedEdits missedEdits;
 
-  ReplicaTransition(Database database, int siteId, Clock clock) {
+  ReplicaTransition(Database database, int siteId, Clock clock, OnlineMigrator onlineMigrator) {
+    this.onlineMigrator = onlineMigrator;
     this.database = database;
     this.outbox = new Outbox(database, siteId, clock);
     this.missedEdits = new MissedEdits(database, siteId, clock);
@@ -34,7 +36,8 @@ final class ReplicaTransition {
       }
     }
 
-    StepRunner.runSteps(database, previous, migration, this::recordFailure);
+    onlineMigrator.runSteps(
+        () -> StepRunner.runSteps(database, previous, migration, this::recordFailure));
     missedEdits.checkSealedBatches(migration);
     new StagedEdits(database)
         .applyEdits(

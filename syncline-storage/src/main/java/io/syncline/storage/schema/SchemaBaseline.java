@@ -88,7 +88,9 @@ final class SchemaBaseline {
   private long computeSchemaChecksum() {
     return database
         .queryFirst(
-            "SELECT group_concat(sql) FROM sqlite_schema", row -> computeChecksum(row.getBytes(0)))
+            "SELECT group_concat(sql) FROM sqlite_schema WHERE name NOT GLOB ?",
+            row -> computeChecksum(row.getBytes(0)),
+            OnlinePlanner.NAME_PREFIX + "*")
         .orElseThrow();
   }
 

@@ -15,6 +15,7 @@ import java.io.RandomAccessFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -176,15 +177,12 @@ class PageWriterHazardTest extends LedgerTestBase {
 
   @Test
   void writesFramesForAddedPagesThatEndUpFree() {
-    try (PageTransaction transaction = openWriter(STAGED).beginTransaction(() -> {})) {
-      transaction.putRows(
-          RowOperations.ofUpsert("scratch", 1, "body", Value.ofBlob(new byte[300_000])));
-      transaction.putRows(
-          RowOperations.ofUpsert("progress", 2, "generation", Value.ofBlob(new byte[3000])));
-      transaction.putRows(RowOperations.ofUpsert("scratch", 1, "body", Value.NULL));
-      transaction.commit(() -> {});
+    client.runScript("PRAGMA wal_checkpoint(TRUNCATE)");
+    try (PageWriter writer = new PageWriter(file.path, Clock.SYSTEM, Runnable::run);
+        BulkTransaction transaction = writer.beginBulkTransaction()) {
+      transaction.copyTables(List.of(new TableCopy("entry", "scratch", Map.of("body", "body"))));
     }
-    assertThat(file.database.queryLong("PRAGMA freelist_count")).isGreaterThan(250);
+    assertThat(file.database.queryLong("PRAGMA freelist_count")).isGreaterThan(70);
     assertGeneration(0);
   }
 

@@ -101,6 +101,10 @@ class PageWriterTest extends LedgerTestBase {
       assertThat(database.queryFirst("SELECT body FROM scratch", row -> row.getValue(0)))
           .contains(expected);
     }
+    try (RandomAccessFile sparse = new RandomAccessFile(sparseFile.toFile(), "r")) {
+      sparse.seek(1 << 30);
+      assertThat(sparse.readLong()).isZero();
+    }
   }
 
   @Test

@@ -110,13 +110,14 @@ final class RandomTable {
   }
 
   void createTable(Database database) {
-    database.executeScript(createSql);
+    database.executeScript(avoidFalseIntegrityError(createSql));
     if (random.nextInt(8) > 0) {
       database.executeScript(formatInsert(0, random.nextInt(maxRowNumber), 1 + random.nextInt(2)));
     }
     while (random.nextInt(3) == 0) {
       String column = "c" + objectCount++;
-      database.executeScript("ALTER TABLE " + name + " ADD COLUMN " + declareColumn(column));
+      database.executeScript(
+          "ALTER TABLE " + name + " ADD COLUMN " + avoidFalseIntegrityError(declareColumn(column)));
       columnNames.add(column);
     }
     for (int count = random.nextInt(4); count > 0; count--) {
@@ -234,6 +235,16 @@ final class RandomTable {
     names.addAll(keyNames);
     names.remove("rowid");
     return names;
+  }
+
+  /**
+   * If a virtual column precedes the rowid's alias, SQLite 3.54's integrity_check can take a
+   * column's default for its stored value, and reports a number as text.
+   */
+  private String avoidFalseIntegrityError(String sql) {
+    return createSql.matches(".* VIRTUAL,.* INTEGER PRIMARY KEY.*")
+        ? sql.replace("DEFAULT 'x'", "DEFAULT x'78'")
+        : sql;
   }
 
   private String declareColumn(String column) {

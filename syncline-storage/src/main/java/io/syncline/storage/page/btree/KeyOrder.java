@@ -1,6 +1,7 @@
 package io.syncline.storage.page.btree;
 
 import io.syncline.core.schema.Collation;
+import io.syncline.storage.page.file.BigEndian;
 import java.util.Arrays;
 import java.util.List;
 
@@ -50,22 +51,71 @@ public final class KeyOrder {
 
   /** Returns a number that never decreases with {@code key}, and decides most comparisons. */
   long computeSortPrefix(byte[] key) {
-    int offset = (int) Varints.readValue(key, 0);
-    int type = SerialTypes.readType(key, Varints.skipValue(key, 0));
-    int rank = getRank(type);
-    long bits = 0;
-    if (rank == NUMBER_RANK) {
-      long number = SerialTypes.readNumber(type, key, offset);
-      double real = type == SerialTypes.REAL ? Double.longBitsToDouble(number) : (double) number;
-      bits = Double.doubleToRawLongBits(real + 0.0);
-      bits = bits < 0 ? ~bits : bits | Long.MIN_VALUE;
-    } else if (rank == BLOB_RANK || fields[0].collation() == Collation.BINARY) {
-      for (int index = 0; index < Math.min(Long.BYTES, SerialTypes.getSize(type)); index++) {
-        bits |= (key[offset + index] & 0xFFL) << (56 - 8 * index);
+    return readOrderedWord(encodePrefix(key, 1, Long.BYTES), 0);
+  }
+
+  /**
+   * Returns at least {@code size} bytes, of which the first {@code size} never decrease with {@code
+   * key}. Each field is its rank and its value, inverted if it is descending. Zeros follow a value
+   * that the encoding cannot tell from others.
+   */
+  byte[] encodePrefix(byte[] key, int maxFieldCount, int size) {
+    byte[] prefix = new byte[size + Long.BYTES];
+    int typeOffset = Varints.skipValue(key, 0);
+    int bodyOffset = (int) Varints.readValue(key, 0);
+    int end = 0;
+    boolean isExact = true;
+    for (int index = 0;
+        isExact && end < size && index < Math.min(maxFieldCount, fields.length);
+        index++) {
+      int type = SerialTypes.readType(key, typeOffset);
+      int start = end;
+      int rank = getRank(type);
+      prefix[end++] = (byte) rank;
+      if (rank == NUMBER_RANK) {
+        long number = SerialTypes.readNumber(type, key, bodyOffset);
+        double real = type == SerialTypes.REAL ? Double.longBitsToDouble(number) : (double) number;
+        long bits = Double.doubleToRawLongBits(real + 0.0);
+        bits = bits < 0 ? ~bits : bits | Long.MIN_VALUE;
+        BigEndian.writeInt(prefix, end, (int) (bits >> 32));
+        BigEndian.writeInt(prefix, end + Integer.BYTES, (int) bits);
+        end += Long.BYTES;
+        isExact = Math.abs(real) < 0x1p53;
+      } else if (rank != NULL_RANK) {
+        Collation collation = rank == TEXT_RANK ? fields[index].collation() : Collation.BINARY;
+        end = encodeBytes(collation, key, bodyOffset, SerialTypes.getSize(type), prefix, end);
+        isExact = prefix[end - 1] == 0;
+      }
+      for (int offset = start; fields[index].isDescending() && offset < end; offset++) {
+        prefix[offset] = (byte) ~prefix[offset];
+      }
+      typeOffset = Varints.skipValue(key, typeOffset);
+      bodyOffset += SerialTypes.getSize(type);
+    }
+    return prefix;
+  }
+
+  /** Returns 8 bytes of {@code prefix} as a signed number with the same order. */
+  static long readOrderedWord(byte[] prefix, int wordIndex) {
+    int offset = wordIndex * Long.BYTES;
+    long high = BigEndian.readInt(prefix, offset) ^ Integer.MIN_VALUE;
+    return (high << 32) | Integer.toUnsignedLong(BigEndian.readInt(prefix, offset + Integer.BYTES));
+  }
+
+  /** Ends a whole value with 0. A byte that is 0 or 1 becomes 1 and ends the encoding. */
+  private static int encodeBytes(
+      Collation collation, byte[] key, int offset, int size, byte[] prefix, int start) {
+    int keyEnd =
+        collation == Collation.RTRIM ? trimSpaces(key, offset, offset + size) : offset + size;
+    int end = start;
+    for (int index = offset; index < keyEnd && end < prefix.length - 1; index++) {
+      int next = collation == Collation.NOCASE ? foldCase(key[index]) : key[index] & 0xFF;
+      prefix[end++] = (byte) Math.max(1, next);
+      if (next <= 1) {
+        return end;
       }
     }
-    long prefix = (((long) rank << 62) | (bits >>> 2)) ^ Long.MIN_VALUE;
-    return fields[0].isDescending() ? ~prefix : prefix;
+    return end + 1;
   }
 
   private static int compareFields(

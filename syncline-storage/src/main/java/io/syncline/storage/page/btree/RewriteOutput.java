@@ -67,6 +67,17 @@ final class RewriteOutput {
     if (reusedCount < sparePages.getSize()) {
       return sparePages.getValue(reusedCount++);
     }
+    return allocatePage();
+  }
+
+  /** Allocates {@code count} pages at once, which makes them consecutive where possible. */
+  void allocateSparePages(int count) {
+    for (int index = 0; index < count; index++) {
+      addSparePage(allocatePage());
+    }
+  }
+
+  private int allocatePage() {
     int pageNumber = store.allocatePage();
     claimPage(pageNumber);
     return pageNumber;

@@ -16,6 +16,10 @@ final class CommittedFrames {
   private long checksum;
   private long salts;
 
+  int getFrameCount() {
+    return frameCount;
+  }
+
   /** Returns the last frame of {@code pageNumber}, or 0 if it is only in the database file. */
   int findFrame(int pageNumber) {
     return pageNumber < framesByPage.length ? framesByPage[pageNumber] : 0;

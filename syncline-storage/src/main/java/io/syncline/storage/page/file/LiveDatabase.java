@@ -42,7 +42,7 @@ public final class LiveDatabase implements AutoCloseable {
       sqlConnection.executeScript("PRAGMA wal_autocheckpoint = 0");
       Path walFile = getSibling("-wal");
       Path indexFile = getSibling("-shm");
-      wal = addFile(walFile, new WalChannel(walFile));
+      wal = addFile(walFile, ChannelFile.openWal(walFile));
       walIndex = new WalIndex(addFile(indexFile, LockPreservingFile.openFile(indexFile, true)));
       mainFile = addFile(file, LockPreservingFile.openFile(file, false));
       mutexConnection = addResource(Database.createWithRollbackJournal(getSibling("-mutex")));

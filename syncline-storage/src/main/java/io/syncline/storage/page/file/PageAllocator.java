@@ -20,6 +20,13 @@ final class PageAllocator {
 
   private final BitSet allocatedPages = new BitSet();
   private final BitSet freedPages = new BitSet();
+
+  /** The allocated pages, and those that are left to clients. */
+  private final BitSet unavailablePages = new BitSet();
+
+  /** The snapshot's free pages, in the order in which SQLite takes their trunks. */
+  private final IntList freelist = new IntList();
+
   private BitSet snapshotFreePages = new BitSet();
   private int snapshotPageCount;
   private int lockBytePageNumber;
@@ -36,6 +43,7 @@ final class PageAllocator {
     snapshotPageCount = store.getPageCount();
     lockBytePageNumber = LOCK_BYTE_POSITION / store.getPageSize() + 1;
     snapshotFreePages = new BitSet();
+    freelist.clearValues();
     searchStart = 0;
     byte[] trunk = new byte[store.getPageSize()];
     for (int trunkNumber = header.getFirstTrunkNumber();
@@ -60,15 +68,35 @@ final class PageAllocator {
     return collisions;
   }
 
+  /** Keeps the plan from allocating the next {@code count} pages that SQLite would allocate. */
+  synchronized void reservePagesForClients(int count) {
+    int freeCount = Math.min(count, freelist.getSize());
+    for (int index = 0; index < freeCount; index++) {
+      unavailablePages.set(freelist.getValue(index));
+    }
+    unavailablePages.set(snapshotPageCount + 1, snapshotPageCount + 1 + count - freeCount);
+  }
+
+  synchronized boolean usesAnyPage(BitSet pages) {
+    return allocatedPages.intersects(pages) || freedPages.intersects(pages);
+  }
+
+  synchronized void revertAllPages() {
+    allocatedPages.clear();
+    unavailablePages.clear();
+    freedPages.clear();
+    searchStart = 0;
+  }
+
   synchronized int allocatePage() {
     int pageNumber = snapshotFreePages.nextSetBit(searchStart);
-    while (pageNumber >= 0 && allocatedPages.get(pageNumber)) {
-      pageNumber = snapshotFreePages.nextSetBit(allocatedPages.nextClearBit(pageNumber));
+    while (pageNumber >= 0 && unavailablePages.get(pageNumber)) {
+      pageNumber = snapshotFreePages.nextSetBit(unavailablePages.nextClearBit(pageNumber));
     }
     if (pageNumber < 0) {
-      pageNumber = allocatedPages.nextClearBit(Math.max(searchStart, snapshotPageCount + 1));
+      pageNumber = unavailablePages.nextClearBit(Math.max(searchStart, snapshotPageCount + 1));
       if (pageNumber == lockBytePageNumber) {
-        pageNumber = allocatedPages.nextClearBit(pageNumber + 1);
+        pageNumber = unavailablePages.nextClearBit(pageNumber + 1);
       }
     }
     if (pageNumber > MAX_PAGE_COUNT) {
@@ -76,13 +104,17 @@ final class PageAllocator {
     }
     isFreelistStale = true;
     allocatedPages.set(pageNumber);
+    unavailablePages.set(pageNumber);
     searchStart = pageNumber + 1;
     return pageNumber;
   }
 
   synchronized void freePage(int pageNumber) {
-    if (snapshotFreePages.get(pageNumber)) {
-      throw PageWriteAbortedException.ofCorruptPage(pageNumber, "it is both used and free");
+    if (pageNumber < 2
+        || pageNumber > snapshotPageCount
+        || snapshotFreePages.get(pageNumber)
+        || freedPages.get(pageNumber)) {
+      throw PageWriteAbortedException.ofCorruptPage(pageNumber, "it is referenced but not in use");
     }
     isFreelistStale = true;
     freedPages.set(pageNumber);
@@ -92,6 +124,7 @@ final class PageAllocator {
     freedPages.clear(pageNumber);
     if (allocatedPages.get(pageNumber)) {
       allocatedPages.clear(pageNumber);
+      unavailablePages.clear(pageNumber);
       searchStart = Math.min(searchStart, pageNumber);
     }
   }
@@ -152,5 +185,6 @@ final class PageAllocator {
       throw PageWriteAbortedException.ofCorruptPage(pageNumber, "invalid freelist entry");
     }
     snapshotFreePages.set(pageNumber);
+    freelist.addValue(pageNumber);
   }
 }

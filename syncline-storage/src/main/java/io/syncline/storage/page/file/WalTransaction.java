@@ -188,6 +188,40 @@ public final class WalTransaction implements PageStore, AutoCloseable {
   }
 
   /**
+   * Lets clients allocate as many pages as the gap has frames, without taking one of the plan's.
+   */
+  public void reservePagesForClients() {
+    allocator.reservePagesForClients(Math.min(gapFrameCount, getPageCount()));
+  }
+
+  /** Returns whether the plan has written, allocated or freed any of {@code pages}. */
+  public boolean usesAnyPage(BitSet pages) {
+    return writtenPages.intersects(pages) || allocator.usesAnyPage(pages);
+  }
+
+  public void revertAllPages() {
+    revertedPages.or(writtenPages);
+    writtenPages.clear();
+    allocator.revertAllPages();
+  }
+
+  public int getVerifiedFrameCount() {
+    return database.getCommittedFrames().getFrameCount();
+  }
+
+  /**
+   * After the commit, moves the snapshot to the last commit and adds the pages that clients have
+   * written to {@code changedPages}. The caller holds the write lock on another connection.
+   */
+  public void followLaterCommits(BitSet changedPages) {
+    try {
+      advanceSnapshot(changedPages);
+    } catch (IOException e) {
+      throw new PageWriteAbortedException("cannot read the WAL", e);
+    }
+  }
+
+  /**
    * Rebases {@code plan} onto the last commit until that fits into one hold of the write lock, and
    * commits it. The timeout grows with each attempt, so clients cannot starve the commit.
    */
@@ -265,7 +299,6 @@ public final class WalTransaction implements PageStore, AutoCloseable {
       frames = new FrameWriter(database, lock, snapshot, gapFrameCount);
       frames.expectClientCommits();
       changedPages.or(writtenPages);
-      writtenPages.clear();
       revertedPages.clear();
     }
   }

@@ -6,12 +6,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** The WAL file. SQLite holds no lock on it, so closing the channel, as interrupts do, is safe. */
-final class WalChannel implements PositionalFile {
+/** A file on which SQLite holds no lock, so that closing the channel, as interrupts do, is safe. */
+public final class ChannelFile implements PositionalFile {
   private final FileChannel channel;
 
-  WalChannel(Path file) throws IOException {
-    channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  public ChannelFile(FileChannel channel) {
+    this.channel = channel;
+  }
+
+  static ChannelFile openWal(Path file) throws IOException {
+    return new ChannelFile(
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE));
   }
 
   @Override
