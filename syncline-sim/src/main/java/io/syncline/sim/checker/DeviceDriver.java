@@ -20,7 +20,17 @@ import java.util.stream.Stream;
 final class DeviceDriver implements SiteDriver {
   private static final int MAX_TRANSACTION_INTERVAL_MILLIS = 1000;
   private static final int POLL_INTERVAL_MILLIS = 500;
-  private static final Duration FAST_CLOCK_OFFSET = Duration.ofHours(2);
+
+  /**
+   * The last is accepted, and then steps forward as the clock of a resumed virtual machine does.
+   */
+  private static final List<Duration> CLOCK_OFFSETS =
+      List.of(
+          Duration.ofHours(2),
+          Duration.ofDays(-12 * 365),
+          Duration.ofMinutes(6),
+          Duration.ofMinutes(-4));
+
   private static final Duration MIGRATION_TIMEOUT = Duration.ofSeconds(60);
 
   private final RecordedSite site;
@@ -33,6 +43,7 @@ final class DeviceDriver implements SiteDriver {
   private final CountDownLatch lastCommitLatch = new CountDownLatch(1);
   private long roundDurationMillis = 1000;
   private long rebuildCount;
+  private int clockFaultCount;
   private boolean hasConfirmedHeadquarters;
   private volatile boolean isRefusedByAllDepots;
 
@@ -278,7 +289,8 @@ final class DeviceDriver implements SiteDriver {
 
   private void injectFault(FaultKind kind) throws IOException, InterruptedException, SQLException {
     if (kind == FaultKind.CLOCK_OFFSET) {
-      runWithFastClock();
+      runWithWrongClock(
+          CLOCK_OFFSETS.get((deviceIndex / 7 + clockFaultCount++) % CLOCK_OFFSETS.size()));
       return;
     }
     Process process = usesWatch() ? watcher.ensureRunning() : startPartialRound();
@@ -303,14 +315,15 @@ final class DeviceDriver implements SiteDriver {
     return process;
   }
 
-  /** Writes with a fast clock, syncs until a depot answers, and stays offline for a while. */
-  private void runWithFastClock() throws IOException, InterruptedException, SQLException {
+  /** Writes with a wrong clock, syncs until a depot answers, and stays offline for a while. */
+  private void runWithWrongClock(Duration clockOffset)
+      throws IOException, InterruptedException, SQLException {
     watcher.killProcess();
     site.recordFault(FaultKind.CLOCK_OFFSET);
     synchronized (writer) {
-      writer.commitWithClockOffset(FAST_CLOCK_OFFSET);
-      writer.commitWithClockOffset(FAST_CLOCK_OFFSET);
-      while (runRound(FAST_CLOCK_OFFSET) == HistoryVerifier.EXIT_UNREACHABLE) {
+      writer.commitWithClockOffset(clockOffset);
+      writer.commitWithClockOffset(clockOffset);
+      while (runRound(clockOffset) == HistoryVerifier.EXIT_UNREACHABLE) {
         Thread.sleep(POLL_INTERVAL_MILLIS);
       }
     }

@@ -241,7 +241,7 @@ final class HistoryVerifier {
     private void checkRound(Round round) {
       lastExitCode = round.exitCode();
       report.addCount("rounds with exit code " + lastExitCode, 1);
-      if (round.clockOffsetMillis() > Transaction.MAX_CLOCK_SKEW_MILLIS && wasServed()) {
+      if (Math.abs(round.clockOffsetMillis()) > Transaction.MAX_CLOCK_SKEW_MILLIS && wasServed()) {
         addViolation(
             Rule.CLOCK_REFUSAL,
             round.timeMillis(),

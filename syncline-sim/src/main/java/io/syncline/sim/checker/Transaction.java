@@ -6,9 +6,11 @@ import io.syncline.sim.checker.Event.Prepared;
 import io.syncline.sim.checker.Event.Round;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -30,6 +32,12 @@ record Transaction(
   /** Covers the difference between machines' clocks and the error of a measured clock offset. */
   private static final long CLOCK_TOLERANCE_MILLIS = 500;
 
+  /** The longest round trip that a depot's measurement of an error can include. */
+  private static final long MAX_ROUND_TRIP_MILLIS = 10_000;
+
+  /** An unmeasured error is rounded up by at most this much. */
+  private static final long MAX_ROUNDING_MILLIS = 3_600_000;
+
   /** Whether the merge rules require this transaction's timestamps to be below the other's. */
   boolean precedes(Transaction other) {
     return other.seenSequences.get(author) >= sequence
@@ -43,7 +51,7 @@ record Transaction(
   static List<Transaction> listCommitted(int author, List<Event> events) {
     NavigableMap<Integer, Prepared> attempts = new TreeMap<>();
     Map<Integer, Long> commitTimes = new HashMap<>();
-    int lastSkewedSequence = 0;
+    Set<Integer> measuredSequences = new HashSet<>();
     int firstUnrefusedSequence = Integer.MAX_VALUE;
     int firstUnboundedSequence = Integer.MAX_VALUE;
     boolean isRefused = false;
@@ -51,7 +59,7 @@ record Transaction(
       if (event instanceof Prepared prepared) {
         attempts.put(prepared.sequence(), prepared);
         if (prepared.clockOffsetMillis() > MAX_CLOCK_SKEW_MILLIS) {
-          lastSkewedSequence = prepared.sequence();
+
           firstUnrefusedSequence =
               isRefused ? Integer.MAX_VALUE : Math.min(firstUnrefusedSequence, prepared.sequence());
         } else {
@@ -62,13 +70,15 @@ record Transaction(
         commitTimes.put(committed.sequence(), committed.timeMillis());
       } else if (event instanceof Round round
           && round.exitCode() == HistoryVerifier.EXIT_CLOCK_SKEW
-          && round.clockOffsetMillis() > MAX_CLOCK_SKEW_MILLIS) {
+          && Math.abs(round.clockOffsetMillis()) > MAX_CLOCK_SKEW_MILLIS) {
+        attempts.descendingMap().values().stream()
+            .takeWhile(prepared -> Math.abs(prepared.clockOffsetMillis()) > MAX_CLOCK_SKEW_MILLIS)
+            .forEach(prepared -> measuredSequences.add(prepared.sequence()));
         firstUnrefusedSequence = Integer.MAX_VALUE;
         isRefused = true;
       }
     }
-    // Restamping may move any unsealed edit back, so a device that had a fast clock has no lower
-    // bounds. An error that no depot measured leaves the later edits without upper bounds.
+    // An error that no depot measured leaves the later edits without upper bounds.
     List<Transaction> transactions = new ArrayList<>();
     long unboundedMillis = Long.MAX_VALUE / 2;
     for (Prepared prepared : attempts.values()) {
@@ -79,11 +89,21 @@ record Transaction(
               sequence,
               prepared.read().sequences(),
               prepared.edits(),
-              lastSkewedSequence > 0 ? 0 : prepared.read().timeMillis(),
+              prepared.read().timeMillis()
+                  - computeMaxLossMillis(prepared, measuredSequences.contains(sequence)),
               sequence >= firstUnboundedSequence
                   ? unboundedMillis
                   : commitTimes.getOrDefault(sequence, unboundedMillis)));
     }
     return transactions;
+  }
+
+  /** Returns how far before its true time a transaction may be stamped. */
+  private static long computeMaxLossMillis(Prepared prepared, boolean isErrorMeasured) {
+    long offsetMillis = prepared.clockOffsetMillis();
+    if (isErrorMeasured) {
+      return MAX_ROUND_TRIP_MILLIS;
+    }
+    return offsetMillis > MAX_CLOCK_SKEW_MILLIS ? MAX_ROUNDING_MILLIS : Math.max(0, -offsetMillis);
   }
 }

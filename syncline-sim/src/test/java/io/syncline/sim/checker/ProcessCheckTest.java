@@ -26,6 +26,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Records one run of real processes, then alters its record to show that each rule detects a
@@ -232,6 +234,27 @@ class ProcessCheckTest {
     assertThat(
             model.findMismatches(
                 createRead(1, List.of(1, 1), Map.of("shared-0", Map.of("alpha", "0:1:1")))))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {360_000, -7_200_000})
+  void detectsEditThatIsMovedTooFarBack(long offsetMillis) {
+    List<Edit> edits = List.of(new Edit(Operation.INSERT, "shared-0", List.of(1)));
+    Read read = new Read(60_000, 1, List.of(0, 0), List.of(0, 0), Set.of(), Map.of(), Map.of());
+    SharedRowModel model = new SharedRowModel();
+    Transaction.listCommitted(
+            0,
+            List.of(
+                new Prepared(1, read, edits, false, offsetMillis),
+                new Committed(1, 60_010),
+                new Round(60_020, HistoryVerifier.EXIT_CLOCK_SKEW, offsetMillis)))
+        .forEach(model::addTransaction);
+    model.addTransaction(new Transaction(1, 1, List.of(0, 0), edits, 1000, 1010));
+
+    assertThat(
+            model.findMismatches(
+                createRead(1, List.of(1, 1), Map.of("shared-0", Map.of("alpha", "1:1:1")))))
         .hasSize(1);
   }
 

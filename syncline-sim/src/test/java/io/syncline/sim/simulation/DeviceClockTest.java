@@ -227,6 +227,19 @@ class DeviceClockTest extends SimulatedFleetTestBase {
         .containsExactly("pump=late", "valve=after restore", "vent=after backup");
   }
 
+  @Test
+  void editBeforeFirstSyncKeepsItsTimeWhenClockLaterGoesWrong() {
+    SimulatedSite joined = addDevice("joined");
+    commitEarlierEditOnLaptop(Duration.ofDays(1));
+    commitSql(joined, "UPDATE job SET state = 'late'");
+    setClockOffset(joined, Duration.ofDays(30));
+    assertRefused(joined);
+    setClockOffset(joined, Duration.ZERO);
+    settleFleet();
+
+    assertThat(readJobs(depot)).containsExactly("pump=late");
+  }
+
   private void watchOffline() {
     fleet.awaitResult(tablet.watch());
     fleet.getNetwork().blockLink("tablet", depot.getName());

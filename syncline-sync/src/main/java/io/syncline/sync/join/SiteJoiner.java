@@ -109,6 +109,9 @@ public final class SiteJoiner {
       }
       store.listMigrations(schema.getLatestVersion()).forEach(schema::addMigration);
       schema.applyPendingMigrations();
+      if (options.snapshotFile() == null) {
+        replica.getOutbox().recordClockAccepted(0); // A depot checks the clock before a download.
+      }
     }
     store.close();
     Site joined = setup.commitSite(identity, clock);

@@ -9,12 +9,15 @@ import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
 
 /**
- * P5: a fast peer is refused, an observed clock error gives its edits no advantage, and the edits
- * of a right clock are never moved.
+ * P5: a fast peer is refused, an observed clock error gives its edits no advantage, and no edit is
+ * moved back further than the errors of its clock explain.
  */
 final class ClockSkewChecker implements PromiseChecker {
   /** The error of an offset that was measured across the network and a stalled worker. */
   private static final long MEASUREMENT_ERROR_MILLIS = 2_000;
+
+  /** Exceeds the time between the clock checks in a fleet's template and its first read. */
+  private static final long SETUP_MILLIS = 70 * 60_000;
 
   @Override
   public String getPromiseName() {
@@ -60,24 +63,53 @@ final class ClockSkewChecker implements PromiseChecker {
 
   private static void checkNotMovedBack(
       History history, Transaction transaction, long stampMillis) {
-    if (!history.clockFaultHosts().contains(transaction.getAuthor())
-        && stampMillis < transaction.getCommitMillis()) {
+    long runMillis =
+        history.observations().get(history.observations().size() - 1).epochMillis()
+            - history.observations().get(0).epochMillis()
+            + SETUP_MILLIS;
+    long offsetMillis = transaction.clockOffsetMillis();
+    // A wall time before the run is certainly slow, so a measured error moves it forward.
+    boolean isMovedForward = offsetMillis < -runMillis && isErrorMeasured(history, transaction);
+    long allowedMillis =
+        !history.clockFaultHosts().contains(transaction.getAuthor())
+            ? 0
+            : isMovedForward
+                ? MEASUREMENT_ERROR_MILLIS
+                : MEASUREMENT_ERROR_MILLIS
+                    + Math.max(0, -offsetMillis)
+                    + history
+                        .clockErrors()
+                        .computeMaxDoubtMillis(transaction.getAuthor(), runMillis);
+    if (stampMillis < transaction.getCommitMillis() - allowedMillis) {
       throw new ViolationException(
           Text.format(
-              "%s, whose clock was always right, were moved back by %d ms",
-              transaction, transaction.getCommitMillis() - stampMillis));
+              "%s were moved back by %d ms: clockOffsetMillis=%d, allowedMillis=%d",
+              transaction,
+              transaction.getCommitMillis() - stampMillis,
+              offsetMillis,
+              allowedMillis));
     }
+  }
+
+  private static boolean isErrorMeasured(History history, Transaction transaction) {
+    int editId = transaction.edits().get(0).id();
+    return history.observedErrorEditIds().get(editId) && history.hasUniqueTime(editId);
   }
 
   /** A timestamp can also be raised by one that its author may have received. */
   private static void checkNoAdvantage(
       History history, Transaction transaction, long stampMillis, long maxEarlierMillis) {
     int editId = transaction.edits().get(0).id();
-    boolean isErrorObserved =
-        history.observedErrorEditIds().get(editId) && history.hasUniqueTime(editId);
+    boolean isErrorObserved = isErrorMeasured(history, transaction);
     long allowedLeadMillis = isErrorObserved ? 0 : Math.max(0, transaction.clockOffsetMillis());
+    long readingMillis =
+        history.hasUniqueTime(editId)
+            ? history.clockErrors().getMaxStampMillis(editId)
+            : Long.MAX_VALUE;
     long limitMillis =
-        Math.max(transaction.getCommitMillis() + allowedLeadMillis, maxEarlierMillis);
+        Math.max(
+            Math.min(transaction.getCommitMillis() + allowedLeadMillis, readingMillis),
+            maxEarlierMillis);
     if (stampMillis > limitMillis + MEASUREMENT_ERROR_MILLIS) {
       throw new ViolationException(
           Text.format(

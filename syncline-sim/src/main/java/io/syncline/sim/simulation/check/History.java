@@ -22,7 +22,7 @@ import java.util.Set;
  * @param retainedEditIds edits that a surviving disk committed, acknowledged or showed as a depot
  * @param copiedEditIds edits that were unsent in a restored or cloned disk image; each copy can
  *     seal them with its own timestamp
- * @param observedErrorEditIds edits made under a fast clock whose error Syncline could observe
+ * @param observedErrorEditIds edits made under a clock error that a depot measured
  * @param clockFaultHosts hosts whose wall clock was wrong at some time
  * @param unauthorizedEditIds edits made by a revoked site or under another site's identity
  * @param forgedEditIds in a run with a stolen depot, the edits of a site after every depot knew its
@@ -41,6 +41,7 @@ public record History(
     BitSet copiedEditIds,
     BitSet observedErrorEditIds,
     Set<String> clockFaultHosts,
+    ClockErrors clockErrors,
     BitSet unauthorizedEditIds,
     BitSet forgedEditIds,
     Set<String> depotHosts,
@@ -58,6 +59,7 @@ public record History(
         new BitSet(),
         new BitSet(),
         new HashSet<>(),
+        new ClockErrors(),
         new BitSet(),
         new BitSet(),
         new HashSet<>(),

@@ -139,6 +139,7 @@ public final class HistoryRecorder {
 
   public void recordClockStep(SimulatedSite site) {
     history.clockFaultHosts().add(site.getName());
+    history.clockErrors().addError(site.getName(), site.getHost().getWallOffsetMillis());
     getRecord(site).editIdsSinceClockStep.clear();
     getRecord(site).isClockRefused = false;
     recordDisturbance(site);
@@ -238,7 +239,7 @@ public final class HistoryRecorder {
     if (failure instanceof ClockSkewException refusal
         && refusal.isPeerVerified()
         && isUndisturbed(device)
-        && device.site().getHost().getWallOffsetMillis() > MIN_EVIDENT_ERROR_MILLIS) {
+        && Math.abs(device.site().getHost().getWallOffsetMillis()) > MIN_EVIDENT_ERROR_MILLIS) {
       SiteRecord record = getRecord(device.site());
       record.isClockRefused = true;
       history.observedErrorEditIds().or(record.editIdsSinceClockStep);
@@ -251,7 +252,7 @@ public final class HistoryRecorder {
     for (Transaction transaction : getRecord(site).fastTransactions) {
       long leadMillis = transaction.getCommitMillis() + transaction.clockOffsetMillis() - nowMillis;
       if (site.getHost().getWallOffsetMillis() == 0 && leadMillis > MIN_EVIDENT_ERROR_MILLIS) {
-        history.observedErrorEditIds().or(transaction.getEditIds());
+        history.clockErrors().addLaterReading(transaction.getEditIds(), nowMillis);
       }
     }
   }

@@ -71,6 +71,11 @@ final class Backups {
     context.recorder.recordDiskReplacement(target, copy.contents());
     if (copy.hadClockFault()) {
       context.recorder.recordClockStep(target);
+      context
+          .recorder
+          .getHistory()
+          .clockErrors()
+          .inheritErrors(target.getName(), copy.source().getName());
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
-/** Steps of wall clocks. At most one depot is wrong at a time, and only among three or more. */
+/** Steps of wall clocks. Depots are wrong only among three or more, and one is always right. */
 final class ClockFaults implements FaultGroup {
   private static final int MIN_DEPOT_COUNT = 3;
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
@@ -41,12 +41,27 @@ final class ClockFaults implements FaultGroup {
   }
 
   private void stepDeviceClock(SimulatedSite device) {
-    boolean isTolerated = context.random.nextInt(4) == 0;
-    setOffset(
-        device,
-        isTolerated
-            ? context.random.nextLong(-MAX_TOLERATED_ERROR_MILLIS, MAX_TOLERATED_ERROR_MILLIS)
-            : drawLargeOffset());
+    if (device.isDown() && context.random.nextBoolean()) {
+      context.recordStep(device + " reboots");
+      device.getHost().reboot();
+    }
+    long sign = context.random.nextBoolean() ? 1 : -1;
+    switch (context.random.nextInt(7)) {
+      case 0 -> setOffset(device, sign * context.random.nextLong(MAX_TOLERATED_ERROR_MILLIS));
+      case 1 ->
+          setOffset(device, sign * context.random.nextLong(HOUR_MILLIS / 10, HOUR_MILLIS / 6));
+      case 2 -> pauseVirtualMachine(device);
+      default -> setOffset(device, drawLargeOffset());
+    }
+  }
+
+  /** The wall clock is right afterwards, and has stepped forward against the uptime. */
+  private void pauseVirtualMachine(SimulatedSite device) {
+    context.recordStep("every host pauses for 8 hours, and the uptime of " + device + " with it");
+    context.fleet.getSites().forEach(site -> site.getHost().pause());
+    context.fleet.getScheduler().runFor(8 * HOUR_MILLIS);
+    device.getHost().resumeFromSuspend();
+    context.fleet.getSites().forEach(site -> site.getHost().resume());
   }
 
   private boolean stepDepotClock() {
@@ -55,7 +70,11 @@ final class ClockFaults implements FaultGroup {
     if (depots.size() < MIN_DEPOT_COUNT || !depots.stream().allMatch(ClockFaults::hasRightClock)) {
       return false;
     }
-    setOffset(context.chooseElement(depots), drawLargeOffset());
+    long offsetMillis = drawLargeOffset();
+    setOffset(context.chooseElement(depots), offsetMillis);
+    if (context.random.nextBoolean()) { // Two depots share a wrong time server.
+      setOffset(context.chooseElement(depots), offsetMillis);
+    }
     return true;
   }
 
