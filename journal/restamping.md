@@ -1,61 +1,80 @@
-# Restamping: derive timestamps, and let edits in doubt lose
+# Restamping: explain the readings by few steps
 
 ## Problem
 
-Edits made under a fast clock are saved before anyone knows that it is fast. They must not win by the error, and right
-edits should not be moved.
+Edits made under a wrong clock are saved before anyone knows that it is wrong. They must not win by the error, and must
+not be moved further than the evidence allows.
 
-## Choices
+## Timestamps are derived, not stored
 
-**Derived, not stored.** Stamping in the trigger needs a clock row, which is one more dirty page per commit, and
-restamping must then rewrite the outbox atomically. With raw wall times plus a few events, the timestamps are a pure
-function. The price is one pass over the wall times per read: 8 ms for 20,000 edits.
+Stamping in the trigger needs a clock row, which is one more dirty page per commit, and restamping must then rewrite the
+outbox atomically. With raw wall times plus a few events, the timestamps are a pure function. The price is one pass over
+the wall times per read: 8 ms for 20,000 edits.
 
-**An unmeasured error moves edits to the last verified time.** The first idea was to move them by the observed regression.
-That is only a lower bound: an edit made at 10:00 and stamped 12:00, followed by a correct edit at 10:30, would land on
-10:30 and beat another site's edit of 10:15. Regressions of at most five minutes do move edits by their size, or a
-routine time adjustment would make a week's work lose every conflict.
+## Models
 
-**A forward step dates an error only if the sizes match.** The monotonic clock can stop during sleep. Subtracting an
-eight-hour sleep from a two-hour error would clear the edits before it.
+| Model | Result |
+|---|---|
+| A table of cases, in which any unconfirmed error moves all earlier edits to the last verified time | The first release. It never gave an advantage, but a six-minute correction moved edits by days, a slow clock lost a day's work, and a paused virtual machine backdated an edit by the pause |
+| Strict bounds on each edit's true time, and the lower bound as its timestamp | Rejected on paper. Between two checks a clock can step any number of times, so the only strict lower bound is the previous check, for right clocks too |
+| **The fewest steps that satisfy the bounds, and of those the earliest times** | Chosen |
 
-**Samples stay in memory.** Monotonic times are comparable only within a process, so only steps are written, and a
-process that sees a step already recorded by another skips it. Sampling costs a point read a second.
+The bounds are these. The steps between two checks sum to the change of the error. A step is no larger than the gap between
+the two readings around it. The steps between two samples sum to at most the wall clock's lead over the uptime. The second
+bound gives "only if it can have been made under the error": a 30-day error cannot begin in a gap of one day.
 
-## Bugs found by the simulator and the generated histories
+When the uptime measures every step, 150 random histories of fast, slow and slightly wrong clocks give every edit its true
+time to the millisecond (`RestampingTest`).
 
-Each sealed an edit later than its true time, and each now has a test in `RestampingTest`.
+Samples now store the uptime and Linux's boot id. The first release kept them in memory, so it could not tell a pause from
+an error that was undone after the process ended, and assumed the error. The stored uptime shows the second step if there
+was one.
 
-| History | Cause | Fix |
-|---|---|---|
-| Fast and corrected between two samples, then two more steps | A step erased the previous wall time, and with it the regression | A step shifts the previous time; each sample is also compared with new edits |
-| Three steps between two samples | Their sum was taken as one step, and the remainder as a routine adjustment | The step goes to the first regression, and any remainder is an unknown error |
-| Fast, corrected, reset to 1970, refused | The refusal's negative offset was applied to the earlier fast edits | A check bounds all earlier edits from above, and an implausible reading corrects none |
-| Corrected during a sleep | The step was measured too small by the sleep | A backward step is exact only if a refusal or a forward step has its size |
-| A regression that left the clock two hours fast | It was under five minutes, so it was taken as routine | The error before it is unknown |
+## What no model can decide
 
-One bug went the other way: a sleep of about the gap between two right edits was placed in that gap, and the rounding
-moved the first edit by half a second.
+**The size of an unmeasured error.** An edit reads 12:00 and the next reading is 10:30. The error is 90 minutes plus the
+unknown time between the two. The same readings arise from an error of 90 minutes and from one of three days. Assuming the
+largest is what moved edits by days; assuming the smallest leaves the edit at the time of the next reading. The error is
+rounded up to whole hours, since time zones and dates are wrong by those. What remains is an advantage of at most the time
+between the two readings. A correction during a sleep that the uptime omits is the same case. The simulator's check was
+changed to match: after a depot's measurement an edit has no advantage, and after a mere regression it is no later than
+the reading. The amount is listed in `syncline_restamping`.
 
-At first an unconfirmed backward step counted as unknown only after a forward step had shown that the machine sleeps. That
-left a correction during the first sleep under-corrected, so an edit could win by the error. Now every unconfirmed step
-counts. The price: an application that starts under a fast clock and sees it corrected, without any refusal, has its
-unsealed edits moved to the last verified time.
+**An error that every witness shares.** An only depot and a device that are both 30 days fast read exactly like both after
+a pause of 30 days. Their edits are sealed with future timestamps. The options:
 
-## A clock that includes sleep
+| Option | Why not |
+|---|---|
+| Hold such batches until their time, as at first | The author is blocked for 30 days, and the edit then overwrites 30 days of work |
+| Retract and seal them again | Sites that merged them have lost the overwritten values, and an only depot has no snapshot to rebuild from |
+| Merge them, and let every clock follow | The whole fleet orders edits by a counter for 30 days |
+| **Merge them, and let only edits of those rows follow** | Chosen. `status` shows the timestamp |
 
-`System.nanoTime` stops during sleep on Linux. That hid two errors that began while Syncline was running:
+## Depots
 
-| History | Readings against `nanoTime` | Against the uptime |
-|---|---|---|
-| Two hours fast, corrected during a sleep of two hours | No step at the correction | A step of minus two hours |
-| Two hours fast, the application exits, corrected, synced a day later | One forward step, as for a sleep | A forward step that was no sleep |
+A depot 4:59 ahead accepted a device 9:50 ahead, so devices are now judged by the median of the depots. With an even
+number it is the earlier middle value, because a fast clock is the one that wins conflicts.
 
-Java 17 cannot call `clock_gettime(CLOCK_BOOTTIME)`, but `/proc/uptime` is that clock to 10 ms. Only samples use it, so
-timeouts still do not run during sleep. On Windows `nanoTime` is the performance counter, which includes sleep; that was
-not tested, and neither was a real suspend on Linux: the tests model both clocks.
+Two of three depots once stepped back together, verified each other, outvoted the third and backdated a right laptop.
+Each handshake now says whether the sender's clock has stepped against its uptime since its last check, and such a clock
+has no vote. If all neighbours have stepped alike they verify each other, or a corrected fleet could never resume.
+Independently, a device discards a refusal once its clock passes a check without having moved.
 
-A forward step that was no sleep either starts an error or ends an unseen slow period, so its edits are in doubt.
-Moving them always would punish every laptop that time synchronization corrects after a boot. So the doubt is stored
-(as the amount of a reading, which keeps the format) and withdrawn when a process that saw the step reaches a check: it
-would have seen the step undone. The suspected error only raises the final estimate and feeds no other inference.
+## A restored outbox
+
+A backup holds raw wall times without the later evidence, so the copy sealed a restamped edit again with its fast time.
+
+| Option | Why not |
+|---|---|
+| Name the covered outbox records in each batch header | Costs every batch, needs a pull before the seal, and is gone after retention |
+| **Depots keep each site's corrections and return them in the handshake** | Chosen. Sites that were never restamped pay nothing |
+
+A range is recognized by the sequence and the wall time of its first record. It is stored in up to 32 parts, because the
+copy reuses the sequences after the backup for new edits.
+
+## Wrong guesses
+
+- Taking a forward step against the uptime as a step by default. An eight-hour sleep then cancels a two-hour error. It is
+  a pause unless an error needs it.
+- Marking a regression as measured when the uptime showed no net step around it. That only says that an equal forward step
+  preceded it; the edit won by the 30 seconds between the readings.

@@ -134,15 +134,19 @@ class ReplicaTest {
   }
 
   @Test
-  void defersBatchFromTheFuture() {
-    fleet.advanceClock(600_000);
+  void followsFutureTimestampOnlyInItsOwnRow() {
+    fleet.advanceClock(3_600_000);
     Batch early = fleet.commitBatch(first, "UPDATE job SET state = 'early'");
-    fleet.advanceClock(-600_000);
+    fleet.advanceClock(-3_600_000);
+    mergeBatches(second, early);
 
-    assertThat(mergeBatches(second, early).getHeldEditCount()).isEqualTo(1);
-    assertThat(second.replayBatches().hasProgress()).isFalse();
-    fleet.advanceClock(600_000);
-    assertThat(second.replayBatches().getAppliedEditCount()).isEqualTo(1);
+    Batch sameRow =
+        fleet.commitBatch(second, "UPDATE job SET state = 'a'; UPDATE job SET state = 'b'");
+    Batch otherRow = fleet.commitBatch(second, "INSERT INTO job(id) VALUES (2)");
+    mergeBatches(first, sameRow, otherRow);
+
+    assertThat(queryRows(first, "SELECT state FROM job WHERE id = 1")).containsExactly("'b'");
+    assertThat(otherRow.header().getMaxEpochMillis()).isLessThanOrEqualTo(fleet.getEpochMillis());
   }
 
   @Test

@@ -51,6 +51,7 @@ public final class StatusReport {
         .addField(
             "clock_refusal",
             outbox.findClockRefusal().map(StatusReport::describeRefusal).orElse(null))
+        .addField("future_timestamp", outbox.findFutureTime().orElse(null))
         .addField("unreplicated_tables", status.unreplicatedTables())
         .addField(
             "schema_drift",

@@ -240,6 +240,32 @@ class DeviceClockTest extends SimulatedFleetTestBase {
     assertThat(readJobs(depot)).containsExactly("pump=late");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 720})
+  void futureTimestampThatTheOnlyDepotAcceptedBlocksNoSite(int hours) {
+    setClockOffset(depot, Duration.ofHours(hours));
+    setClockOffset(tablet, Duration.ofHours(hours));
+    commitSql(tablet, "UPDATE job SET state = 'early'");
+    syncDevice(tablet);
+    setClockOffset(depot, Duration.ZERO);
+    setClockOffset(tablet, Duration.ZERO);
+
+    commitSql(
+        tablet,
+        "INSERT INTO job VALUES ('valve', 'early'); UPDATE job SET state = 'second' WHERE id = 'pump'");
+    commitSql(depot, "INSERT INTO job VALUES ('vent', 'early')");
+    commitSql(laptop, "INSERT INTO job VALUES ('valve', 'late'), ('vent', 'late')");
+    settleFleet();
+    assertThat(readJobs(laptop)).containsExactly("pump=second", "valve=late", "vent=late");
+    assertThat(laptop.getReplica().getOutbox().findFutureTime()).isPresent();
+
+    commitSql(laptop, "UPDATE job SET state = 'third' WHERE id = 'pump'");
+    commitLaterEditOnLaptop();
+    fleet.skipTime(Duration.ofHours(hours));
+    settleFleet();
+    assertThat(readJobs(tablet)).containsExactly("pump=late", "valve=late", "vent=late");
+  }
+
   private void watchOffline() {
     fleet.awaitResult(tablet.watch());
     fleet.getNetwork().blockLink("tablet", depot.getName());

@@ -1,11 +1,8 @@
 package io.syncline.storage.batch;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
-import io.syncline.core.row.Timestamp;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
@@ -13,23 +10,20 @@ import java.util.List;
 /**
  * Stores received batches that cannot apply yet, as they arrived.
  *
- * <p>{@code is_blocked} means that the predecessor is not applied. {@code is_early} means that the
- * batch was stamped too far in the future when it arrived. An {@code error} stands until the
- * database's schema changes or an operator retries it.
+ * <p>{@code is_blocked} means that the predecessor is not applied. Only format version 1 sets
+ * {@code is_early}, and nothing reads it. An {@code error} stands until the database's schema
+ * changes or an operator retries it.
  */
 public final class HeldBatches {
-  /**
-   * Takes the schema version as ?1, the latest acceptable clock as ?2 and the schema cookie as ?3.
-   */
+  /** Takes the schema version as ?1 and the schema cookie as ?2. */
   static final String REASON_SQL =
       """
-      CASE WHEN error NOT NULL AND error_cookie = ?3 THEN 'apply_error'
+      CASE WHEN error NOT NULL AND error_cookie = ?2 THEN 'apply_error'
         WHEN required_version > ?1 THEN 'schema_version'
-        WHEN is_early AND max_clock > ?2 THEN 'future_timestamp'
         WHEN is_blocked THEN 'predecessor' ELSE 'ready' END""";
 
   /** An error is listed until the retry, because a view cannot read the schema cookie. */
-  static final String LISTED_REASON_SQL = REASON_SQL.replace("?3", "error_cookie");
+  static final String LISTED_REASON_SQL = REASON_SQL.replace("?2", "error_cookie");
 
   static final String GROUPS_SQL =
       "SELECT "
@@ -67,13 +61,7 @@ public final class HeldBatches {
 
   /** Returns the query of the groups without parameters, for a view. */
   public static String formatGroupsQuery(String schemaVersionSql) {
-    return GROUPS_SQL
-        .replace("?1", schemaVersionSql)
-        .replace(
-            "?2",
-            Text.format(
-                "((unixepoch() * 1000 + %d) << %d)",
-                Clock.MAX_SKEW_MILLIS, Timestamp.COUNTER_BITS));
+    return GROUPS_SQL.replace("?1", schemaVersionSql);
   }
 
   public boolean isEmpty() {
@@ -89,13 +77,13 @@ public final class HeldBatches {
   }
 
   /** Copies {@code batch} into the quarantine, and returns false if it is already there. */
-  public boolean holdBatch(Batch batch, boolean isBlocked, boolean isEarly) {
+  public boolean holdBatch(Batch batch, boolean isBlocked) {
     if (contains(batch.hash())) {
       return false;
     }
     BatchHeader header = batch.header();
     database.execute(
-        "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, NULL)",
+        "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, NULL, NULL)",
         batch.hash(),
         header.siteId(),
         header.predecessor(),
@@ -106,8 +94,7 @@ public final class HeldBatches {
         header.encode(),
         bodies.copyBody(batch.body()),
         batch.body().getSize(),
-        isBlocked,
-        isEarly);
+        isBlocked);
     new Metadata(database).addToCounter("held_edit_count", header.editCount());
     return true;
   }
@@ -140,23 +127,21 @@ public final class HeldBatches {
   }
 
   /** Returns the batches that can apply now. */
-  public List<Batch> listReadyBatches(int schemaVersion, long maxClock) {
+  public List<Batch> listReadyBatches(int schemaVersion) {
     return database.queryList(
         SELECT + "WHERE NOT is_blocked AND " + REASON_SQL + " = 'ready'",
         bodies::mapBatch,
         schemaVersion,
-        maxClock,
         database.readSchemaCookie());
   }
 
   /** Returns the batches that can apply once {@code predecessor} has. */
-  public List<Batch> listSuccessors(Batch predecessor, int schemaVersion, long maxClock) {
+  public List<Batch> listSuccessors(Batch predecessor, int schemaVersion) {
     return database.queryList(
         SELECT
-            + "WHERE predecessor = ?3 AND site_id = ?4 AND is_blocked AND required_version <= ?1 AND NOT (is_early AND max_clock > ?2)",
+            + "WHERE predecessor = ?2 AND site_id = ?3 AND is_blocked AND required_version <= ?1",
         bodies::mapBatch,
         schemaVersion,
-        maxClock,
         predecessor.hash(),
         predecessor.header().siteId());
   }

@@ -18,19 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
- * {@code predecessor}, {@code future_timestamp}, {@code apply_error}, {@code ready} (awaiting
- * replay), {@code missing_row}, {@code dropped} and {@code missed_migration}.
+ * {@code predecessor}, {@code apply_error}, {@code ready} (awaiting replay), {@code missing_row},
+ * {@code dropped} and {@code missed_migration}.
  */
 public final class Quarantine {
 
   private final Database database;
   private final SchemaHistory schema;
-  private final Clock clock;
 
   public Quarantine(Database database, SchemaHistory schema, Clock clock) {
     this.database = database;
     this.schema = schema;
-    this.clock = clock;
   }
 
   /** Returns the error of a batch that is held as {@code apply_error}, if there is one. */
@@ -75,7 +73,7 @@ public final class Quarantine {
                 row.getInt(2),
                 row.getLong(3),
                 row.isNull(4) ? null : row.getString(4)),
-        getReasonParameters());
+        schema.getVersion());
   }
 
   /** Returns a page of held edits, oldest batch first. Edits that a batch superseded are absent. */
@@ -105,7 +103,7 @@ public final class Quarantine {
                 });
           }
         },
-        getReasonParameters());
+        schema.getVersion());
     PendingUpdates.listUpdates(
             database, schema.getCatalog(), Math.max(0, skipCount[0]), limit - page.size())
         .forEach(edit -> page.add(new Entry(PendingUpdates.REASON, schema.getVersion(), edit)));
@@ -160,11 +158,5 @@ public final class Quarantine {
         .findMigration(schema.getLatestVersion())
         .map(Migration::getCatalog)
         .orElse(Catalog.EMPTY);
-  }
-
-  private Object[] getReasonParameters() {
-    return new Object[] {
-      schema.getVersion(), Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS)
-    };
   }
 }

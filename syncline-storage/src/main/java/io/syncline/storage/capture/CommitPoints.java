@@ -84,6 +84,18 @@ final class CommitPoints {
     return new Cursor(points);
   }
 
+  /** Returns the least clock value of a point above {@code clock}, or {@code Long.MAX_VALUE}. */
+  long findClockAbove(long clock) {
+    return database.queryLong(
+        "SELECT coalesce(min(clock), ?) FROM _syncline_commit_point WHERE clock > ?",
+        Long.MAX_VALUE,
+        clock);
+  }
+
+  long getLastClock() {
+    return database.queryLong("SELECT clock FROM _syncline_commit_point ORDER BY sequence DESC");
+  }
+
   void recordClock(long sequence, long clock) {
     database.execute(RECORD_CLOCK_SQL, sequence, clock);
   }

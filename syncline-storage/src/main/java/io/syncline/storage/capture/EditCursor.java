@@ -2,17 +2,23 @@ package io.syncline.storage.capture;
 
 import io.syncline.core.clock.EditStamper;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.CapturedWrite.ColumnValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Unsealed edits in commit order, with strictly increasing timestamps. */
+/**
+ * Unsealed edits in commit order, with strictly increasing timestamps. The exception is a site that
+ * has a timestamp from the future: only the edits of rows with such a timestamp follow it.
+ */
 public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
   private static final Comparator<Cell> COLUMN_ORDER = Comparator.comparingInt(Cell::columnId);
 
@@ -21,6 +27,7 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
   private final EditStamper stamper;
   private final ReadPosition position;
   private final int siteId;
+  private BiFunction<Table, RowKey, @Nullable RowState> rowClocks = (table, key) -> null;
   private @Nullable CapturedWrite nextWrite;
 
   EditCursor(
@@ -32,6 +39,12 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
     stamper.observeClock(position.clock);
     this.siteId = siteId;
     nextWrite = readEditWrite(reader);
+  }
+
+  /** Sets how to find the stored clock of a row, and returns this cursor. */
+  public EditCursor setRowClocks(BiFunction<Table, RowKey, @Nullable RowState> lookup) {
+    rowClocks = lookup;
+    return this;
   }
 
   @Override
@@ -52,11 +65,9 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
       throw new NoSuchElementException("no unsealed edit remains");
     }
     CommitPoints.Point point = commitPoints.findPrecedingPoint(write.sequence());
-    stamper.observeClock(point.clock());
-    Timestamp timestamp =
-        new Timestamp(stamper.stampEdit(write.sequence(), write.wallMillis()), siteId);
+    Timestamp timestamp = new Timestamp(stampWrite(write, point.clock()), siteId);
     position.sequence = write.sequence();
-    position.clock = timestamp.clock();
+
     nextWrite = readEditWrite(reader);
     boolean isCommitPoint =
         nextWrite == null
@@ -67,6 +78,18 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
         write.table().getId(),
         toChange(write, timestamp),
         isCommitPoint);
+  }
+
+  private long stampWrite(CapturedWrite write, long seenClock) {
+    boolean hasSeenFuture = seenClock >= position.futureClock;
+    stamper.observeClock(hasSeenFuture ? 0 : seenClock);
+    position.clock = stamper.stampEdit(write.sequence(), write.wallMillis());
+    RowState stored = hasSeenFuture ? rowClocks.apply(write.table(), write.key()) : null;
+    // The distance in the outbox keeps several edits of one row in order.
+    return stored == null
+        ? position.clock
+        : Math.max(
+            position.clock, stored.getMaxClock() + 1 + write.sequence() - position.firstSequence);
   }
 
   private static @Nullable CapturedWrite readEditWrite(WriteReader reader) {

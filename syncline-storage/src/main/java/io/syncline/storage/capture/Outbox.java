@@ -5,10 +5,12 @@ import io.syncline.core.Text;
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +149,7 @@ public final class Outbox {
   public EditCursor readEdits(ReadPosition position, long maxSequence, Catalog catalog) {
     if (position.corrections.isEmpty()) {
       position.corrections = clockEvidence.computeCorrections(position.editTimes);
+      position.futureClock = findFutureClock();
     }
     corrections = position.corrections;
     return openCursor(position, maxSequence, catalog);
@@ -170,7 +173,7 @@ public final class Outbox {
    * under which they were read. It reads only the records that were written since.
    */
   public boolean revalidatePosition(ReadPosition position) {
-    if (position.firstSequence != getFirstSequence()) {
+    if (position.firstSequence != getFirstSequence() || position.futureClock != findFutureClock()) {
       return false;
     }
     corrections = clockEvidence.computeCorrections(position.editTimes);
@@ -288,6 +291,14 @@ public final class Outbox {
     return clockEvidence.findLastCheck();
   }
 
+  /** Returns the latest received or sealed time, if no accepted clock can have reached it yet. */
+  public Optional<Instant> findFutureTime() {
+    long millis = Timestamp.toEpochMillis(commitPoints.getLastClock());
+    return millis > getMaxPresentMillis()
+        ? Optional.of(Instant.ofEpochMilli(millis))
+        : Optional.empty();
+  }
+
   public RestampedRanges getRestampedRanges() {
     return restampedRanges;
   }
@@ -308,6 +319,17 @@ public final class Outbox {
         points,
         position,
         siteId);
+  }
+
+  private long findFutureClock() {
+    return findFutureTime().isEmpty()
+        ? Long.MAX_VALUE
+        : commitPoints.findClockAbove(Timestamp.toClock(getMaxPresentMillis()));
+  }
+
+  /** Two accepted clocks differ by up to twice the limit. */
+  private long getMaxPresentMillis() {
+    return clock.getEpochMillis() + 2 * Clock.MAX_SKEW_MILLIS;
   }
 
   private long getFirstSequence() {

@@ -16,6 +16,9 @@ public final class ReadPosition {
   final EditTimes editTimes;
   List<ClockCorrection> corrections = List.of();
 
+  /** The least received or sealed clock value that was in the future when reading began. */
+  long futureClock = Long.MAX_VALUE;
+
   /** The sequence and the clock value of the last consumed edit, or 0. */
   long sequence;
 

@@ -11,6 +11,7 @@ import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.ReadPosition;
 import io.syncline.storage.capture.UnsealedEdit;
 import io.syncline.storage.conflict.ReplacedTimeAnnotator;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
@@ -87,7 +88,11 @@ final class EncodedEdits implements AutoCloseable {
     Catalog catalog = source.schema().getCatalog();
     ReplacedTimeAnnotator annotator = new ReplacedTimeAnnotator(source.database());
     long editCount = 0;
-    try (EditCursor cursor = source.outbox().readEdits(position, maxSequence, catalog)) {
+    try (EditCursor cursor =
+        source
+            .outbox()
+            .readEdits(position, maxSequence, catalog)
+            .setRowClocks(new RowClocks(source.database())::findClock)) {
       while (cursor.hasNext() && (builder != null || editCount < TARGET_TRANSACTION_EDIT_COUNT)) {
         if (isCancelled.getAsBoolean()) {
           throw new CancellationException();

@@ -1,7 +1,6 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
-import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
@@ -46,11 +45,6 @@ final class MergeStores {
     dropped = new DroppedValues(database);
     missed = new MissedEdits(database, siteId, clock);
     metadata = new Metadata(database);
-  }
-
-  /** Returns the latest clock that a received batch may have. */
-  long getAcceptableClock() {
-    return Timestamp.toClock(clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS);
   }
 
   /**

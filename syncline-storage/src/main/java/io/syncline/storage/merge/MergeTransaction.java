@@ -25,7 +25,7 @@ final class MergeTransaction {
   private final Map<Integer, Long> schemaHashes = new HashMap<>();
 
   /** A batch that cannot apply yet. */
-  private record HeldBatch(Batch batch, boolean isBlocked, boolean isEarly, boolean isFit) {}
+  private record HeldBatch(Batch batch, boolean isBlocked, boolean isFit) {}
 
   MergeTransaction(MergeStores stores) {
     this.stores = stores;
@@ -47,7 +47,7 @@ final class MergeTransaction {
         batches,
         held -> {
           BatchHeader header = held.batch().header();
-          if (stores.held.holdBatch(held.batch(), held.isBlocked(), held.isEarly())) {
+          if (stores.held.holdBatch(held.batch(), held.isBlocked())) {
             result.addHeldEdits(header.editCount());
             if (held.isFit()) {
               blockedSiteListener.accept(header.siteId());
@@ -67,7 +67,6 @@ final class MergeTransaction {
     List<Batch> applicable = new ArrayList<>(batches.size());
     Set<Hash> selectedHashes = new HashSet<>();
 
-    long acceptableClock = stores.getAcceptableClock();
     for (Batch batch : stores.applied.selectUnapplied(batches)) {
       BatchHeader header = batch.header();
       if (selectedHashes.contains(batch.hash())) {
@@ -75,13 +74,12 @@ final class MergeTransaction {
       }
       boolean isPredecessorSelected = selectedHashes.contains(header.predecessor());
       boolean isBlocked = !isPredecessorSelected && !stores.applied.isPredecessorApplied(header);
-      boolean isEarly = header.maxClock() > acceptableClock;
-      boolean isFit = !isEarly && header.requiredVersion() <= catalog.getVersion();
+      boolean isFit = header.requiredVersion() <= catalog.getVersion();
       if (isFit && !isBlocked) {
         applicable.add(batch);
         selectedHashes.add(batch.hash());
       } else {
-        holder.accept(new HeldBatch(batch, isBlocked, isEarly, isFit));
+        holder.accept(new HeldBatch(batch, isBlocked, isFit));
       }
     }
     return applicable;
@@ -92,7 +90,7 @@ final class MergeTransaction {
     if (stores.applied.isApplied(batch)) {
       return;
     }
-    if (stores.held.holdBatch(batch, !stores.applied.isPredecessorApplied(batch.header()), false)) {
+    if (stores.held.holdBatch(batch, !stores.applied.isPredecessorApplied(batch.header()))) {
       result.addHeldEdits(batch.header().editCount());
     }
     stores.held.recordError(batch.hash(), error);

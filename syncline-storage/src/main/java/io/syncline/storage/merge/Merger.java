@@ -239,14 +239,13 @@ public final class Merger implements AutoCloseable {
   /** Takes each site's batches in chain order, and the sites by timestamp. */
   private List<Batch> selectReplayBatches() {
     int schemaVersion = trackSchemaVersion();
-    long acceptableClock = stores.getAcceptableClock();
     PriorityQueue<Batch> heads =
         new PriorityQueue<>(
             Comparator.<Batch, Boolean>comparing(
                     batch -> !liveSiteIds.contains(batch.header().siteId()))
                 .thenComparingLong(batch -> batch.header().maxClock())
                 .thenComparing(Batch::hash));
-    heads.addAll(stores.held.listReadyBatches(schemaVersion, acceptableClock));
+    heads.addAll(stores.held.listReadyBatches(schemaVersion));
     List<Batch> batches = new ArrayList<>();
     long remainingEditCount = getMaxEditCount();
     while (!heads.isEmpty() && batches.size() < MAX_REPLAY_BATCH_COUNT) {
@@ -256,7 +255,7 @@ public final class Merger implements AutoCloseable {
         break;
       }
       batches.add(batch);
-      heads.addAll(stores.held.listSuccessors(batch, schemaVersion, acceptableClock));
+      heads.addAll(stores.held.listSuccessors(batch, schemaVersion));
     }
     return batches;
   }

@@ -171,7 +171,7 @@ final class SnapshotMerger {
   private void mergeQuarantines(Database snapshot) {
     for (Batch batch : new HeldBatches(snapshot).listBatches()) {
       if (!stores.applied.isApplied(batch)) {
-        stores.held.holdBatch(batch, true, batch.header().maxClock() > stores.getAcceptableClock());
+        stores.held.holdBatch(batch, true);
       }
     }
     for (Batch batch : stores.held.listBatches()) {

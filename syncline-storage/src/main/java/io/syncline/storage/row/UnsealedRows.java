@@ -80,7 +80,10 @@ public final class UnsealedRows {
       current = outbox.createPosition(null);
     }
     position = null; // An error leaves the index incomplete.
-    try (EditCursor edits = outbox.readEdits(current, Long.MAX_VALUE, catalog)) {
+    try (EditCursor edits =
+        outbox
+            .readEdits(current, Long.MAX_VALUE, catalog)
+            .setRowClocks(new RowClocks(database)::findClock)) {
       if (edits.hasNext()) {
         recordChange();
         ByteWriter record = new ByteWriter();

@@ -13,12 +13,19 @@ import io.syncline.core.schema.Migration;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.protocol.ClockComparison;
 import io.syncline.sync.protocol.ClockSkewException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a pushed batch may enter a stream. Thread-safe. */
 final class BatchChecker {
+  /**
+   * The handshake has checked the author's clock. A batch can be ahead all the same, if a depot
+   * once shared a clock's error, and refusing it would block its author until that time.
+   */
+  private static final long MAX_LEAD_MILLIS = Duration.ofDays(100 * 365).toMillis();
+
   private final ControlStore controlStore;
   private final Clock clock;
   private final List<Migration> migrations = new ArrayList<>();
@@ -69,10 +76,10 @@ final class BatchChecker {
 
   private void checkTimestamps(BatchHeader header) {
     long leadMillis = header.getMaxEpochMillis() - clock.getEpochMillis();
-    if (leadMillis > Clock.MAX_SKEW_MILLIS) {
+    if (leadMillis > MAX_LEAD_MILLIS) {
       throw new ClockSkewException(
           Text.format(
-              "batch sequence=%d is stamped %s ahead; it is deferred until that is at most 5 minutes",
+              "batch sequence=%d is stamped %s ahead; it is deferred until that is at most 100 years",
               header.sequence(), ClockComparison.formatOffset(leadMillis)),
           leadMillis,
           false);
