@@ -79,7 +79,9 @@ class RunbookTest {
     DurableFiles.deleteRecursively(root.resolve("ana/log.db"));
     fleet.getCluster().startDepot(HEADQUARTERS);
     insertJob("ana", "successor");
-    fleet.syncDevices("ana", "ben");
+    assertThat(fleet.tryCommand("sync", "ana").checkExitCode(1).standardError())
+        .contains("table job at key ['lost']");
+    fleet.syncDevices("ben");
 
     JsonNode missing = fleet.readReport("quarantine", "ben").requiredAt("/missing_predecessors/0");
     fleet.runCommand(

@@ -22,6 +22,7 @@ public final class CommandCatalog {
           "quarantine",
           "violations",
           "digest",
+          "compare",
           "fleet",
           "history",
           "conflicts",
@@ -54,6 +55,7 @@ public final class CommandCatalog {
       case "quarantine" -> new QuarantineCommand();
       case "violations" -> new ViolationsCommand();
       case "digest" -> new DigestCommand();
+      case "compare" -> new CompareCommand();
       case "fleet" -> new FleetCommand();
       case "history" -> new HistoryCommand();
       case "conflicts" -> new ConflictsCommand();

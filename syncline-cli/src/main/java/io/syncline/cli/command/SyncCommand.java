@@ -12,6 +12,7 @@ import io.syncline.core.Text;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
@@ -68,10 +69,26 @@ final class SyncCommand extends SiteCommand {
       }
       printResult(result);
       writeback.switchToDatabase();
+      if (!reportComparison(Futures.awaitResult(device.awaitComparison()))) {
+        return ExitCode.FAILED;
+      }
       return result.pullProblem() != null
           ? ExitCode.FAILED
           : result.isIsolated() ? ExitCode.ISOLATED : ExitCode.DONE;
     }
+  }
+
+  /** Returns false if rows differ from the depot's. */
+  private boolean reportComparison(ComparisonResult comparison) {
+    Stream.concat(comparison.warnings().stream(), Stream.ofNullable(comparison.problem()))
+        .forEach(this::printWarning);
+    if (comparison.isOverdue() && comparison.postponement() != null) {
+      printWarning(
+          "this site has not compared all its rows with a depot for a week, because "
+              + comparison.postponement()
+              + "; run 'syncline compare' later");
+    }
+    return comparison.problem() == null;
   }
 
   private int watchUntilStopped(Site site) throws InterruptedException {

@@ -8,6 +8,7 @@ import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.NoQuorumException;
+import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
@@ -39,6 +40,7 @@ class HeadquartersRollbackTest extends SimulatedFleetTestBase {
     createBackup(headquarters);
     publishMigration(LOST_SQL);
     syncDevice(informed);
+    fleet.awaitResult(informed.callDevice(DeviceNode::awaitComparison));
     restoreSites(List.of(headquarters));
 
     syncDevice(stale);

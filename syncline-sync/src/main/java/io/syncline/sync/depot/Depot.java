@@ -50,6 +50,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final GapFiller gapFiller;
   private final Readiness readiness;
   private final Retention retention;
+  private final DepotComparisons comparisons;
   private final DepotStatistics statistics;
   private final StatusSchedule statusSchedule;
   private final SnapshotServer snapshotServer;
@@ -78,6 +79,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     readiness = new Readiness(this, services, clockMonitor, gossip, gapFiller);
     retention = new Retention(services, gossip, this::handleRaisedFloor);
     statistics = new DepotStatistics(services);
+    comparisons = new DepotComparisons(this, services);
     statusSchedule = new StatusSchedule(services, this::completeStatus);
     fullReader = services.createReplicaWorker("full-read");
     snapshotServer =
@@ -142,6 +144,10 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   Gossip getGossip() {
     return gossip;
+  }
+
+  DepotComparisons getComparisons() {
+    return comparisons;
   }
 
   Intake getIntake() {

@@ -143,8 +143,13 @@ public final class DepotNode implements AutoCloseable {
     }
 
     @Override
+    public void requestFullComparison(Depot node) {
+      node.getComparisons().getComparer().requestFullPass();
+    }
+
+    @Override
     public CompletableFuture<Void> stopNode(Depot node) {
-      return node.stop();
+      return node.getComparisons().close(node::stop);
     }
 
     private CompletableFuture<Depot> listen(NodeServices services, Depot started) {
@@ -164,6 +169,7 @@ public final class DepotNode implements AutoCloseable {
                         .getInstances()
                         .getRefusal()
                         .thenAccept(DepotNode.this::stopWithFailure));
+                started.getComparisons().start();
                 started.start();
                 return started;
               });

@@ -85,7 +85,12 @@ final class InboundHandshake implements Link.Listener {
       CompletableFuture<Void> exchange = services.getControl().awaitExchange(link.getConnection());
       link.suspendUntil(
           exchange.thenCompose(
-              unused -> isGossip(hello) ? refuseDuplicate(hello) : prepareForDevice()),
+              unused ->
+                  isGossip(hello)
+                      ? refuseDuplicate(hello)
+                      : isComparison(hello)
+                          ? CompletableFuture.completedFuture(null)
+                          : prepareForDevice()),
           unused -> startSession(hello));
     }
   }
@@ -106,6 +111,10 @@ final class InboundHandshake implements Link.Listener {
   public void onClose(@Nullable RuntimeException failure) {
     ready.complete(false);
     depot.logSessionEnd(link, failure);
+  }
+
+  private static boolean isComparison(Hello hello) {
+    return hello.getMode() == Hello.Mode.COMPARE;
   }
 
   private static boolean isGossip(Hello hello) {
@@ -222,6 +231,9 @@ final class InboundHandshake implements Link.Listener {
       link.send(Message.newBuilder().setWelcome(welcome));
       recordWitness(hello);
       depot.getGossip().addSession(link, heads, peerVector.get(), false);
+    } else if (isComparison(hello)) {
+      link.send(Message.newBuilder().setWelcome(welcome));
+      depot.getComparisons().getServer().addSession(link);
     } else {
       new DeviceSession(depot, services, link).start(hello, welcome, peerVector.get());
     }

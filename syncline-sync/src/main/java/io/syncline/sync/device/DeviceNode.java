@@ -1,5 +1,7 @@
 package io.syncline.sync.device;
 
+import io.syncline.sync.integrity.ComparisonResult;
+import io.syncline.sync.integrity.Resolution;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -70,6 +72,20 @@ public final class DeviceNode implements AutoCloseable {
   /** Compares the site's tables with those of the first of {@code depots} that answers. */
   public CompletableFuture<DigestComparison> compareDigest(List<Address> depots) {
     return callScheduler(state -> state.compareDigest(depots));
+  }
+
+  /** Completes when the content comparison that follows the last round has ended. */
+  public CompletableFuture<ComparisonResult> awaitComparison() {
+    return callSupervisor(DeviceSupervisor::awaitComparison);
+  }
+
+  /**
+   * Syncs, compares every row with the first of {@code depots} that answers, and repairs those that
+   * differ.
+   */
+  public CompletableFuture<ComparisonResult> compareContents(
+      List<Address> depots, Resolution resolution) {
+    return callSupervisor(state -> state.compareContents(depots, resolution));
   }
 
   /** Fails unfinished rounds, and completes when the node's files are closed. Idempotent. */

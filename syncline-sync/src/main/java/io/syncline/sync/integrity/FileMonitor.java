@@ -43,7 +43,16 @@ public final class FileMonitor {
     return services
         .getReplica()
         .submit(replica -> findReplacedFile(replica.getDatabase()).or(() -> findRollback(replica)))
-        .exceptionally(failure -> Optional.empty());
+        .exceptionally(failure -> Optional.empty())
+        .thenApply(
+            change ->
+                change.or(
+                    () ->
+                        Optional.of(
+                                "SQLite reports that "
+                                    + services.getSite().getDatabaseFile()
+                                    + " is malformed")
+                            .filter(unused -> services.hasMetCorruption())));
   }
 
   private Optional<String> findReplacedFile(Database database) {

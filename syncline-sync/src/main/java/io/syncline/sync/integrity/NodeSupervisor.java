@@ -5,6 +5,7 @@ import io.syncline.sync.protocol.PeriodicTask;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,11 +37,14 @@ public final class NodeSupervisor<N> {
     /** If it fails, the supervisor closes {@code services}. */
     CompletableFuture<N> startNode(NodeServices services);
 
+    /** Called before a node is stopped because its files have changed. */
+    void requestFullComparison(N node);
+
     /** Completes when the node's services are closed. */
     CompletableFuture<Void> stopNode(N node);
   }
 
-  private record Instance<N>(N node, FileMonitor monitor) {}
+  private record Instance<N>(N node, NodeServices services, FileMonitor monitor) {}
 
   /** Starts the first instance. */
   public NodeSupervisor(
@@ -114,10 +118,12 @@ public final class NodeSupervisor<N> {
   private void restartInstance(Instance<N> current, String cause) {
     if (stopped == null) {
       LOGGER.warn("{}; reopening the site", cause);
+      lifecycle.requestFullComparison(current.node());
       instance =
           lifecycle
               .stopNode(current.node())
               .handle((unused, failure) -> true)
+              .thenCompose(unused -> confirmCorruption(current.services()))
               .thenCompose(unused -> startInstance());
     }
   }
@@ -127,14 +133,34 @@ public final class NodeSupervisor<N> {
     FileMonitor monitor = new FileMonitor(services);
     return lifecycle
         .startNode(services)
-        .thenApply(node -> new Instance<>(node, monitor))
+        .thenApply(node -> new Instance<>(node, services, monitor))
         .exceptionallyCompose(
             failure ->
                 services
                     .close()
-                    .whenComplete(
-                        (unused, closeFailure) ->
-                            startFailure.complete(Futures.unwrapFailure(failure)))
-                    .thenCompose(unused -> CompletableFuture.failedFuture(failure)));
+                    .handle((unused, closeFailure) -> true)
+                    .thenCompose(unused -> confirmCorruption(services))
+                    .thenCompose(
+                        isCorrupt ->
+                            isCorrupt
+                                ? startInstance()
+                                : failStart(Futures.unwrapFailure(failure))));
+  }
+
+  private CompletableFuture<Instance<N>> failStart(RuntimeException failure) {
+    startFailure.complete(failure);
+    return CompletableFuture.failedFuture(failure);
+  }
+
+  /**
+   * A stale page cache also makes SQLite report corruption, so a new connection checks the file.
+   */
+  private CompletableFuture<Boolean> confirmCorruption(NodeServices closed) {
+    return closed.hasMetCorruption()
+        ? environment
+            .createWorker("integrity-check")
+            .submit(new CorruptDatabase(site)::confirmCorruption)
+            .exceptionally(failure -> false)
+        : CompletableFuture.completedFuture(false);
   }
 }

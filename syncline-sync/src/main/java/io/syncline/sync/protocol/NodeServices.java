@@ -10,6 +10,7 @@ import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.wire.CompressedRange;
@@ -18,6 +19,7 @@ import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.VerifyingKey;
+import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
@@ -42,6 +44,7 @@ public final class NodeServices {
   private final StorageWorker<Replica> replica;
   private final Applier applier;
   private final ClockRecorder clockRecorder;
+  private boolean hasMetCorruption;
 
   /** Opens nothing yet; each file is opened by the first task that needs it. */
   public NodeServices(Environment environment, Site site, SyncSettings settings) {
@@ -103,10 +106,22 @@ public final class NodeServices {
 
   /** Returns a further connection to the replica, for reads that must not delay merges. */
   public StorageWorker<Replica> createReplicaWorker(String name) {
-    return new StorageWorker<>(
-        environment.createWorker(name),
-        () -> site.openReplica().setExecutors(environment.createStorageExecutors()),
-        Replica::close);
+    StorageWorker<Replica> worker =
+        new StorageWorker<>(
+            environment.createWorker(name),
+            () -> site.openReplica().setExecutors(environment.createStorageExecutors()),
+            Replica::close);
+    worker.setFailureListener(
+        failure ->
+            hasMetCorruption |=
+                failure instanceof StorageException storage
+                    && storage.isCorruptionOf(site.getDatabaseFile()));
+    return worker;
+  }
+
+  /** Returns whether SQLite has reported {@code data.db} as corrupt to any worker. */
+  public boolean hasMetCorruption() {
+    return hasMetCorruption;
   }
 
   /** Verifies and appends a received range, and completes after the fsync. */
@@ -172,7 +187,7 @@ public final class NodeServices {
    */
   public CompletableFuture<Void> restoreMissingDatabase(
       List<Address> depots, TransferProgress progress) {
-    if (site.hasDatabase() || depots.isEmpty()) {
+    if (site.hasDatabase() || depots.isEmpty() || new CorruptDatabase(site).isInUse()) {
       return CompletableFuture.completedFuture(null); // Opening a missing file names the remedy.
     }
     return ClockProbe.sendProbe(environment, control, depots.get(0))

@@ -101,7 +101,10 @@ public final class Backup {
                 DropArchiveEntries.extractEntries(reader, stagingDirectory);
                 return content;
               });
-      Replica.open(setup.getLayout().getDatabaseFile(), clock).close(); // Checks the format.
+      try (Replica replica = Replica.open(setup.getLayout().getDatabaseFile(), clock)) {
+        replica.recordRestore();
+      }
+
       DropArchiveEntries.moveMissingFiles(
           stagingDirectory, setup.getLayout().getDropArchiveDirectory());
       CredentialsFile credentials = CredentialsFile.parse(identity, file);
@@ -158,10 +161,11 @@ public final class Backup {
    */
   private static Path replaceDatabases(SiteLayout layout, SiteLayout staged) throws IOException {
     checkStopped(layout);
-    Path replacedDirectory = createReplacedDirectory(layout.directory());
+    Path replacedDirectory = layout.createNumberedDirectory("replaced");
     for (Path database : layout.getSqliteFiles()) {
       DatabaseFiles.moveDatabase(database, replacedDirectory);
     }
+    Files.deleteIfExists(layout.getCorruptionMarkerFile());
     List<Path> restoredFiles = new ArrayList<>(staged.getSqliteFiles());
     Collections.reverse(restoredFiles);
     for (Path restored : restoredFiles) {
@@ -172,14 +176,6 @@ public final class Backup {
     DurableFiles.publishFile(
         staged.getIdentityFile(), new SiteLayout(replacedDirectory).getIdentityFile());
     return replacedDirectory;
-  }
-
-  private static Path createReplacedDirectory(Path directory) throws IOException {
-    int number = 1;
-    while (Files.exists(directory.resolve("replaced-" + number))) {
-      number++;
-    }
-    return Files.createDirectory(directory.resolve("replaced-" + number));
   }
 
   private static String getEntryName(Path database) {

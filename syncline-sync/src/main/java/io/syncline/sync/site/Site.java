@@ -101,15 +101,19 @@ public final class Site implements AutoCloseable {
   }
 
   /**
-   * Returns false if {@code data.db} was lost; {@link #installSnapshot} then replaces it. An empty
-   * file counts as lost, because any SQLite client that opens the missing file creates one.
+   * Returns false if {@code data.db} was lost or is corrupt; {@link #installSnapshot} then replaces
+   * it. An empty file counts as lost, because any SQLite client that opens the missing file creates
+   * one.
    */
   public boolean hasDatabase() {
-    return hasContent(getDatabaseFile());
+    return hasContent(getDatabaseFile()) && !new CorruptDatabase(this).isMarked();
   }
 
   /** Opens a replica that the caller confines to one thread and closes. */
   public Replica openReplica() {
+    if (hasContent(getDatabaseFile()) && !hasDatabase()) {
+      throw new CorruptDatabase(this).createError();
+    }
     if (!hasDatabase()) {
       throw new SynclineException(
           getDatabaseFile()
@@ -163,9 +167,14 @@ public final class Site implements AutoCloseable {
     }
   }
 
-  /** Consumes a snapshot file to create the missing {@code data.db}, atomically. */
+  /** Consumes a snapshot file to replace the missing or corrupt {@code data.db}, atomically. */
   public void installSnapshot(Path snapshotFile) {
-    installSnapshot(layout, snapshotFile, getIdentity().siteId(), clock);
+    if (hasContent(getDatabaseFile()) && !hasDatabase()) {
+      new CorruptDatabase(this).replaceFromSnapshot(snapshotFile);
+    } else {
+      DurableFiles.deleteRecursively(layout.getCorruptionMarkerFile());
+      installSnapshot(layout, snapshotFile, getIdentity().siteId(), clock);
+    }
   }
 
   @Override

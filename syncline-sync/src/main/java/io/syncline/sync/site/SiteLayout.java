@@ -1,6 +1,8 @@
 package io.syncline.sync.site;
 
 import io.syncline.storage.schema.MigrationWorkflow;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -39,6 +41,23 @@ public record SiteLayout(Path directory) {
   /** Exists while {@code init}, {@code join} or {@code restore} has not finished. */
   Path getSetupMarkerFile() {
     return directory.resolve("setup.incomplete");
+  }
+
+  /**
+   * Exists from the detection of a corrupt {@code data.db} until its replacement, and names the
+   * defect.
+   */
+  Path getCorruptionMarkerFile() {
+    return directory.resolve("data.db.corrupt");
+  }
+
+  /** Creates the subdirectory {@code prefix-N} with the lowest unused number. */
+  Path createNumberedDirectory(String prefix) throws IOException {
+    int number = 1;
+    while (Files.exists(directory.resolve(prefix + "-" + number))) {
+      number++;
+    }
+    return Files.createDirectory(directory.resolve(prefix + "-" + number));
   }
 
   /** Returns the SQLite files, each before those that must be at least as new in a backup. */

@@ -1,0 +1,77 @@
+package io.syncline.cli.command;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
+import io.syncline.core.Text;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.integrity.ComparisonResult;
+import io.syncline.sync.integrity.Resolution;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Site;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = {
+      "Compare every row with a depot now, and repair the side that is wrong.",
+      "'sync' and 'serve' do this in the background. Exits with 1 if a difference remains."
+    },
+    footer = {"%nExamples:", "  syncline compare laptop", "  syncline compare laptop --keep depot"})
+final class CompareCommand extends SiteCommand {
+  @Option(
+      names = "--depot",
+      paramLabel = "HOST:PORT",
+      description = "Use only this depot; repeatable. Default: any known depot.")
+  List<Address> depots = new ArrayList<>();
+
+  @Option(
+      names = "--keep",
+      paramLabel = "site|depot",
+      description =
+          "For each row that the depot cannot decide: 'site' sends this site's row as a new edit, and 'depot' takes the depot's.")
+  @Nullable String keptSide;
+
+  @Mixin ReportOption reportOption;
+
+  @Override
+  void validateArguments() {
+    checkUsage(keptSide == null || keptSide.matches("site|depot"), "--keep must be site or depot");
+  }
+
+  @Override
+  int runOnSite(Site site) {
+    Resolution resolution =
+        keptSide == null
+            ? Resolution.AUTOMATIC
+            : keptSide.equals("site") ? Resolution.KEEP_SITE : Resolution.KEEP_DEPOT;
+    ComparisonResult result;
+    try (NodeRuntime runtime = new NodeRuntime(getContext());
+        DeviceNode device = runtime.createDevice(site, SyncListener.NONE)) {
+      result = Futures.awaitResult(device.compareContents(depots, resolution));
+    }
+    String problem =
+        result.postponement() != null
+            ? "the comparison is incomplete: " + result.postponement()
+            : result.problem();
+    reportOption.printOutcome(
+        getContext(),
+        new Report()
+            .addField("compared_byte_count", result.comparedByteCount())
+            .addField("repaired_row_count", result.repairedRowCount())
+            .addField("problem", problem),
+        Text.format(
+            "Compared %s and repaired %s.",
+            TextFormat.formatBytes(result.comparedByteCount()),
+            TextFormat.formatCount(result.repairedRowCount(), "row")));
+    Stream.concat(result.warnings().stream(), Stream.ofNullable(problem))
+        .forEach(this::printWarning);
+    return problem == null ? ExitCode.DONE : ExitCode.FAILED;
+  }
+}

@@ -1,0 +1,305 @@
+package io.syncline.sim.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.sim.simulation.fleet.BitFlips;
+import io.syncline.sim.simulation.fleet.CrashKind;
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.storage.Replica;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.integrity.ComparisonResult;
+import io.syncline.sync.integrity.Resolution;
+import io.syncline.sync.security.Role;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Contents that differ although the version vectors are equal. */
+class ContentComparisonTest extends SimulatedFleetTestBase {
+  private SimulatedSite headquarters;
+  private SimulatedSite laptop;
+
+  @BeforeEach
+  void addSites() {
+    headquarters =
+        fleet.createHeadquarters(
+            JOB_SCHEMA
+                + "; CREATE TABLE note(job TEXT COLLATE NOCASE NOT NULL, number REAL NOT NULL, body, PRIMARY KEY(job, number DESC))");
+    laptop = addDevice("laptop");
+    commitSql(headquarters, "INSERT INTO job VALUES ('a', 'value-0'), ('b', 'other')");
+    syncAndCompare(laptop);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsFlippedValueOnEitherSideFromLog(boolean isDepotDamaged) {
+    SimulatedSite damaged = isDepotDamaged ? headquarters : laptop;
+    flipBit(damaged, "value-0".getBytes(StandardCharsets.UTF_8));
+    assertThat(readJobs(damaged)).contains("a=value-1");
+
+    assertThat(syncAndCompare(laptop).problem()).isNull();
+
+    assertThat(readJobs(laptop)).isEqualTo(readJobs(headquarters)).contains("a=value-0");
+    assertThat(readDifferences(damaged)).containsExactly("job ['a'] 1 \"state\" = 'value-1'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresFlippedRowClockOnEitherSide(boolean isDepotDamaged) {
+    SimulatedSite tablet = addDevice("tablet");
+    commitSql(tablet, "UPDATE job SET state = 'stale' WHERE id = 'a'");
+    commitSql(headquarters, "UPDATE job SET state = 'latest' WHERE id = 'a'");
+    syncAndCompare(laptop);
+    flipRowClockBits(isDepotDamaged ? headquarters : laptop);
+
+    syncAndCompare(laptop);
+    fleet.getScheduler().runFor(70_000);
+    syncAndCompare(laptop);
+    settleFleet();
+
+    assertThat(readJobs(laptop)).contains("a=latest");
+  }
+
+  @Test
+  void pushesEditOfRowWhoseClockIsCorrupt() {
+    flipRowClockBits(laptop);
+    commitSql(laptop, "UPDATE job SET state = 'done' WHERE id = 'a'");
+
+    syncAndCompare(laptop);
+
+    assertThat(readJobs(headquarters)).contains("a=done");
+    assertThat(syncAndCompare(laptop).problem()).isNull();
+  }
+
+  @Test
+  void repairsOldDatabaseBesideNewerWal() throws IOException {
+    fleet.stopSite(laptop);
+    byte[] oldContent = Files.readAllBytes(getDatabaseFile(laptop));
+    fleet.startSite(laptop);
+    commitSql(
+        headquarters,
+        "UPDATE job SET state = 'done' WHERE id = 'a'; INSERT INTO job VALUES ('c', 'new')");
+    syncAndCompare(laptop);
+    fleet.stopSite(laptop);
+    fleet.startSite(laptop);
+    fleet.awaitResult(laptop.watch());
+    commitSql(headquarters, "INSERT INTO note VALUES ('a', 1, 'text')");
+    laptop.crash(CrashKind.KILL);
+    fleet.stopSite(laptop);
+    Files.write(getDatabaseFile(laptop), oldContent);
+    fleet.startSite(laptop);
+    commitSql(headquarters, "UPDATE job SET state = 'open' WHERE id = 'c'");
+
+    assertThat(syncAndCompare(laptop).problem()).isNull();
+
+    assertThat(readJobs(laptop)).containsExactly("a=done", "b=other", "c=open");
+    assertThat(laptop.getReplica().getStatus().quarantinedEditCount()).isZero();
+  }
+
+  @Test
+  void depotsRepairEachOtherByMajority() {
+    writeWithoutCapture(headquarters, "INSERT INTO job VALUES ('old', 'adopted-0')");
+    SimulatedSite north = fleet.addSite("north", Role.DEPOT);
+    SimulatedSite south = fleet.addSite("south", Role.DEPOT);
+    flipBit(north, "adopted-0".getBytes(StandardCharsets.UTF_8));
+
+    fleet.skipTime(Duration.ofHours(2));
+    fleet.getScheduler().runFor(200_000);
+
+    assertThat(List.of(headquarters, north, south))
+        .allSatisfy(depot -> assertThat(readJobs(depot)).contains("old=adopted-0"));
+    assertThat(readDifferences(headquarters)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondDeviceDecidesAboutRowThatIsInNoLog(boolean isDepotDamaged) {
+    writeWithoutCapture(headquarters, "INSERT INTO job VALUES ('old', 'adopted-0')");
+    SimulatedSite first = addDevice("first");
+    SimulatedSite second = addDevice("second");
+    flipBit(isDepotDamaged ? headquarters : first, "adopted-0".getBytes(StandardCharsets.UTF_8));
+
+    assertThat(syncAndCompare(first).problem()).contains("table job at key ['old']");
+    syncAndCompare(second);
+
+    assertThat(syncAndCompare(first).problem()).isNull();
+    assertThat(List.of(headquarters, first, second))
+        .allSatisfy(site -> assertThat(readJobs(site)).contains("old=adopted-0"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KEEP_SITE", "KEEP_DEPOT"})
+  void keepsRowInsertedWithoutCaptureUntilUserDecides(Resolution resolution) {
+    SimulatedSite tablet = addDevice("tablet");
+    writeWithoutCapture(laptop, "INSERT INTO job VALUES ('hidden', 'new')");
+    syncAndCompare(laptop);
+    syncAndCompare(tablet);
+    assertThat(syncAndCompare(laptop).problem()).contains("['hidden']", "--keep site");
+
+    ComparisonResult result =
+        fleet.awaitResult(
+            laptop.callDevice(device -> device.compareContents(List.of(), resolution)));
+
+    assertThat(result.problem()).isNull();
+    assertThat(readJobs(laptop))
+        .isEqualTo(readJobs(headquarters))
+        .hasSize(resolution == Resolution.KEEP_SITE ? 3 : 2);
+  }
+
+  @Test
+  void comparesEveryPartWithinWeekWhileBothSitesWrite() {
+    commitSql(
+        headquarters,
+        """
+        WITH RECURSIVE series(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM series WHERE number < 300)
+        INSERT INTO note SELECT char(65 + number % 3 + number % 2 * 32), number / 2.0, zeroblob(100000) FROM series""");
+    syncAndCompare(laptop);
+    writeWithoutCapture(
+        laptop, "UPDATE note SET body = 'damaged' WHERE number IN (1, 1.5, 2, 149, 149.5, 150)");
+
+    long repairedRowCount = 0;
+    for (int day = 0; day < 7; day++) {
+      fleet.skipTime(Duration.ofDays(1));
+      syncDevice(laptop);
+      CompletableFuture<ComparisonResult> comparison =
+          laptop.callDevice(DeviceNode::awaitComparison);
+      while (!comparison.isDone()) {
+        headquarters
+            .getReplica()
+            .getDatabase()
+            .execute("UPDATE job SET state = state || 'x' WHERE id = 'a'");
+        laptop
+            .getReplica()
+            .getDatabase()
+            .execute("UPDATE job SET state = state || 'y' WHERE id = 'b'");
+        fleet.getScheduler().runFor(5);
+      }
+      ComparisonResult result = fleet.awaitResult(comparison);
+      assertThat(result.problem()).isNull();
+      assertThat(result.comparedByteCount()).isLessThan(20_000_000);
+      repairedRowCount += result.repairedRowCount();
+    }
+
+    assertThat(repairedRowCount).isEqualTo(6);
+    assertThat(readDifferences(headquarters)).isEmpty();
+    settleFleet();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job", "note", "_syncline_vector"})
+  void recoversCorruptDatabaseWithUnsentEditsAndLocalTable(String tableName) throws IOException {
+    commitSql(
+        laptop,
+        "CREATE TABLE local_draft(body); INSERT INTO local_draft VALUES ('draft'); INSERT INTO job VALUES ('sealed', 'new')");
+    laptop.getReplica().sealEdits();
+    commitSql(laptop, "INSERT INTO job VALUES ('unsealed', 'new')");
+    destroyRootPage(laptop, tableName);
+    fleet.startSite(laptop);
+
+    syncAndCompare(laptop);
+
+    assertThat(readJobs(headquarters))
+        .isEqualTo(readJobs(laptop))
+        .containsExactly("a=value-0", "b=other", "sealed=new", "unsealed=new");
+    assertThat(queryStrings(laptop, "SELECT body FROM local_draft")).containsExactly("draft");
+    assertThat(laptop.getDirectory().resolve("corrupt-1/data.db")).exists();
+  }
+
+  @Test
+  void corruptDepotRecoversFromItsPeerAndOnlyDepotStops() throws IOException {
+    SimulatedSite north = fleet.addSite("north", Role.DEPOT);
+    destroyRootPage(north, "_syncline_vector");
+    fleet.startSite(north);
+    assertThat(readJobs(north)).hasSize(2);
+
+    fleet.stopSite(north);
+    destroyRootPage(headquarters, "_syncline_vector");
+    assertThatThrownBy(() -> fleet.startSite(headquarters))
+        .hasMessageContainingAll("data.db is corrupt", "syncline recover");
+  }
+
+  @Test
+  void reportsTwoLaptopsWithOneCredentialsFile() {
+    SimulatedSite twin = fleet.addHost("twin", laptop.getCredentials());
+    fleet.startSite(twin);
+    fleet.getScheduler().runFor(1_000);
+    commitSql(laptop, "INSERT INTO job VALUES ('c', 'new')");
+    commitSql(twin, "INSERT INTO job VALUES ('d', 'new')");
+
+    assertThat(syncAndCompare(laptop).warnings()).isEmpty();
+    assertThat(syncAndCompare(twin).warnings())
+        .singleElement()
+        .asString()
+        .contains("same credentials");
+    assertThat(syncAndCompare(laptop).warnings())
+        .singleElement()
+        .asString()
+        .contains("same credentials");
+  }
+
+  private ComparisonResult syncAndCompare(SimulatedSite device) {
+    syncDevice(device);
+    return fleet.awaitResult(device.callDevice(DeviceNode::awaitComparison));
+  }
+
+  private void flipBit(SimulatedSite site, byte[] pattern) {
+    fleet.stopSite(site);
+    assertThat(BitFlips.flipLastBit(getDatabaseFile(site), pattern)).isPositive();
+    fleet.startSite(site);
+  }
+
+  private void flipRowClockBits(SimulatedSite site) {
+    site.getReplica()
+        .getDatabase()
+        .queryList("SELECT block FROM _syncline_clock_block", row -> row.getBytes(0))
+        .forEach(block -> flipBit(site, block));
+  }
+
+  private void destroyRootPage(SimulatedSite site, String tableName) throws IOException {
+    long offset =
+        site.getReplica()
+            .getDatabase()
+            .queryLong(
+                "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = ?",
+                tableName);
+    fleet.stopSite(site);
+    byte[] content = Files.readAllBytes(getDatabaseFile(site));
+    content[(int) offset] ^= 0x40;
+    Files.write(getDatabaseFile(site), content);
+  }
+
+  /** Has the effect of a client that disables triggers. */
+  private static void writeWithoutCapture(SimulatedSite site, String sql) {
+    Replica replica = site.getReplica();
+    replica
+        .getDatabase()
+        .runInTransaction(
+            () -> {
+              long sequence = replica.getOutbox().getLastSequence();
+              replica.getDatabase().executeScript(sql);
+              replica
+                  .getDatabase()
+                  .execute("DELETE FROM _syncline_outbox WHERE sequence > ?", sequence);
+            });
+  }
+
+  private static List<String> readDifferences(SimulatedSite site) {
+    return queryStrings(
+        site,
+        "SELECT concat_ws(' ', table_name, row_key, is_repaired, site_row) FROM syncline_differences");
+  }
+
+  private static Path getDatabaseFile(SimulatedSite site) {
+    return site.getDirectory().resolve(SimulatedSite.DATABASE_FILE_NAME);
+  }
+}

@@ -1,0 +1,71 @@
+package io.syncline.sync.depot;
+
+import io.syncline.sync.integrity.ComparisonServer;
+import io.syncline.sync.integrity.ContentComparer;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.runtime.Address;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A depot's two roles in content comparisons: it answers other sites, and compares itself with its
+ * neighbours.
+ */
+final class DepotComparisons {
+  private final Depot depot;
+  private final NodeServices services;
+  private final ContentComparer comparer;
+  private final ComparisonServer server;
+  private int pollCount;
+
+  DepotComparisons(Depot depot, NodeServices services) {
+    this.depot = depot;
+    this.services = services;
+    comparer = new ContentComparer(services, result -> {});
+    server =
+        new ComparisonServer(
+            services,
+            comparer,
+            () -> depot.getDevices().stream().filter(DeviceSession::isInRound).count());
+  }
+
+  ComparisonServer getServer() {
+    return server;
+  }
+
+  ContentComparer getComparer() {
+    return comparer;
+  }
+
+  void start() {
+    comparer.open();
+    comparer.startPolling(this::choosePeers);
+  }
+
+  /** Takes the stop of the rest of the depot. */
+  CompletableFuture<Void> close(Supplier<CompletableFuture<Void>> depotStop) {
+    return comparer.close(() -> CompletableFuture.allOf(server.close(), depotStop.get()));
+  }
+
+  /** Returns the connected neighbours, each first in turn; empty while the depot has other work. */
+  private Optional<List<Address>> choosePeers() {
+    Gossip gossip = depot.getGossip();
+    if (server.isBusy()
+        || gossip.isIsolated()
+        || depot.getReadiness().getUnavailableReason() != null) {
+      return Optional.empty();
+    }
+    List<Address> addresses = new ArrayList<>();
+    services.getControl().getView().getDepots().stream()
+        .filter(peer -> gossip.isConnected(peer.identity().siteId()))
+        .flatMap(peer -> Stream.ofNullable(peer.address()))
+        .forEach(addresses::add);
+    Collections.rotate(addresses, pollCount++);
+    return Optional.of(addresses);
+  }
+}

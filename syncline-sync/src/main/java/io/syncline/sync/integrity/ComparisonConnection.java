@@ -1,0 +1,138 @@
+package io.syncline.sync.integrity;
+
+import io.syncline.sync.protocol.Handshakes;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.PeriodicTask;
+import io.syncline.sync.protocol.ProtocolException;
+import io.syncline.sync.protocol.wire.ComparisonReply;
+import io.syncline.sync.protocol.wire.ComparisonRequest;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.PeerText;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A site's connection to one depot for a comparison. One request is in flight at a time. */
+final class ComparisonConnection implements Link.Listener {
+  private static final int MAX_SILENT_HEARTBEAT_COUNT = 4;
+  private static final int MAX_WAITING_HEARTBEAT_COUNT = 120;
+  private static final int MAX_RETRY_COUNT = 10;
+
+  private final NodeServices services;
+  private final Link link;
+  private final PeriodicTask heartbeats;
+  private final CompletableFuture<Void> handshake;
+  private CompletableFuture<ComparisonReply> reply = new CompletableFuture<>();
+  private long collectedClock;
+  private int waitingHeartbeatCount;
+
+  ComparisonConnection(NodeServices services, Address address) {
+    this.services = services;
+    OutboundHandshake outbound =
+        new OutboundHandshake(
+            services,
+            address,
+            CompletableFuture.completedFuture(Hello.newBuilder().setMode(Hello.Mode.COMPARE)));
+    link = outbound.getLink();
+    heartbeats =
+        new PeriodicTask(
+            services.getEnvironment().getEventLoop(),
+            services.getSettings().heartbeatMillis(),
+            () -> link.runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
+    handshake = outbound.getResult().thenRun(() -> link.setListener(this));
+  }
+
+  /** Returns the name of the depot, once it has replied. */
+  String getDepotName() {
+    return link.getPeer().name();
+  }
+
+  /**
+   * Sends the request that {@code reader} creates for the depot's collected clock, and completes
+   * with it and its reply. Fails with {@link PostponedException} if the depot does not answer it.
+   */
+  <T> CompletableFuture<Map.Entry<T, ComparisonReply>> exchangeContents(
+      LongFunction<CompletableFuture<T>> reader, Function<T, ComparisonRequest> encoder) {
+    long assumedClock = collectedClock;
+    return reader
+        .apply(assumedClock)
+        .thenCompose(
+            contents ->
+                sendRequest(encoder.apply(contents))
+                    .thenApply(received -> Map.entry(contents, received))
+                    .exceptionallyCompose(
+                        failure ->
+                            collectedClock > assumedClock
+                                ? exchangeContents(reader, encoder)
+                                : CompletableFuture.failedFuture(failure)));
+  }
+
+  /** Fails with {@link PostponedException} if the depot does not answer {@code request}. */
+  CompletableFuture<ComparisonReply> sendRequest(ComparisonRequest request) {
+    return handshake
+        .thenCompose(unused -> sendRequest(request, MAX_RETRY_COUNT))
+        .exceptionally(
+            failure -> {
+              throw new PostponedException(
+                  String.valueOf(Futures.unwrapFailure(failure).getMessage()));
+            });
+  }
+
+  private CompletableFuture<ComparisonReply> sendRequest(
+      ComparisonRequest request, int retryCount) {
+    if (link.isClosed()) {
+      throw Link.describeClose(null);
+    }
+    reply = new CompletableFuture<>();
+    waitingHeartbeatCount = 0;
+    link.sendBulkFrame(Message.newBuilder().setComparisonRequest(request).build().toByteArray());
+    return reply.thenCompose(
+        received -> {
+          collectedClock = Math.max(collectedClock, received.getCollectedClock());
+          if (received.getPostponement().isEmpty()) {
+            return CompletableFuture.completedFuture(received);
+          } else if (!received.getIsRetryUseful() || retryCount == 0) {
+            throw new PostponedException(PeerText.sanitizeText(received.getPostponement()));
+          }
+          CompletableFuture<Boolean> delay = new CompletableFuture<>();
+          services
+              .getEnvironment()
+              .getEventLoop()
+              .schedule(services.getSettings().heartbeatMillis() / 4, () -> delay.complete(true));
+          return delay.thenCompose(unused -> sendRequest(request, retryCount - 1));
+        });
+  }
+
+  void close() {
+    heartbeats.cancel();
+    link.close();
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    switch (message.getBodyCase()) {
+      case COMPARISON_REPLY -> reply.complete(message.getComparisonReply());
+      case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
+      default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  @Override
+  public void onHeartbeat() {
+    if (!reply.isDone() && ++waitingHeartbeatCount > MAX_WAITING_HEARTBEAT_COUNT) {
+      throw Link.createUnreachableError("the depot does not answer a comparison request");
+    }
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    reply.completeExceptionally(Link.describeClose(failure));
+  }
+}

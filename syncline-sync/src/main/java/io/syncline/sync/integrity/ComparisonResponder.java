@@ -1,0 +1,287 @@
+package io.syncline.sync.integrity;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Catalog;
+import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.ContentScanner;
+import io.syncline.storage.integrity.RowContents;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowRepair;
+import io.syncline.storage.integrity.RowVersion;
+import io.syncline.storage.integrity.ScanPosition;
+import io.syncline.storage.integrity.UnsettledRows;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.wire.ComparedPart;
+import io.syncline.sync.protocol.wire.ComparedRow;
+import io.syncline.sync.protocol.wire.ComparisonReply;
+import io.syncline.sync.protocol.wire.ComparisonRequest;
+import io.syncline.sync.security.SiteIdentity;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/** Answers one request on a depot, from one read snapshot of its replica. */
+final class ComparisonResponder {
+  /** How much of the newest log is searched for the writes of differing rows. */
+  private static final long MAX_SEARCHED_LOG_BYTES = 64 << 20;
+
+  /** From this many depots on, the depots alone form a majority and devices do not vote. */
+  private static final int MIN_MAJORITY_DEPOT_COUNT = 3;
+
+  private final Replica replica;
+  private final StreamLog log;
+  private final RowVotes votes;
+  private final SiteIdentity peer;
+  private final int depotCount;
+  private final ComparisonRequest request;
+  private final ComparisonReply.Builder reply = ComparisonReply.newBuilder();
+  private final List<RowRepair> repairs = new ArrayList<>();
+  private final List<RowReference> disputedRows = new ArrayList<>();
+  private long listedByteCount;
+
+  /**
+   * The outcome of a request.
+   *
+   * @param repairs the depot's rows that the peer has shown to be wrong
+   * @param disputedRows the rows that differ without evidence for either side
+   */
+  record Answer(ComparisonReply reply, List<RowRepair> repairs, List<RowReference> disputedRows) {}
+
+  ComparisonResponder(
+      Replica replica,
+      StreamLog log,
+      RowVotes votes,
+      SiteIdentity peer,
+      int depotCount,
+      ComparisonRequest request) {
+    this.replica = replica;
+    this.log = log;
+    this.votes = votes;
+    this.peer = peer;
+    this.depotCount = depotCount;
+    this.request = request;
+  }
+
+  Answer answerRequest() {
+    return replica
+        .getDatabase()
+        .callInSnapshot(
+            () -> {
+              reply.setCollectedClock(RowVersion.readCollectedClock(replica.getDatabase()));
+              try {
+                if (request.hasPart()) {
+                  answerPart(request.getPart());
+                } else {
+                  answerRows(request.getRows().getRowsList());
+                }
+              } catch (PostponedException e) {
+                reply.setPostponement(String.valueOf(e.getMessage()));
+              }
+              return new Answer(reply.build(), repairs, disputedRows);
+            });
+  }
+
+  private void answerPart(ComparedPart part) {
+    ScanPosition start = ScanPosition.decode(part.getStart().toByteArray());
+    ScanPosition end = ScanPosition.decode(part.getEnd().toByteArray());
+    Set<Long> excludedHashes =
+        new HashSet<>(
+            readUnsettledRows(tableId -> tableId >= start.tableId() && tableId <= end.tableId())
+                .getRowHashes());
+    reply.addAllExcludedRowHashes(excludedHashes);
+    excludedHashes.addAll(part.getExcludedRowHashesList());
+    long[] sums = new long[ComparisonMessages.BUCKET_COUNT];
+    new ContentScanner(
+            replica.getDatabase(),
+            request.getCollectedClock(),
+            entry -> {
+              if (!excludedHashes.contains(entry.rowHash())) {
+                sums[ComparisonMessages.getBucket(entry)] += entry.contentHash();
+                if (ComparisonMessages.isInBuckets(entry, part.getListedBuckets())) {
+                  listRow(
+                      ComparisonMessages.encodeReference(entry.row())
+                          .setContentHash(entry.contentHash()),
+                      reply::addRows);
+                }
+              }
+            })
+        .scanRange(replica.getSchema().getCatalog(), start, end, Long.MAX_VALUE);
+    Arrays.stream(sums).forEach(reply::addBucketSums);
+    if (canPeerVote()) {
+      votes
+          .streamOpenRows(peer)
+          .forEach(row -> listRow(ComparisonMessages.encodeReference(row), reply::addDisputedRows));
+    }
+  }
+
+  private void answerRows(List<ComparedRow> rows) {
+    UnsettledRows unsettled = readUnsettledRows(tableId -> true);
+    Catalog catalog = replica.getSchema().getCatalog();
+    Map<Integer, RowVersion> differingVersions = new TreeMap<>();
+    for (int index = 0; index < rows.size() && !isListFull(); index++) {
+      RowReference row = ComparisonMessages.decodeReference(rows.get(index));
+      if (unsettled.containsRow(row)) {
+        reply.addRows(ComparedRow.newBuilder().setIsExcluded(true));
+        continue;
+      }
+      RowVersion version =
+          RowVersion.readVersion(replica.getDatabase(), catalog.getTable(row.tableId()), row.key());
+      ComparedRow.Builder answer =
+          ComparisonMessages.encodeVersion(version, request.getCollectedClock());
+      if (canPeerVote()) {
+        votes.recordVote(row, answer.getContentHash(), peer, rows.get(index).getContentHash());
+      }
+      if (answer.getContentHash() == rows.get(index).getContentHash()) {
+        listRow(answer.clearVersion(), reply::addRows);
+      } else {
+        differingVersions.put(index, version);
+        listRow(answer, reply::addRows);
+        listedByteCount += answer.getVersion().isEmpty() ? ComparisonMessages.TARGET_LIST_BYTES : 0;
+      }
+    }
+    Map<RowReference, RowState> loggedWrites = readLoggedWrites(differingVersions.values());
+    differingVersions.forEach(
+        (index, version) -> {
+          ComparedRow.Builder answer = reply.getRows(index).toBuilder();
+          decideRow(
+              version,
+              rows.get(index),
+              Objects.requireNonNull(loggedWrites.get(version.getReference())),
+              answer);
+          reply.setRows(index, answer);
+        });
+  }
+
+  /**
+   * Marks {@code answer} if the depot's {@code version} is confirmed. If the peer's is, the depot
+   * repairs its own and answers with that.
+   */
+  private void decideRow(
+      RowVersion version, ComparedRow peerRow, RowState loggedWrites, ComparedRow.Builder answer) {
+    RowReference row = version.getReference();
+    RowVersion peerVersion = ComparisonMessages.decodeVersion(version.table(), peerRow);
+    if (peerVersion == null) {
+      disputedRows.add(row);
+      return;
+    }
+    RowContents contents = version.toContents(request.getCollectedClock());
+    RowContents peerContents = peerVersion.toContents(request.getCollectedClock());
+    if (contents.resultsFrom(peerContents, loggedWrites)) {
+      answer.setIsConfirmed(true);
+      return;
+    }
+    int voteCount = 1 + votes.listVoters(row, contents.computeHash()).size();
+    List<SiteIdentity> peerVoters = votes.listVoters(row, peerContents.computeHash());
+    boolean isOutvoted = peerVoters.size() > voteCount;
+    boolean isPeerTrusted =
+        peer.role().isDepot()
+            || (isOutvoted
+                && (depotCount == 1
+                    || peerVoters.stream().anyMatch(voter -> voter.role().isDepot())));
+    if (peerContents.resultsFrom(contents, loggedWrites)
+        || (isPeerTrusted && peerContents.shouldReplace(contents, isOutvoted))) {
+      repairs.add(
+          new RowRepair(
+              RowRepair.Action.REPLACE,
+              version,
+              peerVersion.keepEqualClock(version, request.getCollectedClock()),
+              peer.name()));
+      answer.clearVersion().setContentHash(peerRow.getContentHash());
+      return;
+    }
+    disputedRows.add(row);
+    answer.setIsConfirmed(voteCount > Math.max(1, peerVoters.size()));
+  }
+
+  /** Returns for each row the join of its applied writes in the newest part of the log. */
+  private Map<RowReference, RowState> readLoggedWrites(Collection<RowVersion> versions) {
+    Map<RowReference, RowState> writes = new HashMap<>();
+    versions.forEach(
+        version -> writes.put(version.getReference(), RowState.ofUpdate(version.key(), List.of())));
+    if (!writes.isEmpty()) {
+      VersionVector start = log.getReader().findRecentStart(MAX_SEARCHED_LOG_BYTES, log.getHeads());
+      start.advanceTo(log.getFloors());
+      streamBatches(start.listMissing(new VersionVector(request.getAppliedMap())))
+          .forEach(
+              batch ->
+                  batch.forEachRow(
+                      (tableId, change) ->
+                          writes.computeIfPresent(
+                              new RowReference(tableId, change.key()),
+                              (row, joined) -> joined.join(change))));
+    }
+    return writes;
+  }
+
+  /** Adds the rows of the edits that the depot has applied and the peer has not. */
+  private UnsettledRows readUnsettledRows(IntPredicate isTableCompared) {
+    VersionVector applied = new VersionVector(replica.getAppliedVector());
+    VersionVector peerApplied = new VersionVector(request.getAppliedMap());
+    List<Interval> lead = peerApplied.listMissing(applied);
+    if (replica.getSchema().getVersion() != request.getSchemaVersion()
+        || !replica.getSchema().findDrift().isEmpty()) {
+      throw new PostponedException("the depot has another schema");
+    } else if (request.getCollectedClock() < reply.getCollectedClock()) {
+      throw new PostponedException("the depot has collected more row clocks");
+    } else if (!applied.covers(peerApplied)) {
+      reply.setIsRetryUseful(true);
+      throw new PostponedException("the depot lacks edits that this site has");
+    } else if (lead.stream()
+        .anyMatch(
+            gap ->
+                gap.startOffset() < log.getFloorOffset(gap.streamId())
+                    || gap.endOffset() > log.getHeadOffset(gap.streamId()))) {
+      throw new PostponedException("this site is behind the depot's log");
+    }
+    UnsettledRows unsettled = new UnsettledRows(isTableCompared);
+    unsettled.addUnsentEdits(
+        replica.getDatabase(),
+        replica.getOutbox(),
+        replica.getSchema().getCatalog(),
+        applied.getOffsets());
+    unsettled.addHeldBatches(replica.getDatabase());
+    streamBatches(lead).takeWhile(batch -> unsettled.isComplete()).forEach(unsettled::addBatch);
+    if (!unsettled.isComplete()) {
+      throw new PostponedException("the depot has too many edits that this site lacks");
+    }
+    return unsettled;
+  }
+
+  private Stream<Batch> streamBatches(List<Interval> intervals) {
+    BatchCursor cursor = log.getReader().openBatchCursor(intervals);
+    return Stream.generate(() -> Optional.ofNullable(cursor.readNextBatch()))
+        .takeWhile(Optional::isPresent)
+        .map(logged -> Batch.decode(logged.orElseThrow().encoded()));
+  }
+
+  private boolean canPeerVote() {
+    return peer.role().isDepot() || depotCount < MIN_MAJORITY_DEPOT_COUNT;
+  }
+
+  private boolean isListFull() {
+    return listedByteCount >= ComparisonMessages.TARGET_LIST_BYTES;
+  }
+
+  private void listRow(ComparedRow.Builder row, Consumer<ComparedRow> list) {
+    if (!isListFull()) {
+      ComparedRow built = row.build();
+      listedByteCount += built.getSerializedSize();
+      list.accept(built);
+    }
+  }
+}

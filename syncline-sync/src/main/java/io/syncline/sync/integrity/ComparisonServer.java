@@ -1,0 +1,133 @@
+package io.syncline.sync.integrity;
+
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.ProtocolException;
+import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.protocol.wire.ComparisonReply;
+import io.syncline.sync.protocol.wire.ComparisonRequest;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.site.Site;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A depot's side of content comparisons. All requests share one worker, so they take at most one
+ * core, and they are postponed while devices reconnect. Confined to the event loop.
+ */
+public final class ComparisonServer {
+  private static final int MAX_ROUND_COUNT = 2;
+  private static final int MAX_QUEUED_REQUEST_COUNT = 8;
+
+  private final NodeServices services;
+  private final ContentComparer comparer;
+  private final LongSupplier roundCount;
+  private final StorageWorker<Readers> worker;
+  private final RowVotes votes = new RowVotes();
+  private int queuedRequestCount;
+
+  private record Readers(Replica replica, StreamLog log) {
+    static Readers open(Site site) {
+      Replica replica = site.openReplica();
+      try {
+        return new Readers(replica, site.openLog());
+      } catch (RuntimeException e) {
+        replica.close();
+        throw e;
+      }
+    }
+
+    void close() {
+      try (replica) {
+        log.close();
+      }
+    }
+  }
+
+  /**
+   * Opens no file yet.
+   *
+   * @param comparer the depot's own comparer, which takes disputed rows to its peers
+   * @param roundCount returns the number of rounds that the depot is serving
+   */
+  public ComparisonServer(
+      NodeServices services, ContentComparer comparer, LongSupplier roundCount) {
+    this.services = services;
+    this.comparer = comparer;
+    this.roundCount = roundCount;
+    worker =
+        new StorageWorker<>(
+            services.getEnvironment().createWorker("comparison-server"),
+            () -> Readers.open(services.getSite()),
+            Readers::close);
+  }
+
+  /** Returns whether the depot should neither answer nor start a comparison now. */
+  public boolean isBusy() {
+    return roundCount.getAsLong() > MAX_ROUND_COUNT
+        || queuedRequestCount >= MAX_QUEUED_REQUEST_COUNT;
+  }
+
+  /** Takes over a link whose handshake has succeeded. */
+  public void addSession(Link link) {
+    link.setListener(
+        new Link.Listener() {
+          @Override
+          public void onMessage(Message message) {
+            if (!message.hasComparisonRequest()) {
+              throw ProtocolException.forUnexpectedMessage(message);
+            }
+            link.suspendUntil(
+                answerRequest(link.getPeer(), message.getComparisonRequest()),
+                reply -> link.send(Message.newBuilder().setComparisonReply(reply)));
+          }
+
+          @Override
+          public void onClose(@Nullable RuntimeException failure) {}
+        });
+  }
+
+  public CompletableFuture<Boolean> close() {
+    return worker.close();
+  }
+
+  private CompletableFuture<ComparisonReply> answerRequest(
+      SiteIdentity peer, ComparisonRequest request) {
+    if (isBusy()) {
+      return CompletableFuture.completedFuture(
+          ComparisonReply.newBuilder().setPostponement("the depot is busy").build());
+    }
+    queuedRequestCount++;
+    int depotCount =
+        (int)
+            services.getControl().getView().getDepots().stream()
+                .filter(depot -> depot.address() != null)
+                .count();
+    return worker
+        .submit(
+            readers ->
+                new ComparisonResponder(
+                        readers.replica(), readers.log(), votes, peer, depotCount, request)
+                    .answerRequest())
+        .thenCompose(
+            answer -> {
+              comparer.addSuspectRows(answer.disputedRows());
+              return comparer
+                  .getWriter()
+                  .applyRepairs(answer.repairs())
+                  .thenApply(unused -> answer.reply());
+            })
+        .whenComplete(
+            (reply, failure) -> {
+              queuedRequestCount--;
+              if (failure != null) {
+                comparer.reportReadFailure(Futures.unwrapFailure(failure));
+              }
+            });
+  }
+}

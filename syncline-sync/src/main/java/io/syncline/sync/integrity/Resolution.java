@@ -1,0 +1,14 @@
+package io.syncline.sync.integrity;
+
+/** What a comparison does with a row that differs. */
+public enum Resolution {
+  /**
+   * Repairs the side that the timestamps, the log or other sites show to be wrong, and otherwise
+   * lists the row.
+   */
+  AUTOMATIC,
+  /** Records this site's row as a new edit. */
+  KEEP_SITE,
+  /** Replaces this site's row by the depot's. */
+  KEEP_DEPOT
+}

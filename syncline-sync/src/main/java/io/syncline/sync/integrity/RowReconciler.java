@@ -1,0 +1,218 @@
+package io.syncline.sync.integrity;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.integrity.RowContents;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowRepair;
+import io.syncline.storage.integrity.RowVersion;
+import io.syncline.storage.integrity.UnsettledRows;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.protocol.wire.ComparedRow;
+import io.syncline.sync.protocol.wire.ComparedRows;
+import io.syncline.sync.protocol.wire.ComparisonRequest;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Compares single rows with one depot after another, until each row is equal, repaired or has no
+ * depot left to ask. Confined to the event loop; use an instance once.
+ */
+final class RowReconciler {
+  private static final int MAX_REQUEST_ROW_COUNT = 5_000;
+
+  private final StorageWorker<Replica> reader;
+  private final RepairWriter writer;
+  private final List<Supplier<ComparisonConnection>> depots;
+  private final Resolution resolution;
+  private final Map<RowReference, Dispute> disputes = new TreeMap<>();
+
+  /**
+   * A row that a depot has with the contents {@code otherHash}, while this site has {@code
+   * siteHash}.
+   */
+  private record Dispute(RowRepair listing, long siteHash, long otherHash) {}
+
+  /**
+   * This site's versions of some rows.
+   *
+   * @param consumedCount how many of the requested rows were read or excluded
+   * @param unresolvedRows the rows that are listed as unresolved
+   */
+  private record LocalRows(
+      List<RowVersion> versions,
+      int consumedCount,
+      Set<RowReference> unresolvedRows,
+      ComparisonRequest request) {}
+
+  RowReconciler(
+      StorageWorker<Replica> reader,
+      RepairWriter writer,
+      List<Supplier<ComparisonConnection>> depots,
+      Resolution resolution) {
+    this.reader = reader;
+    this.writer = writer;
+    this.depots = depots;
+    this.resolution = resolution;
+  }
+
+  /** Fails with {@link PostponedException} only if the first depot does not answer. */
+  CompletableFuture<Void> reconcileRows(Collection<RowReference> rows) {
+    CompletableFuture<Void> work = askDepot(depots.get(0), List.copyOf(rows));
+    for (Supplier<ComparisonConnection> depot : depots.subList(1, depots.size())) {
+      work =
+          work.thenCompose(
+              unused ->
+                  askDepot(depot, List.copyOf(disputes.keySet()))
+                      .exceptionallyCompose(
+                          failure ->
+                              Futures.unwrapFailure(failure) instanceof PostponedException
+                                  ? CompletableFuture.completedFuture(null)
+                                  : CompletableFuture.failedFuture(failure)));
+    }
+    return work.thenCompose(
+        unused -> writer.applyRepairs(disputes.values().stream().map(Dispute::listing).toList()));
+  }
+
+  private CompletableFuture<Void> askDepot(
+      Supplier<ComparisonConnection> depot, List<RowReference> rows) {
+    if (rows.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ComparisonConnection connection = depot.get();
+    return connection
+        .exchangeContents(
+            collectedClock ->
+                reader.submit(
+                    replica ->
+                        replica
+                            .getDatabase()
+                            .callInSnapshot(() -> readRows(replica, rows, collectedClock))),
+            LocalRows::request)
+        .thenCompose(
+            exchange -> {
+              LocalRows local = exchange.getKey();
+              List<ComparedRow> answers = exchange.getValue().getRowsList();
+              List<RowRepair> repairs = new ArrayList<>();
+              for (int index = 0; index < answers.size(); index++) {
+                decideRow(
+                        local,
+                        local.versions().get(index),
+                        answers.get(index),
+                        connection.getDepotName())
+                    .ifPresent(repairs::add);
+              }
+              List<RowReference> remainingRows =
+                  Stream.concat(
+                          local.versions().stream()
+                              .skip(Math.max(1, answers.size()))
+                              .map(RowVersion::getReference),
+                          rows.stream().skip(local.consumedCount()))
+                      .toList();
+              return writer
+                  .applyRepairs(repairs)
+                  .thenCompose(unused -> askDepot(depot, remainingRows));
+            });
+  }
+
+  private Optional<RowRepair> decideRow(
+      LocalRows local, RowVersion version, ComparedRow answer, String depotName) {
+    RowReference row = version.getReference();
+    if (answer.getIsExcluded()) {
+      return Optional.empty();
+    }
+    long collectedClock = local.request().getCollectedClock();
+    RowContents contents = version.toContents(collectedClock);
+    Dispute earlier = disputes.remove(row);
+    if (contents.computeHash() == answer.getContentHash()) {
+      return Optional.of(new RowRepair(RowRepair.Action.UNLIST, version, null, depotName))
+          .filter(unused -> local.unresolvedRows().contains(row));
+    }
+    RowVersion other = ComparisonMessages.decodeVersion(version.table(), answer);
+
+    boolean isConfirmed =
+        answer.getIsConfirmed()
+            || (earlier != null
+                && earlier.siteHash() == contents.computeHash()
+                && earlier.otherHash() == answer.getContentHash()
+                && !earlier.listing().otherSiteName().equals(depotName));
+    if (other != null
+        && other.isConsistent()
+        && (resolution == Resolution.KEEP_DEPOT
+            || other.toContents(collectedClock).shouldReplace(contents, isConfirmed))) {
+      return Optional.of(
+          new RowRepair(
+              RowRepair.Action.REPLACE,
+              version,
+              other.keepEqualClock(version, collectedClock),
+              depotName));
+    }
+    if (resolution == Resolution.KEEP_SITE) {
+      return Optional.of(new RowRepair(RowRepair.Action.REPLICATE, version, other, depotName));
+    }
+    disputes.put(
+        row,
+        new Dispute(
+            new RowRepair(RowRepair.Action.LIST, version, other, depotName),
+            contents.computeHash(),
+            answer.getContentHash()));
+    return Optional.empty();
+  }
+
+  /**
+   * An inconsistent row is compared although a held batch writes it, because it is why that batch
+   * is held.
+   */
+  private static LocalRows readRows(
+      Replica replica, List<RowReference> rows, long depotCollectedClock) {
+    Database database = replica.getDatabase();
+    ComparisonRequest.Builder request =
+        ComparisonMessages.createRequest(replica, depotCollectedClock);
+    Catalog catalog = replica.getSchema().getCatalog();
+    UnsettledRows unsent = new UnsettledRows(tableId -> true);
+    unsent.addUnsentEdits(database, replica.getOutbox(), catalog, request.getAppliedMap());
+    UnsettledRows held = new UnsettledRows(tableId -> true);
+    held.addHeldBatches(database);
+    List<RowVersion> versions = new ArrayList<>();
+    ComparedRows.Builder encoded = ComparedRows.newBuilder();
+    int consumedCount = 0;
+    long byteCount = 0;
+    while (consumedCount < Math.min(rows.size(), MAX_REQUEST_ROW_COUNT)
+        && byteCount < ComparisonMessages.TARGET_LIST_BYTES) {
+      RowReference row = rows.get(consumedCount++);
+      Table table = catalog.getTable(row.tableId());
+      RowVersion version =
+          table.isDropped() || unsent.containsRow(row)
+              ? null
+              : RowVersion.readVersion(database, table, row.key());
+      if (version != null && !(held.containsRow(row) && version.isConsistent())) {
+        ComparedRow message =
+            ComparisonMessages.encodeVersion(version, request.getCollectedClock()).build();
+        versions.add(version);
+        encoded.addRows(message);
+        byteCount +=
+            message.getVersion().isEmpty()
+                ? ComparisonMessages.TARGET_LIST_BYTES
+                : message.getSerializedSize();
+      }
+    }
+    return new LocalRows(
+        versions,
+        consumedCount,
+        new HashSet<>(new Differences(database).listUnresolved(catalog)),
+        request.setRows(encoded).build());
+  }
+}

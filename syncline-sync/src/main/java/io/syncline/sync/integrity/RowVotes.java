@@ -1,0 +1,55 @@
+package io.syncline.sync.integrity;
+
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.sync.security.SiteIdentity;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A depot's record of which sites have which contents of the rows that some site disputes. Confined
+ * to one worker.
+ */
+final class RowVotes {
+  static final int MAX_ROW_COUNT = 10_000;
+
+  private final Map<RowReference, Tally> tallies = new LinkedHashMap<>();
+
+  /** The votes that were cast while the depot had the contents {@code depotHash}. */
+  private record Tally(long depotHash, Map<SiteIdentity, Long> hashesBySite) {}
+
+  /**
+   * Records that {@code site} has {@code siteHash}. An agreement is recorded only for a disputed
+   * row.
+   */
+  void recordVote(RowReference row, long depotHash, SiteIdentity site, long siteHash) {
+    Tally tally = tallies.remove(row);
+    if (tally == null || tally.depotHash() != depotHash) {
+      tally = new Tally(depotHash, new LinkedHashMap<>());
+    }
+    tally.hashesBySite().put(site, siteHash);
+    if (tally.hashesBySite().values().stream().anyMatch(hash -> hash != depotHash)) {
+      tallies.put(row, tally);
+    }
+    if (tallies.size() > MAX_ROW_COUNT) {
+      tallies.remove(tallies.keySet().iterator().next());
+    }
+  }
+
+  /** Returns the other sites that have {@code contentHash}. */
+  List<SiteIdentity> listVoters(RowReference row, long contentHash) {
+    return Stream.ofNullable(tallies.get(row))
+        .flatMap(tally -> tally.hashesBySite().entrySet().stream())
+        .filter(vote -> vote.getValue() == contentHash)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the disputed rows on which {@code site} has not voted. */
+  Stream<RowReference> streamOpenRows(SiteIdentity site) {
+    return tallies.entrySet().stream()
+        .filter(entry -> !entry.getValue().hashesBySite().containsKey(site))
+        .map(Map.Entry::getKey);
+  }
+}

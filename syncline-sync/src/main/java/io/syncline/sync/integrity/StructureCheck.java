@@ -1,0 +1,117 @@
+package io.syncline.sync.integrity;
+
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.ScanPosition;
+import io.syncline.storage.integrity.TableCheck;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.StorageWorker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks the b-trees and the row clock checksums of the tables that a pass reaches, and repairs
+ * what the site alone can.
+ */
+final class StructureCheck {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StructureCheck.class);
+
+  private final NodeServices services;
+  private final StorageWorker<Replica> reader;
+
+  StructureCheck(NodeServices services, StorageWorker<Replica> reader) {
+    this.services = services;
+    this.reader = reader;
+  }
+
+  /**
+   * Checks the tables that begin in {@code part}, and completes with whether an index was rebuilt.
+   */
+  CompletableFuture<Boolean> checkTables(LocalPart part) {
+    return reader
+        .submit(replica -> findDefectiveTable(replica, part))
+        .thenCompose(
+            tableName ->
+                tableName.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : services
+                        .getReplica()
+                        .execute(replica -> rebuildIndexes(replica, tableName.get())));
+  }
+
+  /** Deletes the row clocks that fail their checksum, and completes with whether there were any. */
+  CompletableFuture<Boolean> discardCorruptClocks(ComparisonSchedule schedule) {
+    return reader
+        .submit(
+            replica ->
+                replica.getSchema().getCatalog().getLiveTables().stream()
+                    .filter(table -> hasCorruptClock(replica.getDatabase(), table))
+                    .toList())
+        .thenCompose(
+            tables ->
+                services
+                    .getReplica()
+                    .submit(
+                        replica -> {
+                          for (Table table : tables) {
+                            LOGGER.warn(
+                                "table {} has corrupt row clocks; a comparison restores them",
+                                table.getName());
+                            schedule.requestFullPass();
+                            replica.getRepairer().discardCorruptClocks(table);
+                            replica.getQuarantine().retryFailedBatches();
+                          }
+                          return !tables.isEmpty();
+                        }));
+  }
+
+  private static Optional<String> findDefectiveTable(Replica replica, LocalPart part) {
+    Database database = replica.getDatabase();
+    List<String> tableNames = new ArrayList<>();
+    if (part.start().equals(ScanPosition.START)) {
+      tableNames.addAll(TableCheck.listInternalTables(database));
+    }
+    replica.getSchema().getCatalog().getLiveTables().stream()
+        .filter(
+            table ->
+                table.getId() > part.start().tableId() && table.getId() <= part.end().tableId())
+        .forEach(table -> tableNames.add(table.getName()));
+    return tableNames.stream()
+        .filter(name -> TableCheck.findDefect(database, name).isPresent())
+        .findFirst();
+  }
+
+  /** Throws if the defect is not a mismatch between the table and an index, or remains. */
+  private static void rebuildIndexes(Replica replica, String tableName) {
+    Database database = replica.getDatabase();
+    Optional<String> defect = TableCheck.findDefect(database, tableName);
+    if (defect.filter(text -> text.contains(" index ")).isPresent()) {
+      LOGGER.warn("rebuilding the indexes of table {}: {}", tableName, defect.orElseThrow());
+      replica.getRepairer().rebuildIndexes(tableName);
+      defect = TableCheck.findDefect(database, tableName);
+    }
+    if (defect.isPresent()) {
+      throw StorageException.forCorruptFile(database.getFile(), defect.get());
+    }
+  }
+
+  private static boolean hasCorruptClock(Database database, Table table) {
+    try {
+      return database.callInSnapshot(
+          () -> {
+            new RowClocks(database).forEachClock(table, clock -> {});
+            return false;
+          });
+    } catch (MalformedDataException e) {
+      return true;
+    }
+  }
+}
