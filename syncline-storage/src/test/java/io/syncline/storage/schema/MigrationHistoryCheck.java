@@ -47,7 +47,10 @@ final class MigrationHistoryCheck {
     this.fleet = fleet;
   }
 
-  /** Returns the outcome of each file up to the first that is refused. */
+  /**
+   * Returns the outcome of each file up to the first that is refused. The system property {@code
+   * syncline.unreplicated} lists unreplicated tables.
+   */
   List<Outcome> checkDirectory(Path directory) {
     List<Outcome> outcomes = new ArrayList<>();
     for (MigrationFile file : MigrationFile.listFiles(directory)) {
@@ -77,7 +80,7 @@ final class MigrationHistoryCheck {
     try (Database secondRun = DeclaredSchema.copyIntoMemory(fleet.plain);
         Database withoutListedEdits = DeclaredSchema.copyIntoMemory(fleet.plain)) {
       fleet.editRows(fleet.laptop, joinEdits(workload.lateEdits().stream()));
-      fleet.migrate(sql);
+      fleet.migrate(sql, System.getProperty("syncline.unreplicated", "").split(",", -1));
       assertThat(fleet.replicas.stream().map(Replica::computeDigest).distinct()).hasSize(1);
       secondRun.executeScript(joinEdits(workload.lateEdits().stream()) + sql);
       if (hasSameRows(fleet.plain, secondRun, Set.of())) {
@@ -107,6 +110,9 @@ final class MigrationHistoryCheck {
         RowGenerator generator = new RowGenerator(trial, sql, seed * SEED_COUNT + attempt);
         String rowSql =
             joinEdits(generator.insertRows(tables, attempt < SEED_COUNT / 2 ? 4 : 2).stream());
+        try (Database withoutLateEdits = DeclaredSchema.copyIntoMemory(trial)) {
+          withoutLateEdits.executeScript(sql);
+        }
         List<RowGenerator.GeneratedEdit> lateEdits = generator.changeRows(tables);
         lateEdits.addAll(generator.insertRows(tables, 1));
         trial.executeScript(sql);
