@@ -83,7 +83,7 @@ final class SchemaDraft implements AutoCloseable {
 
   /** Checks the resulting objects and returns them as sites store them. */
   TargetSchema finishSchema() {
-    if (session.isInDeclaredTransaction()) {
+    if (session.lacksCommit()) {
       findings.addObstacle("BEGIN has no COMMIT, so the file may be truncated", "add COMMIT");
     }
     session.finishScript();

@@ -37,6 +37,7 @@ final class ScriptSession {
   private @Nullable Boolean foreignKeysSetting;
   private boolean enforcesForeignKeys;
   private boolean isInDeclaredTransaction;
+  private boolean hasCommittedToolTransaction;
 
   /** Opens a transaction on {@code database}, whose foreign keys must be off. */
   ScriptSession(Database database, boolean canRebuildTable) {
@@ -78,14 +79,17 @@ final class ScriptSession {
     return enforcesForeignKeys;
   }
 
-  boolean isInDeclaredTransaction() {
-    return isInDeclaredTransaction;
+  /** A file that commits the transaction in which its tool runs it ends by opening another. */
+  boolean lacksCommit() {
+    return isInDeclaredTransaction && !hasCommittedToolTransaction;
   }
 
   /** Runs a statement whose treatment is {@code EXECUTE}. */
   void executeStatement(MigrationScript.Entry entry) {
     switch (entry.getKind()) {
       case BEGIN, COMMIT -> {
+        hasCommittedToolTransaction |=
+            !isInDeclaredTransaction && entry.getKind() == StatementKind.COMMIT;
         isInDeclaredTransaction = entry.getKind() == StatementKind.BEGIN;
         database.executeScript(isInDeclaredTransaction ? "" : "COMMIT; BEGIN");
       }

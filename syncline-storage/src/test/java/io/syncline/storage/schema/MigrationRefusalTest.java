@@ -124,6 +124,7 @@ class MigrationRefusalTest {
         "ALTER TABLE job ADD kind TEXT AS (typeof(rate) || CAST(rate AS INTEGER) || iif(rate, 1, 2))",
         "CREATE TABLE t(oid TEXT PRIMARY KEY)",
         "DROP TABLE job; DROP TABLE line",
+        "COMMIT; PRAGMA foreign_keys = OFF; BEGIN; DROP TABLE part; COMMIT; BEGIN",
         "UPDATE line SET n = 1; ALTER TABLE line DROP note",
         "PRAGMA foreign_keys = OFF; BEGIN TRANSACTION; DROP TABLE part; END; VACUUM"
       })

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.isSameName;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
+import static io.syncline.core.sql.SqlText.quoteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Text;
@@ -195,10 +196,14 @@ final class RowGenerator {
   private static List<String> findLiteralsAfter(Column column, List<Token> tokens) {
     List<String> literals = new ArrayList<>();
     boolean isAfterColumn = false;
+    boolean isAfterEquals = false;
     for (Token token : tokens) {
-      if (token.type() == Token.Type.STRING || token.type() == Token.Type.NUMBER) {
-        if (isAfterColumn) {
-          literals.add(token.text());
+      boolean isText =
+          token.type() == Token.Type.STRING || (isAfterEquals && token.text().startsWith("\""));
+      isAfterEquals = token.matches("=");
+      if (isText || token.type() == Token.Type.NUMBER) {
+        if (isAfterColumn && !token.getName().startsWith("$")) { // A JSON path is no value.
+          literals.add(isText ? quoteString(token.getName()) : token.text());
         }
       } else if (!token.matchesAny("=", "==", "IN", "(", ",", "LIKE", "WHEN")) {
         isAfterColumn = isSameName(token.getName(), column.name());
