@@ -9,7 +9,9 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.ResidualEffects;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.sql.SqlSyntaxException;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -115,8 +117,11 @@ public final class MigrationPlanner implements AutoCloseable {
       return null;
     }
     long epochMillis = clock.getEpochMillis();
+    List<String> localNames = new ArrayList<>(unreplicatedTables);
+    localNames.addAll(
+        script.findAliases(table -> SqlText.isLocalName(table) || catalog.hasLocalObject(table)));
     SchemaDraft.Settings settings =
-        new SchemaDraft.Settings(unreplicatedTables, epochMillis, script.canRebuildTable());
+        new SchemaDraft.Settings(localNames, epochMillis, script.canRebuildTable());
     try (SchemaDraft draft = new SchemaDraft(siteSchema, catalog, settings, findings);
         Database nextSchema = DeclaredSchema.copyIntoMemory(siteSchema)) {
       boolean hasRun =

@@ -1,5 +1,7 @@
 package io.syncline.storage.schema;
 
+import static io.syncline.core.sql.SqlText.foldCase;
+
 import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Obstacle;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,13 +78,41 @@ final class MigrationScript {
 
   /** Returns whether the script creates one table and drops or renames one. */
   boolean canRebuildTable() {
-    return streamEntries().anyMatch(entry -> entry.getKind() == StatementKind.CREATE_TABLE)
-        && streamEntries()
-            .anyMatch(
-                entry ->
-                    entry.getKind() == StatementKind.DROP_TABLE
-                        || (entry.getKind() == StatementKind.ALTER_TABLE
-                            && entry.parsed().containsSequence("RENAME", "TO")));
+    return streamStatements("CREATE")
+            .anyMatch(statement -> statement.getKind() == StatementKind.CREATE_TABLE)
+        && (streamStatements("DROP")
+                .anyMatch(statement -> statement.getKind() == StatementKind.DROP_TABLE)
+            || streamStatements("ALTER")
+                .anyMatch(statement -> statement.containsSequence("RENAME", "TO")));
+  }
+
+  /** Returns the other names that the tables {@code names} have while the script rebuilds them. */
+  Set<String> findAliases(Predicate<String> names) {
+    Set<String> aliases = new HashSet<>();
+    Set<String> droppedNames = new HashSet<>();
+    streamStatements("DROP")
+        .filter(statement -> statement.getKind() == StatementKind.DROP_TABLE)
+        .forEach(statement -> droppedNames.add(foldCase(statement.getObjectName())));
+    for (SqlStatement statement : streamStatements("ALTER").toList()) {
+      statement
+          .findNewTableName()
+          .ifPresent(
+              newName -> {
+                if (names.test(newName)) {
+                  aliases.add(statement.getObjectName());
+                } else if (names.test(statement.getObjectName())
+                    && droppedNames.contains(foldCase(newName))) {
+                  aliases.add(newName);
+                }
+              });
+    }
+    return aliases;
+  }
+
+  private Stream<SqlStatement> streamStatements(String keyword) {
+    return spans.stream()
+        .filter(span -> text.regionMatches(true, span.start(), keyword, 0, keyword.length()))
+        .map(span -> parseEntry(span).parsed());
   }
 
   private Entry parseEntry(SqlScript.Span span) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rebuilds and conversions as tools and people write them, with a laptop editing offline. */
@@ -131,6 +132,30 @@ class TableRebuildTest {
     assertThat(MigrationFleet.listMissedEdits(fleet.headquarters)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          ALTER TABLE job ADD n INT NOT NULL => a literal DEFAULT => ALTER TABLE job ADD n INT NOT NULL DEFAULT 0
+          ALTER TABLE job ADD n UNIQUE => then CREATE UNIQUE INDEX => ALTER TABLE job ADD n; CREATE UNIQUE INDEX i ON job(n)
+          ALTER TABLE job ADD n AS (euros * 2) STORED => use VIRTUAL => ALTER TABLE job ADD n AS (euros * 2) VIRTUAL
+          ALTER TABLE job ADD n AS (euros) NOT NULL => remove NOT NULL => ALTER TABLE job ADD n AS (euros)
+          ALTER TABLE job ADD n TEXT DEFAULT 1.50 => a quoted string => ALTER TABLE job ADD n TEXT DEFAULT '1.50'
+          ALTER TABLE job DROP state => drop that index => DROP INDEX job_state; ALTER TABLE job DROP state
+          ALTER TABLE customer ADD n DEFAULT (1 + 1) => rebuild the table => CREATE TABLE t(id INTEGER PRIMARY KEY, name TEXT, n DEFAULT (1 + 1)); INSERT INTO t(id, name) SELECT * FROM customer; DROP TABLE customer; ALTER TABLE t RENAME TO customer
+          ALTER TABLE customer ADD n CHECK (n > id) => rebuilding the table => CREATE TABLE t(id INTEGER PRIMARY KEY, name TEXT, n CHECK (n > id)); INSERT INTO t(id, name) SELECT * FROM customer; DROP TABLE customer; ALTER TABLE t RENAME TO customer
+          CREATE INDEX i ON job(state ->> 'a') => json_valid => CREATE INDEX i ON job(CASE WHEN json_valid(state) THEN state ->> 'a' END)
+          CREATE INDEX i ON job(euros || '') => in a view => CREATE VIEW v AS SELECT euros || '' FROM job
+          CREATE TABLE t AS SELECT id, euros FROM job; DROP TABLE job => declare one => CREATE TABLE t(id TEXT PRIMARY KEY, euros REAL); INSERT INTO t SELECT id, euros FROM job; DROP TABLE job
+          CREATE TABLE t(id INTEGER PRIMARY KEY CHECK (id < 9)) => INT PRIMARY KEY => CREATE TABLE t(id INT PRIMARY KEY CHECK (id < 9))
+          """)
+  void losesNoLateEditAfterPrintedFix(String refusedSql, String expectedFix, String fixedSql) {
+    assertThatThrownBy(() -> fleet.migrate(refusedSql)).hasMessageContaining(expectedFix);
+    givesResultOfPlainSqliteWithoutEdits(fixedSql);
+  }
+
   @Test
   void sendsLateEditsToRebuiltTableAndNotToItsBackup() {
     String plan =
@@ -236,7 +261,10 @@ class TableRebuildTest {
     fleet.migrate(sql, "log");
     fleet.editRows(fleet.headquarters, "INSERT INTO log VALUES ('private')");
     fleet.editRows(fleet.laptop, "INSERT INTO log VALUES ('offline')");
-    fleet.migrate("ALTER TABLE log ADD level DEFAULT 1");
+    fleet.migrate(
+        "ALTER TABLE log RENAME TO old; CREATE TABLE log(message TEXT); INSERT INTO log SELECT * FROM old; DROP TABLE old");
+    fleet.migrate(
+        "CREATE TABLE next(message, level DEFAULT 1); INSERT INTO next(message) SELECT * FROM log; DROP TABLE log; ALTER TABLE next RENAME TO log");
 
     assertThat(TestSite.queryRows(fleet.laptop.getDatabase(), "SELECT * FROM log"))
         .containsExactly("'offline',1");
