@@ -11,10 +11,13 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 import org.sqlite.core.Codes;
 
@@ -23,6 +26,10 @@ import org.sqlite.core.Codes;
  * migration's transforms use. The built-in functions of a second connection compute the results.
  */
 final class FixedTimeFunctions implements AutoCloseable {
+  private static final Pattern CURRENT_TIME =
+      Pattern.compile(
+          "(?i)['\"](now|subsec)|current_(date|time)|(date|time|day|epoch)\\s*\\(\\s*('[^']*'\\s*)?\\)");
+
   private final Database evaluator = Database.createInMemory();
   private final String timeLiteral;
 
@@ -51,7 +58,11 @@ final class FixedTimeFunctions implements AutoCloseable {
     return functionName.equals("strftime") ? 1 : 0;
   }
 
-  void installOn(Database database) {
+  /** Does nothing unless {@code script} can read the current time, since the overrides are slow. */
+  void installOn(Database database, String script) {
+    if (!CURRENT_TIME.matcher(script).find()) {
+      return;
+    }
     Map<String, String> builtInNames = new HashMap<>(ExpressionEvaluator.FUNCTIONS_BY_TIME_KEYWORD);
     PortabilityRules.TIME_FUNCTIONS.forEach(name -> builtInNames.put(name, name));
     try {
@@ -76,6 +87,9 @@ final class FixedTimeFunctions implements AutoCloseable {
     private final String builtInName;
     private final Map<Integer, String> queriesByArgumentCount = new HashMap<>();
 
+    private Object @Nullable [] lastArguments;
+    private Value lastResult = Value.NULL;
+
     TimeFunction(String builtInName) {
       this.builtInName = builtInName;
     }
@@ -86,8 +100,12 @@ final class FixedTimeFunctions implements AutoCloseable {
       for (int index = 0; index < arguments.length; index++) {
         arguments[index] = readArgument(index);
       }
-      String query = queriesByArgumentCount.computeIfAbsent(arguments.length, this::createQuery);
-      Value value = evaluator.queryFirst(query, row -> row.getValue(0), arguments).orElseThrow();
+      if (!Arrays.equals(arguments, lastArguments)) {
+        String query = queriesByArgumentCount.computeIfAbsent(arguments.length, this::createQuery);
+        lastResult = evaluator.queryFirst(query, row -> row.getValue(0), arguments).orElseThrow();
+        lastArguments = arguments;
+      }
+      Value value = lastResult;
       if (value instanceof Value.IntegerValue integer) {
         result(integer.value());
       } else if (value instanceof Value.RealValue real) {

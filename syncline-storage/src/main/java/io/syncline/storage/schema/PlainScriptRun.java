@@ -35,7 +35,7 @@ final class PlainScriptRun {
     DatabaseFiles.copyPages(replica.getDatabase(), resultFile);
     try (FixedTimeFunctions timeFunctions = new FixedTimeFunctions(epochMillis);
         Database database = Database.open(resultFile, Clock.SYSTEM)) {
-      timeFunctions.installOn(database);
+      timeFunctions.installOn(database, script.sql());
       database.executeScript("PRAGMA synchronous = OFF");
       PlainScriptRun run = new PlainScriptRun(database, replica.getSiteId());
       database.runInTransaction(() -> run.restoreDeclaredSchema(replica.getCatalog(), script));

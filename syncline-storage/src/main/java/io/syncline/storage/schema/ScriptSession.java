@@ -1,13 +1,17 @@
 package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.isSameName;
 
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.sql.SQLException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteLimits;
 
 /**
  * Runs the statements of a migration file on a plain database, under the file's pragmas.
@@ -39,10 +43,19 @@ final class ScriptSession {
   private boolean isInDeclaredTransaction;
   private boolean hasCommittedToolTransaction;
 
+  /** The keyword and tables of the preceding data statement; consecutive INSERTs share a mode. */
+  private String lastTarget = "";
+
   /** Opens a transaction on {@code database}, whose foreign keys must be off. */
   ScriptSession(Database database, boolean canRebuildTable) {
     this.database = database;
     enforcesForeignKeysByDefault = !canRebuildTable;
+    try {
+      // The driver's default is 1 MB; the size of the file is limited already.
+      database.getConnection().setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, Integer.MAX_VALUE);
+    } catch (SQLException e) {
+      throw new StorageException(database.getFile(), e);
+    }
     database.executeScript("BEGIN");
   }
 
@@ -140,15 +153,22 @@ final class ScriptSession {
   }
 
   private void chooseForeignKeyMode(MigrationScript.Entry entry) {
+    String previousTarget = lastTarget;
+    lastTarget = "";
     if (foreignKeysSetting != null) {
       return;
     }
     if (entry.getKind() == StatementKind.DROP_TABLE || !enforcesForeignKeysByDefault) {
       setForeignKeys(false);
     } else if (entry.getKind() == StatementKind.DATA_CHANGE) {
-      setForeignKeys(true);
       // A foreign key without a parent table cannot be enforced.
-      setForeignKeys(ReferenceRules.findCompileError(database, entry.sql()).isEmpty());
+      String keyword = entry.parsed().getTokens().get(0).text();
+      String target = keyword + entry.parsed().findWrittenTables();
+      if (!isSameName(keyword, "INSERT") || !target.equals(previousTarget)) {
+        setForeignKeys(true);
+        setForeignKeys(ReferenceRules.findCompileError(database, entry.sql()).isEmpty());
+      }
+      lastTarget = target;
     }
   }
 
