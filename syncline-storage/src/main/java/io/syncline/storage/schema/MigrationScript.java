@@ -32,6 +32,9 @@ final class MigrationScript {
   private static final int MAX_TOKEN_COUNT = 100_000;
   private static final int OUTLINE_HEAD_TOKEN_COUNT = 8;
 
+  private static final Set<String> TABLE_MARKERS =
+      Set.of("into", "update", "delete", "from", "join", "or", "ignore", "replace", ".");
+
   private final String text;
   private final List<SqlScript.Span> spans = new ArrayList<>();
   private final MessageDigest digest = Hash.createDigest();
@@ -126,9 +129,7 @@ final class MigrationScript {
         sql,
         token -> {
           if ((words.size() < OUTLINE_HEAD_TOKEN_COUNT && !token.matchesAny("(", ")"))
-              || (words.size() < MAX_TOKEN_COUNT
-                  && token.isIdentifier()
-                  && names.add(token.text()))) {
+              || (words.size() < MAX_TOKEN_COUNT && isOutlineToken(token, words, names))) {
             words.add(token.text());
           }
         },
@@ -146,6 +147,15 @@ final class MigrationScript {
                   "split it into several statements")));
     }
     return new Entry(sql, span.line(), outline, true);
+  }
+
+  /** Keeps each name once, and whatever shows which tables the statement reads and writes. */
+  private static boolean isOutlineToken(Token token, List<String> words, Set<String> names) {
+    return TABLE_MARKERS.contains(foldCase(token.text()))
+        || (token.isIdentifier() && names.add(token.text()))
+        || (!words.isEmpty()
+            && !token.matchesAny("(", ")")
+            && TABLE_MARKERS.contains(foldCase(words.get(words.size() - 1))));
   }
 
   private void scanToken(Token token) {

@@ -3,7 +3,6 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.isSameName;
 
 import io.syncline.core.schema.Table;
-import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.Token;
 import io.syncline.storage.schema.TableInfo.ColumnInfo;
@@ -93,10 +92,7 @@ final class ResidualFootprint {
 
   private void addWrites(SqlStatement statement, TableLineage table) {
     boolean canInsert = statement.containsSequence("INTO");
-    boolean canDelete =
-        StatementReach.canDelete(statement)
-            || table.getDefinition().getConstraints(Constraint.Kind.PRIMARY_KEY).stream()
-                .anyMatch(key -> key.conflictAction().equals("replace"));
+    boolean canDelete = StatementReach.canDelete(statement, draft);
     table.markWritten();
     Set<String> assignedNames = StatementReach.findAssignedColumns(statement);
     addColumns(table, assignedNames);

@@ -10,11 +10,16 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A row of sqlite_schema that has SQL. A table or view is its own {@code tableName}. */
 record SchemaObject(String type, String name, String tableName, String sql) {
   private static final String QUERY =
       "SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE sql IS NOT NULL";
+
+  /** Quotes turn these from values into names or strings. */
+  private static final Set<String> VALUE_KEYWORDS =
+      Set.of("null", "true", "false", "current_date", "current_time", "current_timestamp");
 
   /** Returns all objects in creation order. */
   static List<SchemaObject> readAll(Database database) {
@@ -127,7 +132,11 @@ record SchemaObject(String type, String name, String tableName, String sql) {
 
   private static List<String> listWords(String sql) {
     return Tokenizer.tokenize(sql).stream()
-        .map(token -> token.isIdentifier() ? token.getName() : token.text())
+        .map(
+            token ->
+                token.isIdentifier() && !VALUE_KEYWORDS.contains(SqlText.foldCase(token.getName()))
+                    ? token.getName()
+                    : token.text())
         .toList();
   }
 }

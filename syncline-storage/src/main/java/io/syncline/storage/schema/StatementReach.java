@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.Text;
+import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.TokenCursor;
@@ -11,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds what else a data statement runs: views, triggers and foreign-key actions. Matching is by
@@ -42,17 +45,26 @@ final class StatementReach {
       SqlStatement source = reach.statements.get(index);
       List<String> writtenTables = source.findWrittenTables();
       reach.addViewsAndTriggers(source, writtenTables);
-      if (enforcesForeignKeys && (canDelete(source) || source.containsSequence("UPDATE"))) {
+      if (enforcesForeignKeys && (canDelete(source, draft) || source.containsSequence("UPDATE"))) {
         writtenTables.forEach(parent -> reach.addForeignKeyActions(source, parent));
       }
     }
     return reach.statements.subList(1, reach.statements.size());
   }
 
-  static boolean canDelete(SqlStatement statement) {
+  /** Returns whether {@code statement} can delete rows, also by replacing them. */
+  static boolean canDelete(SqlStatement statement, DraftObjects draft) {
     return statement.containsSequence("DELETE", "FROM")
         || statement.containsSequence("OR", "REPLACE")
-        || statement.containsSequence("REPLACE", "INTO");
+        || statement.containsSequence("REPLACE", "INTO")
+        || statement.findWrittenTables().stream()
+            .map(draft::findLineage)
+            .filter(Objects::nonNull)
+            .flatMap(
+                table ->
+                    Stream.of(Constraint.Kind.PRIMARY_KEY, Constraint.Kind.UNIQUE)
+                        .flatMap(kind -> table.getDefinition().getConstraints(kind).stream()))
+            .anyMatch(constraint -> constraint.conflictAction().equals("replace"));
   }
 
   /** Returns the case-folded names of the columns that follow SET in {@code statement}. */
@@ -83,7 +95,7 @@ final class StatementReach {
     }
   }
 
-  private static boolean canFire(SqlStatement source, SqlStatement trigger) {
+  private boolean canFire(SqlStatement source, SqlStatement trigger) {
     TokenCursor cursor = trigger.skipObjectName();
     cursor.readUntil("INSERT", "UPDATE", "DELETE");
     if (cursor.skipIfAt("UPDATE", "OF")) {
@@ -91,7 +103,7 @@ final class StatementReach {
           Expressions.findColumnNames(cursor.readUntil("ON")), findAssignedColumns(source));
     }
     return cursor.isAt("DELETE")
-        ? canDelete(source)
+        ? canDelete(source, draft)
         : source.containsSequence(cursor.isAt("INSERT") ? "INTO" : "SET");
   }
 
@@ -107,7 +119,7 @@ final class StatementReach {
         .forEachRow(
             FOREIGN_KEY_ACTIONS,
             row -> {
-              if (canDelete(source)) {
+              if (canDelete(source, draft)) {
                 addAction(row.getString(0), row.getString(1), row.getString(3), true);
               }
               if (assignsKey || assignedNames.contains(foldCase(row.getString(2)))) {

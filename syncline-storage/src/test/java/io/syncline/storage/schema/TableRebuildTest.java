@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.storage.Replica;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.sqlite.SQLiteLimits;
 
 /** Rebuilds and conversions as tools and people write them, with a laptop editing offline. */
 class TableRebuildTest {
@@ -181,6 +183,25 @@ class TableRebuildTest {
   }
 
   @Test
+  void cascadesFromRowThatConflictClauseReplaces() {
+    fleet.migrate(
+        "CREATE TABLE van(id TEXT PRIMARY KEY ON CONFLICT REPLACE);"
+            + "CREATE TABLE seat(id TEXT PRIMARY KEY, van REFERENCES van ON DELETE CASCADE);"
+            + "INSERT INTO van VALUES ('v'); INSERT INTO seat VALUES ('s', 'v')");
+    fleet.migrate("PRAGMA foreign_keys = ON; INSERT INTO van VALUES ('v')");
+    assertEverySiteHas("SELECT * FROM seat");
+  }
+
+  @Test
+  void distinguishesQuotedDefaultFromKeyword() {
+    fleet.migrate("CREATE TABLE van(id TEXT PRIMARY KEY, at DEFAULT \"CURRENT_DATE\")");
+    fleet.migrate(
+        "CREATE TABLE t(id TEXT PRIMARY KEY, at DEFAULT CURRENT_DATE);"
+            + "INSERT INTO t SELECT * FROM van; DROP TABLE van; ALTER TABLE t RENAME TO van");
+    fleet.assertEqualsPlainSqlite();
+  }
+
+  @Test
   void setsUserVersionOnEverySite() {
     fleet.migrate("PRAGMA user_version=8");
     fleet.migrate("-- A file without statements is an empty version.");
@@ -273,12 +294,17 @@ class TableRebuildTest {
   }
 
   @Test
-  void loadsBulkInsertsAndRefusesDeepNesting() {
+  void loadsBulkInsertsAndRefusesDeepNesting() throws SQLException {
+    fleet.plain.getConnection().setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, Integer.MAX_VALUE);
     String rows =
         IntStream.range(10, 30_010)
-            .mapToObj(id -> "(" + id + ", 'x')")
+            .mapToObj(id -> "(" + id + ", 'so that the text exceeds 1 MB')")
             .collect(Collectors.joining(","));
-    assertThat(fleet.migrate("INSERT INTO customer(id, name) VALUES " + rows))
+    assertThat(
+            fleet.migrate(
+                "WITH r(customer, n) AS (VALUES "
+                    + rows
+                    + ") INSERT INTO customer SELECT * FROM r"))
         .contains("inserts 30,000 rows");
     assertThatThrownBy(() -> fleet.migrate("SELECT " + "(".repeat(15_000_000)))
         .hasMessageContaining("nested more than 1000 deep");
