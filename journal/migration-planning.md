@@ -17,15 +17,11 @@ re-adds, and refuse whatever could fail or differ elsewhere.
 
 ## Data statements
 
-An edit belongs to a whole schema version, so a data statement cannot run between two changes to a
-table's columns. It runs before all DDL, or is deferred past the last table change if the tables,
-columns, views and triggers that it uses are the same there. The same dependency set detects a copy
-from something that the file drops, also through a view or a rename.
-
-The statements are not in the signed migration, because a headquarters restored from a backup would
-receive it and run `n = n + 1` again. They are staged in `data.db` under the migration's hash and
-deleted in the transaction that runs them. The hash covers the planning time; otherwise a restored
-headquarters that plans the same file again would stage statements under the published hash.
+The edits of data statements are not in the signed migration, because a headquarters restored from a
+backup would receive it and make them again. They are staged in `data.db` under the migration's hash and
+deleted in the transaction that applies them. The hash covers the planning time; otherwise a restored
+headquarters that plans the same file again would stage edits under the published hash.
+[Lineage](migration-lineage.md) describes how the planner treats the statements.
 
 ## Fuzzing
 

@@ -5,6 +5,7 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationDryRun;
@@ -101,6 +102,17 @@ final class MigrateCommand extends SiteCommand {
         Futures.awaitResult(headquarters.publishMigration(migrations.get(index)));
         applyPublishedMigrations(site, replica);
       }
+    } catch (SynclineException e) {
+      int version = replica.getSchema().getLatestVersion();
+      if (version >= migrations.get(0).getVersion()) {
+        getContext()
+            .standardError()
+            .println(
+                Text.format(
+                    "The files up to version %d are published; run migrate again for the rest.",
+                    version));
+      }
+      throw e;
     }
   }
 
