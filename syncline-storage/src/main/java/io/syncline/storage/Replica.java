@@ -29,7 +29,9 @@ import io.syncline.storage.merge.RowRepairer;
 import io.syncline.storage.merge.SealPreparer;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.row.RowClockStore;
+import io.syncline.storage.schema.OnlineMigrator;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -81,6 +83,7 @@ public final class Replica implements AutoCloseable {
     walManager = new WalManager(database.getFile(), task -> executors.checkpoint().execute(task));
     scheduler = new WriteScheduler(walManager, clock, LockSupport::parkNanos);
     scheduler.registerConnection(database);
+    configureOnlineMigrations();
   }
 
   /**
@@ -161,7 +164,22 @@ public final class Replica implements AutoCloseable {
   /** Overrides {@link WriterMode#readProperty}. Call it before any merge or seal. */
   public Replica setWriterMode(WriterMode writerMode) {
     this.writerMode = writerMode;
+    configureOnlineMigrations();
     return this;
+  }
+
+  private void configureOnlineMigrations() {
+    schema
+        .getOnlineMigrator()
+        .setEnvironment(
+            new OnlineMigrator.Environment(
+                () -> new PageWriter(database.getFile(), clock, executors.compute()),
+                walManager,
+                switch (writerMode) {
+                  case AUTO -> OnlineMigrator.MIN_TABLE_SIZE;
+                  case SQL -> Long.MAX_VALUE;
+                  case PAGE -> 0;
+                }));
   }
 
   public int getSiteId() {

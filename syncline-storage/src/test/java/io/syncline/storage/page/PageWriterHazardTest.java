@@ -177,12 +177,13 @@ class PageWriterHazardTest extends LedgerTestBase {
 
   @Test
   void writesFramesForAddedPagesThatEndUpFree() {
-    client.runScript("PRAGMA wal_checkpoint(TRUNCATE)");
+    client.runScript(
+        "CREATE TABLE padding AS SELECT zeroblob(300000); PRAGMA wal_checkpoint(TRUNCATE)");
     try (PageWriter writer = new PageWriter(file.path, Clock.SYSTEM, Runnable::run);
         BulkTransaction transaction = writer.beginBulkTransaction()) {
       transaction.copyTables(List.of(new TableCopy("entry", "scratch", Map.of("body", "body"))));
     }
-    assertThat(file.database.queryLong("PRAGMA freelist_count")).isGreaterThan(70);
+    assertThat(file.database.queryLong("PRAGMA freelist_count")).isGreaterThan(250);
     assertGeneration(0);
   }
 

@@ -1,0 +1,174 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.Text;
+import io.syncline.storage.merge.StorageExecutors;
+import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.sqlite.StorageException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares migrations outside the write lock with the same ones under it. */
+class OnlineMigrationTest {
+  private static final String DROP_AND_INDEX =
+      "ALTER TABLE job DROP COLUMN unused; CREATE INDEX job_note ON job(note)";
+  private static final String SAVE =
+      """
+      BEGIN IMMEDIATE; UPDATE job SET note = 'saved %1$d' WHERE id = %1$d * 37;
+      DELETE FROM job WHERE id BETWEEN %1$d * 300 AND %1$d * 300 + 90;
+      INSERT INTO job(id, note) VALUES (5000 + %1$d, hex(zeroblob(3000)));
+      REPLACE INTO part VALUES ('p%1$d', -%1$d, 'new'); COMMIT""";
+
+  @TempDir Path directory;
+  private ReplicaFixture fixture;
+  private Replica locked;
+  private Replica online;
+  private Database client;
+  private int saveCount;
+
+  @BeforeEach
+  void createReplicas() {
+    fixture = new ReplicaFixture(directory);
+    fixture.publishMigration(
+        """
+        CREATE TABLE job(unused BLOB, id INTEGER PRIMARY KEY, note TEXT COLLATE NOCASE,
+          hours INTEGER, minutes INTEGER AS (hours * 60) STORED);
+        CREATE INDEX job_hours ON job(hours);
+        CREATE TABLE part(code TEXT NOT NULL PRIMARY KEY, stock INTEGER, unused TEXT)""");
+    locked = createFilledReplica().setWriterMode(WriterMode.SQL);
+    online = createFilledReplica().setWriterMode(WriterMode.PAGE);
+    client = Database.open(online.getDatabase().getFile(), fixture);
+    client.executeScript("PRAGMA busy_timeout = 0");
+  }
+
+  @AfterEach
+  void closeReplicas() {
+    client.close();
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        DROP_AND_INDEX,
+        "CREATE INDEX a ON job(minutes DESC, lower(note)) WHERE hours > 3; CREATE INDEX b ON part(stock)",
+        """
+        ALTER TABLE part RENAME TO item; ALTER TABLE item RENAME stock TO amount;
+        ALTER TABLE item DROP COLUMN unused; ALTER TABLE item ADD COLUMN bin TEXT DEFAULT 'a';
+        CREATE INDEX item_bin ON item(bin, amount)""",
+        "DROP TABLE job; CREATE INDEX b ON part(stock)"
+      })
+  void keepsRowsSavedWhileTablesAreCopied(String migration) {
+    boolean[] hasMigratedWithCopies = {false};
+    migrateBoth(
+        migration,
+        copyNames -> {
+          boolean isMigrated = online.getSchema().getVersion() == 2;
+          hasMigratedWithCopies[0] |= isMigrated && !copyNames.isEmpty();
+          if (!isMigrated) {
+            tryScriptOnBoth(Text.format(SAVE, ++saveCount));
+          }
+        });
+    assertThat(saveCount).isPositive();
+    assertThat(hasMigratedWithCopies[0]).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VACUUM", "CREATE TABLE IF NOT EXISTS local_notes(note)"})
+  void migratesUnderLockAfterSchemaChange(String script) {
+    migrateBoth(DROP_AND_INDEX, copyNames -> tryScriptOnBoth(script));
+  }
+
+  @Test
+  void letsLocalStatementsReadRows() {
+    migrateBoth(
+        DROP_AND_INDEX + "; CREATE TABLE local_ids(id); INSERT INTO local_ids SELECT id FROM job",
+        copyNames -> {});
+    assertThat(queryRows(online, "SELECT count(*) FROM local_ids")).containsExactly("2000");
+  }
+
+  @Test
+  void completesMigrationAfterCrashBetweenCommits() {
+    List<Path> images = new ArrayList<>();
+    migrateBoth(
+        DROP_AND_INDEX,
+        copyNames -> {
+          images.add(directory.resolve("image" + images.size()));
+          DatabaseFiles.copyPages(client, images.get(images.size() - 1));
+        });
+    assertThat(images).hasSizeGreaterThan(1);
+    for (Path image : images) {
+      try (Replica recovered = Replica.open(image, fixture).setWriterMode(WriterMode.PAGE)) {
+        assertThat(queryRows(recovered, "PRAGMA integrity_check")).containsExactly("'ok'");
+        recovered.applyPendingMigrations();
+        assertMigrated(recovered);
+      }
+    }
+  }
+
+  private Replica createFilledReplica() {
+    Replica replica = fixture.createReplica();
+    fixture.executeSql(
+        replica,
+        """
+        WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
+        INSERT INTO job SELECT zeroblob(iif(i % 50, 40, 9000)), i, char(65 + i % 58), i % 9 FROM n;
+        INSERT INTO part SELECT 'p' || id, nullif(hours, 0), note FROM job ORDER BY id""");
+    return replica;
+  }
+
+  /** Calls {@code listener} after each task of the page writer, with the names of the copies. */
+  private void migrateBoth(String migration, Consumer<List<String>> listener) {
+    String copiesSql = "SELECT name FROM sqlite_schema WHERE name GLOB '_syncline_copy_*'";
+    online.setExecutors(
+        new StorageExecutors(
+            task -> {
+              task.run();
+              listener.accept(client.queryList(copiesSql, row -> row.getString(0)));
+            },
+            1,
+            Runnable::run));
+    fixture.publishMigration(migration);
+    fixture.applyMigrations(online);
+    fixture.applyMigrations(locked);
+    assertMigrated(online);
+  }
+
+  private void tryScriptOnBoth(String script) {
+    try {
+      client.executeScript(script);
+      locked.getDatabase().executeScript(script);
+    } catch (StorageException e) {
+      assertThat(e.isBusy()).as(e.getMessage()).isTrue();
+    }
+  }
+
+  private void assertMigrated(Replica replica) {
+    assertThat(replica.getSchema().getMigrationFailure()).isEmpty();
+    assertThat(replica.getSchema().getVersion()).isEqualTo(2);
+    assertThat(replica.getSchema().findDrift()).isEmpty();
+    List<String> queries =
+        new ArrayList<>(
+            List.of("PRAGMA integrity_check", "SELECT name FROM sqlite_schema ORDER BY name"));
+    locked
+        .getSchema()
+        .getCatalog()
+        .getLiveTables()
+        .forEach(table -> queries.add("SELECT rowid, * FROM " + table.getName() + " ORDER BY 1"));
+    for (String sql : queries) {
+      assertThat(queryRows(replica, sql)).isEqualTo(queryRows(locked, sql));
+    }
+  }
+}
