@@ -43,14 +43,21 @@ final class HistoryCommand extends ReplicaCommand {
                     new SynclineException(
                         "no replicated table is named '" + tableName + "'; 'digest' lists them"));
     RowKey key = KeyArgument.parseKey(table, keyWords);
-    List<Report> writes = new WriteReports(site, replica).listRowWrites(table, key);
+    WriteReports reports = new WriteReports(site, replica);
+    List<Report> writes = reports.listRowWrites(table, key);
+    boolean isComplete = reports.isLogComplete();
     reportOption.printReport(
         getContext(),
         new Report()
             .addField("table", table.getName())
             .addField("key", key.getValues())
+            .addField("is_complete", isComplete)
             .addField("write_count", writes.size())
             .addField("writes", writes));
+    if (!isComplete) {
+      printWarning(
+          "earlier writes to this row may exist: they are past the retention of this depot's log");
+    }
     return ExitCode.DONE;
   }
 }

@@ -10,6 +10,7 @@ import io.syncline.storage.inspect.WriteHistory;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
 import java.util.AbstractList;
@@ -32,6 +33,14 @@ public final class WriteReports {
   public List<Report> listRowWrites(Table table, RowKey key) {
     return describeWrites(
         () -> replica.getWriteHistory().listRowWrites(table, key, this::forEachRetainedBatch));
+  }
+
+  /** Returns whether the log still has every write since the fleet was created. */
+  public boolean isLogComplete() {
+    try (StreamLog log = site.openLog()) {
+      return log.getFloors().isEmpty()
+          && log.getHeads().covers(new VersionVector(replica.getAppliedVector()));
+    }
   }
 
   public List<Report> listLostWrites(String siteName) {

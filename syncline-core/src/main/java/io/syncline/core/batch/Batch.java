@@ -38,6 +38,11 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
     return decode(ByteSource.of(encoded));
   }
 
+  /** Returns whether the body is an {@link Envelope}, and so has no chunks. */
+  public boolean isEnvelope() {
+    return header.editCount() == 0;
+  }
+
   public ChainHead toChainHead() {
     return new ChainHead(header.sequence(), hash, header.maxClock());
   }
@@ -53,7 +58,7 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
 
   /** Passes, for each chunk, a function that reads it from the body at every call. */
   public void forEachChunkLoader(Consumer<Supplier<Chunk>> consumer) {
-    for (long offset = 0; offset < body.getSize(); ) {
+    for (long offset = 0; offset < body.getSize() && !isEnvelope(); ) {
       byte[] prefix =
           body.read(offset, (int) Math.min(MAX_LENGTH_PREFIX_BYTES, body.getSize() - offset));
       ByteReader reader = new ByteReader(prefix);

@@ -28,6 +28,8 @@ public final class BatchValidator {
   private static final Pattern NUMERIC_TEXT =
       Pattern.compile("\\s*+[+-]?+(?:[0-9]++\\.?+[0-9]*+|\\.[0-9]++)(?:[eE][+-]?+[0-9]++)?+\\s*+");
 
+  private static final int MAX_ENVELOPE_DEPTH = 8;
+
   private final BatchHeader header;
   private final Catalog catalog;
   private final RequiredVersion requiredVersion;
@@ -51,6 +53,10 @@ public final class BatchValidator {
    * @throws MalformedDataException naming the first violation
    */
   public static void validateBatch(Batch batch, Catalog catalog) {
+    validateBatch(batch, catalog, MAX_ENVELOPE_DEPTH);
+  }
+
+  private static void validateBatch(Batch batch, Catalog catalog, int maxEnvelopeDepth) {
     BatchHeader header = batch.header();
     BatchValidator validator = new BatchValidator(header, catalog);
     validator.checkCondition(
@@ -60,6 +66,11 @@ public final class BatchValidator {
     validator.checkCondition(
         (header.sequence() == 1) == header.predecessor().equals(Hash.ZERO),
         "only sequence 1 has no predecessor");
+    if (batch.isEnvelope()) {
+      validator.checkCondition(maxEnvelopeDepth > 0, "envelopes are nested too deeply");
+      validateBatch(Envelope.decode(batch).batch(), catalog, maxEnvelopeDepth - 1);
+      return;
+    }
     batch.forEachChunk(validator::validateChunk);
     validator.validateTotals();
   }

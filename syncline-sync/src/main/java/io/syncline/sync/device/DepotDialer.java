@@ -78,7 +78,7 @@ final class DepotDialer {
                 () -> {
                   maxAttemptCount =
                       Math.min(2 * maxAttemptCount, attempts.size() + remainingAddresses.size());
-                  scheduleDoubling(services.getSettings().heartbeatMillis() / 4);
+                  scheduleDoubling(services.getSettings().heartbeatMillis() / 5);
                   startAttempts();
                 });
   }

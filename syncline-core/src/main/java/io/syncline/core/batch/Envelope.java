@@ -1,0 +1,53 @@
+package io.syncline.core.batch;
+
+import io.syncline.core.Text;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.schema.Migration;
+
+/**
+ * The body of a batch that has no edits and carries another site's batch: a byte that is 1 for a
+ * release, then that batch. An envelope is part of its sender's chain, so it is pushed, stored and
+ * replicated like any batch.
+ *
+ * @param isRelease true if headquarters vouches for {@code batch}, which every site then applies;
+ *     false if the sender only reports it, and every site lists it
+ */
+public record Envelope(boolean isRelease, Batch batch) {
+
+  /** Opens a batch for which {@link Batch#isEnvelope} is true. */
+  public static Envelope decode(Batch carrier) {
+    int kind = carrier.body().getSize() == 0 ? -1 : carrier.body().read(0, 1)[0];
+    if (kind != 0 && (kind != 1 || carrier.header().siteId() != Migration.AUTHOR_SITE_ID)) {
+      throw new MalformedDataException(
+          Text.format(
+              "siteId=%d cannot send an empty batch of kind=%d", carrier.header().siteId(), kind));
+    }
+    Batch batch = Batch.decode(carrier.body().skip(1));
+    return new Envelope(kind == 1, batch);
+  }
+
+  /** Returns the batch that follows {@code predecessor} in the chain of {@code siteId}. */
+  public Batch encode(int siteId, ChainHead predecessor, int schemaVersion, long schemaHash) {
+    long clock = predecessor.maxClock();
+    BatchHeader header =
+        new BatchHeader(
+            BatchHeader.FORMAT_VERSION,
+            siteId,
+            predecessor.sequence() + 1,
+            predecessor.hash(),
+            clock,
+            schemaVersion,
+            schemaHash,
+            0,
+            0,
+            0,
+            0,
+            clock + 1,
+            clock + 1);
+    return Batch.decode(
+        ByteSource.concatenate(
+            header.encode(),
+            ByteSource.concatenate(new byte[] {(byte) (isRelease ? 1 : 0)}, batch.getEncoded())));
+  }
+}
