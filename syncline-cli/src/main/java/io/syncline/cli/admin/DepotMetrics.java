@@ -94,6 +94,10 @@ final class DepotMetrics {
         "Listed values of dropped columns and tables",
         state -> (double) state.replica().droppedValueCount());
     addGauge(
+        "fleet.conflicts",
+        "Lost writes that the sites list",
+        state -> (double) state.countFleetConflicts());
+    addGauge(
         "fleet.clock.refused.sites",
         "Sites whose last contact was a clock refusal",
         state -> (double) state.countClockRefusedSites());

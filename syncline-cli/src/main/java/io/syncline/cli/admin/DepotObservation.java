@@ -5,6 +5,7 @@ import io.syncline.cli.report.FleetMember;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotStats;
+import io.syncline.sync.depot.SiteStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -45,6 +46,14 @@ record DepotObservation(
   }
 
   /** Counts the sites whose last report says that their sync does not do its job. */
+  long countFleetConflicts() {
+    return members.stream()
+        .filter(member -> !member.isRevoked())
+        .flatMap(member -> Stream.ofNullable(member.lastSync()))
+        .mapToLong(SiteStatus.Sync::conflictCount)
+        .sum();
+  }
+
   long countSitesWithProblem() {
     return members.stream()
         .filter(member -> !member.isRevoked())
@@ -84,6 +93,7 @@ record DepotObservation(
         .addField("device_connection_count", stats.deviceConnectionCount())
         .addField("unapplied_byte_count", stats.unappliedByteCount())
         .addField("dropped_value_count", replica.droppedValueCount())
+        .addField("fleet_conflict_count", countFleetConflicts())
         .addField("quarantine", quarantineGroups)
         .addField("depots", stats.peers().stream().map(DepotObservation::describePeer).toList())
         .addField(

@@ -83,6 +83,7 @@ public record FleetMember(
         .addField("pending_edit_count", readSync(SiteStatus.Sync::pendingEditCount))
         .addField("quarantined_edit_count", readSync(SiteStatus.Sync::quarantinedEditCount))
         .addField("dropped_value_count", readSync(SiteStatus.Sync::droppedValueCount))
+        .addField("conflict_count", readSync(SiteStatus.Sync::conflictCount))
         .addField("problem", readSync(SiteStatus.Sync::problem))
         .addField("is_clock_refused", isClockRefused())
         .addField(

@@ -126,6 +126,7 @@ function renderTotals() {
     [`Not synced in ${getStaleHours()} h`, countDevices("stale")],
     ["With held edits", countDevices("quarantine")],
     ["Dropped values", report.dropped_value_count],
+    ["Conflicts", report.fleet_conflict_count],
     ["Unapplied log, kB", Math.ceil(report.unapplied_byte_count / 1000)],
   ];
   getElement("totals").replaceChildren(...totals.map(([label, count]) => {

@@ -101,7 +101,8 @@ final class GeneratedFleet implements AdminSource {
             0,
             null,
             Release.NUMBER,
-            siteId == 50 ? List.of(51) : List.of());
+            siteId == 50 ? List.of(51) : List.of(),
+            2);
     members.add(
         new FleetMember(new SiteIdentity(siteId, name, Role.DEPOT), false, true, sync, name, null));
   }
@@ -124,7 +125,8 @@ final class GeneratedFleet implements AdminSource {
             0,
             number == 7 ? MARKUP : null,
             Release.NUMBER,
-            List.of());
+            List.of(),
+            2);
     SiteStatus.ClockRefusal refusal =
         number % 1000 == 333
             ? new SiteStatus.ClockRefusal(

@@ -300,6 +300,7 @@ final class DeviceSession implements Link.Listener {
             .setPendingEditCount(status.getPendingEditCount())
             .setQuarantinedEditCount(status.getQuarantinedEditCount())
             .setDroppedValueCount(status.getDroppedValueCount())
+            .setConflictCount(status.getConflictCount())
             .setDurationMillis(status.getDurationMillis())
             .setProblem(PeerText.sanitizeText(status.getProblem()));
     return status.hasPinnedVersion() ? copy.setPinnedVersion(status.getPinnedVersion()) : copy;

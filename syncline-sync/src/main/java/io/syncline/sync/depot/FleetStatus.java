@@ -84,7 +84,8 @@ public final class FleetStatus {
         status.getRelease().isEmpty()
             ? PeerVersion.FIRST.release()
             : PeerText.sanitizeText(status.getRelease()),
-        status.getUnreachableDepotIdsList());
+        status.getUnreachableDepotIdsList(),
+        status.getConflictCount());
   }
 
   private static SiteStatus.@Nullable ClockRefusal toRefusal(@Nullable SiteRecord item) {

@@ -24,7 +24,8 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
       long droppedValueCount,
       @Nullable String problem,
       String release,
-      List<Integer> unreachableDepotIds) {}
+      List<Integer> unreachableDepotIds,
+      long conflictCount) {}
 
   /**
    * The site's last refusal for clock skew. It is over if {@code lastSync} is later.
