@@ -40,4 +40,15 @@ public record Timestamp(long clock, int siteId) implements Comparable<Timestamp>
         ? Long.compare(clock, other.clock)
         : Integer.compare(siteId, other.siteId);
   }
+
+  /** The generated method is several times slower under the JVM's quick compiler. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Timestamp time && clock == time.clock && siteId == time.siteId;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(clock) + siteId;
+  }
 }

@@ -8,6 +8,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.page.PageTransaction;
 import io.syncline.storage.page.PageWriter;
+import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.file.PageCommit;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalInspector;
@@ -16,7 +17,6 @@ import io.syncline.storage.row.PageInternalRowWriter;
 import io.syncline.storage.row.PageTableWriter;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.SqlChangeRecorder;
-import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
@@ -25,8 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ final class PageMerge {
   /** SQL on Syncline's own tables that workers have left for {@link SqlChangeRecorder}. */
   private final Queue<Runnable> deferredSql = new ConcurrentLinkedQueue<>();
 
+  private final Queue<Database> idleReaders = new ConcurrentLinkedQueue<>();
   private PageInternalRowWriter outboxRows;
   private long reconciledSequence;
   private UnsealedRows.@Nullable Mark resolvedMark;
@@ -95,7 +98,7 @@ final class PageMerge {
       if (!stores.outbox.isEmpty()) {
         transaction.expectClientCommits();
       }
-      executors.runOnAllThreads(() -> resolveTables(inputs, transaction, result));
+      resolveTables(inputs, transaction, result);
       PageInternalRowWriter clockRows = new PageInternalRowWriter(internalTables);
       rowClocks.writeChanges(clockRows);
       clockRows.submitRows(transaction);
@@ -119,21 +122,50 @@ final class PageMerge {
     resolvedMark = stores.unsealedRows.getMark();
   }
 
-  /** Runs on each worker. The change token covers everything that its connection reads. */
   private void resolveTables(
       Queue<TableInput> inputs, PageTransaction transaction, MergeResult result) {
-    TableInput input = inputs.poll();
-    if (input == null) {
-      return;
+    TaskPool tasks = new TaskPool(executors.compute(), 1);
+    try {
+      for (int index = 0; index < executors.parallelism(); index++) {
+        submitNextTable(
+            inputs, tasks, (input, reader) -> resolveTable(input, reader, transaction, result));
+      }
+      tasks.awaitTasks();
+    } finally {
+      idleReaders.forEach(Database::close);
     }
-    try (Database reader = Database.openReadOnly(stores.database.getFile())) {
+  }
+
+  /**
+   * Each table queues behind the previous one's pages, so that the WAL's one writer starts early.
+   */
+  private void submitNextTable(
+      Queue<TableInput> inputs, TaskPool tasks, BiConsumer<TableInput, Database> resolver) {
+    TableInput input = inputs.poll();
+    if (input != null) {
+      tasks.submitTask(
+          () -> {
+            Database reader = Objects.requireNonNullElseGet(idleReaders.poll(), this::openReader);
+            try {
+              resolver.accept(input, reader);
+            } finally {
+              idleReaders.add(reader);
+            }
+            submitNextTable(inputs, tasks, resolver);
+          });
+    }
+  }
+
+  /** It sees only Syncline's own tables, and the change token covers what is read from them. */
+  private Database openReader() {
+    Database reader = Database.openReadOnly(stores.database.getFile());
+    try {
       reader.loadShortDefinitions(maxInternalDefinitionBytes);
       reader.executeScript("BEGIN");
-      for (; input != null; input = inputs.poll()) {
-        resolveTable(input, reader, transaction, result);
-      }
-    } finally {
-      inputs.clear(); // Stops the other workers after a failure.
+      return reader;
+    } catch (RuntimeException e) {
+      reader.close();
+      throw e;
     }
   }
 
@@ -143,6 +175,9 @@ final class PageMerge {
     PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables);
     PageTableWriter writer =
         table.isDropped() ? null : PageTableWriter.openTable(table, transaction);
+    if (writer != null) {
+      writer.assumeUpdatedRows();
+    }
     try (TableMerger merger =
         writer == null ? null : createMerger(table, reader, writer, internalRows)) {
       for (TableFolder folder = input.openFolder(); folder.hasRows(); ) {
@@ -187,6 +222,7 @@ final class PageMerge {
             .toList();
     try (SqlChangeRecorder recorder = new SqlChangeRecorder(stores.database, tables)) {
       transaction.awaitRows();
+      resolveMissingRows(transaction);
       long droppedCount =
           internalWriters.stream()
               .mapToLong(rows -> rows.countNewRows(DroppedValues.DROPPED_TABLE))
@@ -199,6 +235,13 @@ final class PageMerge {
     }
   }
 
+  private void resolveMissingRows(PageTransaction transaction) {
+    Map<Integer, List<RowKey>> keysByTableId = new TreeMap<>();
+    writersByTableId.forEach(
+        (tableId, writer) -> keysByTableId.put(tableId, writer.takeMissingKeys()));
+    resolveRowsAgain(keysByTableId, transaction);
+  }
+
   /** Accounts for the commits of applications since the previous call. */
   private boolean rebaseRows(long maxClock, PageTransaction transaction) {
     UnsealedRows.Mark previousMark = Objects.requireNonNull(resolvedMark);
@@ -207,17 +250,13 @@ final class PageMerge {
       throw new PageWriteAbortedException("a concurrent write bypassed its capture trigger");
     }
     reconciledSequence = stores.outbox.getLastSequence();
-    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables);
-    stores
-        .unsealedRows
-        .findKeysAfter(previousMark)
-        .orElseThrow(
-            () -> new PageWriteAbortedException("the timestamps of unsealed edits changed"))
-        .forEach(
-            (tableId, keys) ->
-                resolveRowsAgain(catalog.getTable(tableId), keys, internalRows, transaction));
-    rowClocks.writeChanges(internalRows);
-    internalRows.submitRows(transaction);
+    resolveRowsAgain(
+        stores
+            .unsealedRows
+            .findKeysAfter(previousMark)
+            .orElseThrow(
+                () -> new PageWriteAbortedException("the timestamps of unsealed edits changed")),
+        transaction);
 
     outboxRows.cancelRows(transaction);
     outboxRows = new PageInternalRowWriter(internalTables);
@@ -226,27 +265,40 @@ final class PageMerge {
     return true;
   }
 
+  /** Replaces the planned writes to these rows, if any, on the transaction's present snapshot. */
   private void resolveRowsAgain(
-      Table table, List<RowKey> keys, InternalRowWriter internalRows, PageTransaction transaction) {
-    PageTableWriter planned = writersByTableId.get(table.getId());
-    List<RowState> changes =
-        planned == null
-            ? List.of()
-            : keys.stream().flatMap(key -> Stream.ofNullable(planned.findChange(key))).toList();
-    if (changes.isEmpty()) {
-      return;
-    }
+      Map<Integer, List<RowKey>> keysByTableId, PageTransaction transaction) {
+    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables);
+    keysByTableId.forEach(
+        (tableId, keys) -> {
+          PageTableWriter planned = writersByTableId.get(tableId);
+          List<RowState> changes =
+              planned == null
+                  ? List.of()
+                  : keys.stream()
+                      .flatMap(key -> Stream.ofNullable(planned.findChange(key)))
+                      .toList();
+          if (!changes.isEmpty()) {
+            resolveChanges(catalog.getTable(tableId), changes, internalRows, transaction);
+          }
+        });
+    rowClocks.writeChanges(internalRows);
+    internalRows.submitRows(transaction);
+  }
+
+  private void resolveChanges(
+      Table table,
+      List<RowState> changes,
+      InternalRowWriter internalRows,
+      PageTransaction transaction) {
     RowClocks.Cursor storedClocks = new RowClocks(stores.database).openCursor(table);
-    try (SqlTableWriter storedRows = new SqlTableWriter(stores.database, table)) {
-      PageTableWriter writer = new PageTableWriter(table, storedRows);
-      try (TableMerger merger = createMerger(table, stores.database, writer, internalRows)) {
-        changes.forEach(
-            change ->
-                merger.resolveRow(
-                    change, storedClocks.findClock(change.key()), stores.unsealedRows));
-        merger.finishTable();
-      }
-      transaction.putRows(writer);
+    PageTableWriter writer = PageTableWriter.openTable(table, transaction);
+    try (TableMerger merger = createMerger(table, stores.database, writer, internalRows)) {
+      changes.forEach(
+          change ->
+              merger.resolveRow(change, storedClocks.findClock(change.key()), stores.unsealedRows));
+      merger.finishTable();
     }
+    transaction.putRows(writer);
   }
 }

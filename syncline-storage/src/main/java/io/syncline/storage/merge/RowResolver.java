@@ -89,7 +89,9 @@ final class RowResolver {
       return new Resolution(RowOperation.ofUpsert(key, deriveInsertedCells(change)), change, false);
     } else if (change.deleteTime() != null) {
       return new Resolution(RowOperation.ofDelete(key), change, false);
-    } else if (storedRows.containsRow(key)) {
+    }
+    boolean needsWrite = !change.cells().isEmpty() && !table.getLineage().hasDerivedColumns();
+    if (needsWrite ? storedRows.mayContainUpdatedRow(key) : storedRows.containsRow(key)) {
       return new Resolution(
           createUpdate(key, deriver.deriveUpdate(change, change)),
           change.withInsertTime(Timestamp.ZERO),

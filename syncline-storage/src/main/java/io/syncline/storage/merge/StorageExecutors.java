@@ -1,11 +1,9 @@
 package io.syncline.storage.merge;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * The threads that a replica uses besides its caller's.
@@ -29,16 +27,6 @@ public record StorageExecutors(Executor compute, int parallelism, Executor check
 
   public StorageExecutors withCheckpointExecutor(Executor executor) {
     return new StorageExecutors(compute, parallelism, executor);
-  }
-
-  /** Runs {@code task} once per thread, waits for all of them, and throws the first failure. */
-  void runOnAllThreads(Runnable task) {
-    BatchFolder.awaitResult(
-        CompletableFuture.allOf(
-                Stream.generate(() -> CompletableFuture.runAsync(task, compute))
-                    .limit(parallelism)
-                    .toArray(CompletableFuture<?>[]::new))
-            .thenApply(unused -> true));
   }
 
   private static StorageExecutors createSharedPool() {

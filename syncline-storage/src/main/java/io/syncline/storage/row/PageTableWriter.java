@@ -17,6 +17,9 @@ import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,9 @@ public final class PageTableWriter implements TableWriter, RowChanges {
   private final RecordArena records = new RecordArena();
   private final ByteWriter record = new ByteWriter();
   private final ByteWriter changeRecord = new ByteWriter();
+
+  /** The rows that an UPDATE has not found. Null unless updated rows are assumed to exist. */
+  private volatile @Nullable Set<RowKey> missingKeys;
 
   /** {@code storedRows} shows the table without this writer's operations. */
   public PageTableWriter(Table table, StoredRows storedRows) {
@@ -66,6 +72,25 @@ public final class PageTableWriter implements TableWriter, RowChanges {
             return reader.findValues(key.getValues());
           }
         });
+  }
+
+  /** Saves a read of each updated row. {@link #takeMissingKeys} must follow the planning. */
+  public void assumeUpdatedRows() {
+    missingKeys = ConcurrentHashMap.newKeySet();
+  }
+
+  /**
+   * Returns the sorted keys for which the assumption was wrong. From now on, a missing row aborts.
+   */
+  public List<RowKey> takeMissingKeys() {
+    List<RowKey> keys = Objects.requireNonNull(missingKeys).stream().sorted().toList();
+    missingKeys = null;
+    return keys;
+  }
+
+  @Override
+  public boolean mayContainUpdatedRow(RowKey key) {
+    return missingKeys != null || containsRow(key);
   }
 
   @Override
@@ -171,7 +196,7 @@ public final class PageTableWriter implements TableWriter, RowChanges {
 
   @Override
   public List<Value> getKey(int rowIndex) {
-    return RowKey.fromBytes(records.openRecord(rowIndex).readSizedBytes()).getValues();
+    return readKey(rowIndex).getValues();
   }
 
   @Override
@@ -190,11 +215,23 @@ public final class PageTableWriter implements TableWriter, RowChanges {
       case DELETE -> row.deleteRow();
       case UPDATE -> {
         if (!row.isStored()) {
-          throw new PageWriteAbortedException(
-              "an updated row is missing from table " + table.getName());
+          recordMissingRow(rowIndex);
         }
       }
     }
+  }
+
+  private void recordMissingRow(int rowIndex) {
+    Set<RowKey> keys = missingKeys;
+    if (keys == null) {
+      throw new PageWriteAbortedException(
+          "an updated row is missing from table " + table.getName());
+    }
+    keys.add(readKey(rowIndex));
+  }
+
+  private RowKey readKey(int rowIndex) {
+    return RowKey.fromBytes(records.openRecord(rowIndex).readSizedBytes());
   }
 
   /** Returns -1 after the last value. */
