@@ -186,7 +186,8 @@ public final class ConflictDetector {
   private boolean isShown(Cell cell, RowState clock, @Nullable RowState unsealedEdits) {
     RowState shown = unsealedEdits == null ? clock : SeenRows.joinTimestamps(clock, unsealedEdits);
     return switch (cell.columnId()) {
-      case SiteWrite.DELETE_COLUMN_ID -> !shown.isVisible();
+      case SiteWrite.DELETE_COLUMN_ID ->
+          !shown.isVisible() && cell.timestamp().equals(shown.deleteTime());
       case SiteWrite.INSERT_COLUMN_ID ->
           shown.isVisible() && cell.timestamp().equals(shown.insertTime());
       default ->

@@ -137,7 +137,7 @@ public final class UnsealedRows {
    * have changed.
    */
   public Optional<Map<Integer, List<RowKey>>> findKeysAfter(Mark mark) {
-    if (mark.generation() != generation) {
+    if (mark.generation() != generation && mark.rowid() > 0) {
       return Optional.empty();
     }
     Map<Integer, List<RowKey>> keysByTableId = new TreeMap<>();
