@@ -82,12 +82,7 @@ final class TableBuilder implements AutoCloseable {
     tasks.runRanges(
         sorters.size(),
         1,
-        (start, end) -> {
-          TreeBuilder.Segment segment = indexBuilders.get(start).startSegment(0);
-          sorters.get(start).mergeRuns(entry -> segment.addEntry(0, entry.getRecord()));
-          segment.finishSegment(/* isWholeTree= */ true);
-          indexBuilders.get(start).finishTree();
-        });
+        (start, end) -> sorters.get(start).buildIndex(indexBuilders.get(start), tasks));
     return leaves;
   }
 

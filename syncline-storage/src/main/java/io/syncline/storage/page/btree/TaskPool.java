@@ -71,8 +71,8 @@ public final class TaskPool {
     awaitGroup(topLevelGroup);
   }
 
-  boolean shouldSplit(int count) {
-    return count > rangeSize;
+  public int getRangeSize() {
+    return rangeSize;
   }
 
   /** Runs {@code task} on ranges that cover 0 to {@code count}, and waits for them. */

@@ -25,7 +25,7 @@ public final class TreeBuilder {
     }
   }
 
-  /** Consecutive entries, added on one thread. An index has only one segment. */
+  /** Consecutive entries, added on one thread. */
   public final class Segment {
     private final RewriteOutput output = new RewriteOutput(tree, owners, () -> {});
     private final CellList cells = new CellList(tree.format, true);
@@ -50,6 +50,12 @@ public final class TreeBuilder {
       } else {
         writeBatch(/* isLast= */ true);
       }
+    }
+
+    /** Ends a segment of an index with the entry that separates it from the next. */
+    public void finishAtSeparator(byte[] entry) {
+      cells.addCell(output.createCell(new TreeKey(0), entry));
+      writeBatch(/* isLast= */ false);
     }
 
     private void writeBatch(boolean isLast) {

@@ -75,7 +75,7 @@ public final class TreePlan<E extends TreeEdit> {
       return;
     }
     // Parallel tasks skip the edits that need another task's page.
-    if (tasks.shouldSplit(edits.size())) {
+    if (edits.size() > tasks.getRangeSize()) {
       Queue<Rewrite> abandonedRewrites = new ConcurrentLinkedQueue<>();
       tasks.runRanges(
           edits.size(),
