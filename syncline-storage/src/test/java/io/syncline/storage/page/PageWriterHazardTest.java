@@ -12,6 +12,8 @@ import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +55,23 @@ class PageWriterHazardTest extends LedgerTestBase {
           assertThat(client.tryScript(Ledger.SAVE)).isEqualTo("database is locked");
         });
     assertThat(client.tryScript("PRAGMA journal_mode = DELETE")).isEqualTo("database is locked");
+  }
+
+  @Test
+  void keepsLocksOnRenamedDatabase() throws IOException {
+    client.runScript("PRAGMA wal_checkpoint(TRUNCATE)");
+    Path oldPath = Files.write(directory.resolve("old.db"), file.readMainFile());
+    try (PageWriter writer = Ledger.createWriter(oldPath, LOCKED, (step, position) -> {})) {
+      Ledger.mergeGeneration(writer, 1);
+    }
+    Path newPath = Files.move(oldPath, directory.resolve("new.db"));
+    try (Database renamed = Database.open(newPath, Clock.SYSTEM);
+        SqlClient otherClient = SqlClient.startProcess(newPath)) {
+      assertThat(Ledger.checkGeneration(renamed)).isOne();
+      Ledger.mergeGeneration(openWriter(LOCKED), 1);
+      assertThat(otherClient.tryScript("PRAGMA journal_mode = DELETE"))
+          .isEqualTo("database is locked");
+    }
   }
 
   @Test

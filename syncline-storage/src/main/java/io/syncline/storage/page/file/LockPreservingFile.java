@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ final class LockPreservingFile implements PositionalFile {
   private static final ThreadLocal<Integer> THREAD_INDEX =
       ThreadLocal.withInitial(THREAD_COUNT::getAndIncrement);
 
-  private final Path file;
+  private volatile Path file;
   private final String mode;
 
   /** Null on Windows, where a lock belongs to one handle and an open file cannot be deleted. */
@@ -40,6 +42,9 @@ final class LockPreservingFile implements PositionalFile {
 
     RandomAccessFile getHandle() throws IOException {
       if (handle == null) {
+        if (inode != null && !isAtPath()) {
+          throw new NoSuchFileException(file.toString(), null, "it was moved while in use");
+        }
         handle = new RandomAccessFile(file.toFile(), mode);
       }
       return handle;
@@ -63,7 +68,8 @@ final class LockPreservingFile implements PositionalFile {
       throws IOException {
     Object inode = readInode(file);
     LockPreservingFile sharedFile = FILES_BY_INODE.get(inode);
-    if (sharedFile != null && sharedFile.isLinked()) {
+    if (sharedFile != null) {
+      sharedFile.file = file;
       return sharedFile;
     }
     closeUnlinkedFiles();
@@ -76,7 +82,7 @@ final class LockPreservingFile implements PositionalFile {
 
   static synchronized void closeUnlinkedFiles() throws IOException {
     for (LockPreservingFile sharedFile : List.copyOf(FILES_BY_INODE.values())) {
-      if (!sharedFile.isLinked()) {
+      if (!sharedFile.isAtPath() && sharedFile.hasNoLinks()) {
         FILES_BY_INODE.remove(sharedFile.inode);
         sharedFile.closeDescriptors();
       }
@@ -87,11 +93,38 @@ final class LockPreservingFile implements PositionalFile {
     return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 
-  private boolean isLinked() {
+  /** Returns false for a file that was only renamed, and if the platform does not tell. */
+  private boolean hasNoLinks() {
+    if (file.toString().endsWith("-shm") && Files.isDirectory(file.resolveSibling("."))) {
+      return true; // SQLite deletes it with each last connection, and never renames it.
+    }
+    try (DirectoryStream<Path> openFiles = Files.newDirectoryStream(Path.of("/dev/fd"))) {
+      for (Path openFile : openFiles) {
+        if (isUnlinkedDescriptor(openFile)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private boolean isUnlinkedDescriptor(Path openFile) {
+    try {
+      Map<String, Object> attributes = Files.readAttributes(openFile, "unix:fileKey,nlink");
+      return Objects.equals(attributes.get("fileKey"), inode)
+          && Objects.equals(attributes.get("nlink"), 0);
+    } catch (IOException e) {
+      return false; // Another thread has closed it.
+    }
+  }
+
+  private boolean isAtPath() {
     try {
       return inode != null && inode.equals(readInode(file));
     } catch (IOException e) {
-      return !(e instanceof NoSuchFileException);
+      return false;
     }
   }
 

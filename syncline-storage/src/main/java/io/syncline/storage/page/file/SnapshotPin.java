@@ -2,6 +2,9 @@ package io.syncline.storage.page.file;
 
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * What a page writer holds for the length of a transaction: a mutex against other page writers,
@@ -9,6 +12,9 @@ import io.syncline.storage.sqlite.StorageException;
  * snapshot. Both are SQLite's locks, which work between threads and between processes.
  */
 final class SnapshotPin {
+  private static final int MAX_PIN_ATTEMPT_COUNT = 20;
+  private static final long PIN_RETRY_NANOS = 1_000_000;
+
   private final Database mutexConnection;
   private final Database pinConnection;
   private final Database sqlConnection;
@@ -30,13 +36,40 @@ final class SnapshotPin {
     }
   }
 
-  void pinSnapshot() {
+  /**
+   * Requires a frame that is not checkpointed. Otherwise the pin would take read mark 0, which
+   * permits walRestartLog, and the WAL might have no header.
+   */
+  WalState pinLastCommit(LiveDatabase database, WriteLock lock, Runnable onSnapshot)
+      throws IOException {
+    for (int attemptIndex = 0; attemptIndex < MAX_PIN_ATTEMPT_COUNT; attemptIndex++) {
+      lock.acquireLock();
+      pinSnapshot();
+      WalState state = database.getWalIndex().readState();
+      boolean isPinned = state.backfillCount() < state.frameCount();
+      if (isPinned) {
+        onSnapshot.run();
+      }
+      lock.releaseLock();
+      if (isPinned
+          && database.getCommittedFrames().verifyFrames(database.getWal(), state, new BitSet())) {
+        return state;
+      }
+      unpinSnapshot();
+      LockSupport.parkNanos(attemptIndex * PIN_RETRY_NANOS);
+      tryRestartWal();
+    }
+    throw new PageWriteAbortedException(
+        "the WAL is empty or has an invalid checksum, and other connections prevent its restart");
+  }
+
+  private void pinSnapshot() {
     pinConnection.execute("BEGIN");
     isPinned = true;
     pinConnection.readSchemaCookie();
   }
 
-  void unpinSnapshot() {
+  private void unpinSnapshot() {
     if (isPinned) {
       isPinned = false;
       pinConnection.execute("COMMIT");
@@ -49,7 +82,7 @@ final class SnapshotPin {
    * <p>A TRUNCATE checkpoint restarts it under the checkpoint lock. A commit would do so without,
    * and walCheckpoint before 3.51.3 can miss that, so nothing is committed if the checkpoint fails.
    */
-  void tryRestartWal() {
+  private void tryRestartWal() {
     sqlConnection.setDurable(false);
     sqlConnection.executeScript("PRAGMA busy_timeout = 0");
     try {

@@ -4,7 +4,6 @@ import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.StorageException;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * One commit of page images, planned on a pinned snapshot without the write lock. Only the {@link
@@ -12,9 +11,6 @@ import java.util.concurrent.locks.LockSupport;
  * from within {@link Plan#rebasePlan}.
  */
 public final class WalTransaction implements PageStore, AutoCloseable {
-  private static final int MAX_PIN_ATTEMPT_COUNT = 20;
-  private static final long PIN_RETRY_NANOS = 1_000_000;
-
   /** After this many overwritten stagings, the last attempt keeps the write lock. */
   private static final int MAX_STAGING_COUNT = 3;
 
@@ -59,7 +55,7 @@ public final class WalTransaction implements PageStore, AutoCloseable {
     boolean isOpen = false;
     try {
       pin.acquireMutex();
-      snapshot = pinSnapshot(database, lock, pin, onSnapshot);
+      snapshot = pin.pinLastCommit(database, lock, onSnapshot);
       gapFrameCount = getMinGapFrameCount();
       stagingStartFrameCount = snapshot.frameCount();
       frames = new FrameWriter(database, lock, snapshot, gapFrameCount);
@@ -73,34 +69,6 @@ public final class WalTransaction implements PageStore, AutoCloseable {
         close();
       }
     }
-  }
-
-  /**
-   * Requires a frame that is not checkpointed. Otherwise the pin would take read mark 0, which
-   * permits walRestartLog, and the WAL might have no header.
-   */
-  private static WalState pinSnapshot(
-      LiveDatabase database, WriteLock lock, SnapshotPin pin, Runnable onSnapshot)
-      throws IOException {
-    for (int attemptIndex = 0; attemptIndex < MAX_PIN_ATTEMPT_COUNT; attemptIndex++) {
-      lock.acquireLock();
-      pin.pinSnapshot();
-      WalState state = database.getWalIndex().readState();
-      boolean isPinned = state.backfillCount() < state.frameCount();
-      if (isPinned) {
-        onSnapshot.run();
-      }
-      lock.releaseLock();
-      if (isPinned
-          && database.getCommittedFrames().verifyFrames(database.getWal(), state, new BitSet())) {
-        return state;
-      }
-      pin.unpinSnapshot();
-      LockSupport.parkNanos(attemptIndex * PIN_RETRY_NANOS);
-      pin.tryRestartWal();
-    }
-    throw new PageWriteAbortedException(
-        "the WAL is empty or has an invalid checksum, and other connections prevent its restart");
   }
 
   public int getSchemaCookie() {
