@@ -133,11 +133,11 @@ public final class Merger implements AutoCloseable {
   }
 
   public MergeResult mergeSnapshot(Path snapshotFile) {
-    return new SnapshotMerger(stores).mergeSnapshot(snapshotFile);
+    return new SnapshotLoader(stores).joinSnapshot(snapshotFile);
   }
 
   public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable sealEdits) {
-    return new ReplicaRebuilder(stores).rebuildReplica(snapshotFile, sealEdits);
+    return new SnapshotLoader(stores).replaceWithSnapshot(snapshotFile, sealEdits);
   }
 
   /** Puts each site's batches in chain order, and keeps the order in which the sites alternate. */

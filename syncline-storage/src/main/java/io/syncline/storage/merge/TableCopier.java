@@ -1,12 +1,15 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Text;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Overwrites tables and their row clocks with those of a snapshot at the same schema version.
@@ -49,6 +52,26 @@ final class TableCopier implements AutoCloseable {
               "INSERT OR FAIL INTO main.%1$s SELECT %2$s FROM snapshot.%1$s",
               quoteName(table), listWritableColumns(table)));
     }
+  }
+
+  /**
+   * Makes every table and its row clocks equal to the snapshot's, and adds the changes to {@code
+   * result}.
+   */
+  void replaceTables(Catalog catalog, Database snapshot, MergeResult result) {
+    Map<Boolean, List<Table>> tablesByCopying =
+        catalog.getTables().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    table -> !table.isDropped() && isCopyPreferred(table, snapshot)));
+    List<Table> copiedTables = tablesByCopying.getOrDefault(true, List.of());
+    List<Table> comparedTables = tablesByCopying.getOrDefault(false, List.of());
+    copyTables(copiedTables, snapshot);
+    copiedTables.forEach(table -> result.addReplacedTable(table.getName()));
+    comparedTables.stream()
+        .filter(table -> !table.isDropped())
+        .forEach(table -> new TableReplacer(database, table).replaceRows(result));
+    new RowClockStore(database).copyClocks(comparedTables, snapshot);
   }
 
   @Override

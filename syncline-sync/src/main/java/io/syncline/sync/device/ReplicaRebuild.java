@@ -3,7 +3,6 @@ package io.syncline.sync.device;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.storage.Replica;
-import io.syncline.storage.integrity.ReplicaPosition;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
@@ -185,7 +184,7 @@ final class ReplicaRebuild {
   private static MergeResult loadSnapshot(
       Replica replica, Path file, OutboundHandshake.Agreement agreement) {
     try {
-      ReplicaPosition.recordReplacement(replica.getDatabase());
+
       return replica.rebuildFromSnapshot(file, agreement.clockSteps()::checkNoStep);
     } finally {
       DurableFiles.deleteRecursively(file);

@@ -4,12 +4,17 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.integrity.ReplicaPosition;
+import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -17,51 +22,127 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Joins a snapshot into a live replica. Unsent edits and local objects stay, and the result is that
- * of merging every batch that the snapshot has.
+ * Loads a snapshot into a live replica in one durable transaction: no log can rebuild it, and it
+ * must show whole. Unsent edits and local objects stay.
+ *
+ * <p>In replace mode the result is the snapshot plus the site's own batches. In join mode it is
+ * that of merging every batch that the snapshot has.
  *
  * <p>Edited rows with their clocks are changes like any other, and the remaining rows are equal on
  * every replica. The join is commutative, so each table takes the cheaper direction: the snapshot's
  * edited rows are merged into it, or it is overwritten and the rows that may have edits which the
  * snapshot lacks are merged back.
  */
-final class SnapshotMerger {
+final class SnapshotLoader {
+
+  private static final int MAX_SEAL_ATTEMPT_COUNT = 100;
 
   private final MergeStores stores;
   private final MergeResult result = new MergeResult();
 
-  SnapshotMerger(MergeStores stores) {
+  SnapshotLoader(MergeStores stores) {
     this.stores = stores;
   }
 
-  /** Uses one durable transaction, because no log can rebuild it and it must show whole. */
-  MergeResult mergeSnapshot(Path snapshotFile) {
+  /** Loads a snapshot at or below the replica's schema version in join mode. */
+  MergeResult joinSnapshot(Path snapshotFile) {
+    return loadSnapshot(snapshotFile, () -> {}, this::joinContents);
+  }
+
+  /**
+   * Loads a snapshot at the replica's schema version in replace mode, which removes the edits of
+   * other sites that it lacks.
+   *
+   * @param sealEdits empties the outbox; only sealed edits can be applied again
+   */
+  MergeResult replaceWithSnapshot(Path snapshotFile, Runnable sealEdits) {
+    return loadSnapshot(snapshotFile, sealEdits, this::tryReplaceContents);
+  }
+
+  private MergeResult loadSnapshot(
+      Path snapshotFile, Runnable preparation, BiPredicate<Database, TableCopier> loader) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       ReplicaFormat.checkFormat(snapshot);
       try (TableCopier copier = new TableCopier(stores.database, snapshotFile)) {
-        return stores.connection.callInTransaction(
-            true, () -> snapshot.callInSnapshot(() -> mergeContents(snapshot, copier)));
+        for (int attempt = 0; attempt < MAX_SEAL_ATTEMPT_COUNT; attempt++) {
+          preparation.run();
+          if (stores.connection.callInTransaction(
+              true, () -> snapshot.callInSnapshot(() -> loader.test(snapshot, copier)))) {
+            return result;
+          }
+        }
       }
+    }
+    throw new SynclineException(
+        Text.format(
+            "local writes did not pause in %d attempts; sync again", MAX_SEAL_ATTEMPT_COUNT));
+  }
+
+  /** Returns false, changing nothing, if an application has written since the seal. */
+  private boolean tryReplaceContents(Database snapshot, TableCopier copier) {
+    if (!stores.outbox.isEmpty()) {
+      return false;
+    }
+    Catalog catalog = stores.schema.getCatalog();
+    checkSchema(snapshot, catalog.getVersion());
+    if (RowVersion.readCollectedClock(snapshot) < RowVersion.readCollectedClock(stores.database)) {
+      throw new SynclineException(
+          "the snapshot is older than the row clocks that this site has collected; sync with another depot");
+    }
+    stores.examineConflicts(catalog.getLiveTables(), snapshot);
+    ReplicaPosition.recordReplacement(stores.database);
+    stores.applied.clear();
+    stores
+        .held
+        .listBatches()
+        .forEach(batch -> stores.held.releaseBatch(batch.header().siteId(), batch.hash()));
+    mergeBatchRecords(snapshot);
+    SealedBatches sealedBatches = new SealedBatches(stores.database);
+    List<Batch> ownBatches = listMissingOwnBatches(sealedBatches);
+    copier.replaceTables(catalog, snapshot, result);
+    MergeTransaction transaction = new MergeTransaction(stores);
+    transaction.applyBatches(ownBatches);
+    result.addResult(transaction.getResult());
+    ownBatches.forEach(batch -> sealedBatches.clearReceipt(batch.header().sequence()));
+    return true;
+  }
+
+  /** Fails if the site has deleted a batch that the snapshot lacks, whose edits would be lost. */
+  private List<Batch> listMissingOwnBatches(SealedBatches sealedBatches) {
+    List<Batch> batches =
+        stores.applied.selectUnapplied(sealedBatches.listBatches(0, Integer.MAX_VALUE));
+    Set<Hash> hashes = new HashSet<>();
+    batches.forEach(batch -> hashes.add(batch.hash()));
+    Stream.concat(
+            batches.stream().map(batch -> batch.header().getPredecessorHead()),
+            Stream.of(sealedBatches.getChainHead()))
+        .filter(head -> !hashes.contains(head.hash()))
+        .forEach(this::checkApplied);
+    return batches;
+  }
+
+  private void checkApplied(ChainHead head) {
+    if (!stores.applied.isChainApplied(stores.siteId, head)) {
+      throw new SynclineException(
+          Text.format(
+              "the snapshot lacks this site's batch %s, of which the site has no copy; sync with another"
+                  + " depot, or give the batch up with 'syncline skip'",
+              head.hash()));
     }
   }
 
-  private MergeResult mergeContents(Database snapshot, TableCopier copier) {
+  private boolean joinContents(Database snapshot, TableCopier copier) {
     Catalog catalog = stores.schema.getCatalog();
-    ReplicaSchema snapshotSchema = new ReplicaSchema(snapshot, stores.siteId, stores.clock);
+    ReplicaSchema snapshotSchema = checkSchema(snapshot, 0);
     int version = snapshotSchema.getVersion();
-    if (version > catalog.getVersion()) {
-      throw new SynclineException(
-          Text.format(
-              "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; unpin the site or fix its failed migration",
-              version, catalog.getVersion()));
-    }
-    checkSchemaHash(snapshotSchema);
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       writer.prepareMerge();
       List<Table> copiedTables = new ArrayList<>();
@@ -84,11 +165,24 @@ final class SnapshotMerger {
       writer.flushWrites();
     }
     mergeBatchRecords(snapshot);
-    return result;
+    return true;
   }
 
-  void checkSchemaHash(ReplicaSchema snapshotSchema) {
+  private ReplicaSchema checkSchema(Database snapshot, int minVersion) {
+    ReplicaSchema snapshotSchema = new ReplicaSchema(snapshot, stores.siteId, stores.clock);
     int version = snapshotSchema.getVersion();
+    if (!stores.schema.findDrift().isEmpty()) {
+      throw new SynclineException(
+          "the schema was changed outside a migration: " + stores.schema.findDrift().get(0));
+    }
+    if (version < minVersion || version > stores.schema.getVersion()) {
+      throw new SynclineException(
+          Text.format(
+              "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; %s",
+              version,
+              stores.schema.getVersion(),
+              version < minVersion ? "sync again" : "unpin the site or fix its failed migration"));
+    }
     if (version > 0
         && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {
       throw new SynclineException(
@@ -96,10 +190,11 @@ final class SnapshotMerger {
               "the snapshot has another definition of schemaVersion=%d; it belongs to another fleet",
               version));
     }
+    return snapshotSchema;
   }
 
   /** Adds what {@code snapshot} has applied, dropped and held. */
-  void mergeBatchRecords(Database snapshot) {
+  private void mergeBatchRecords(Database snapshot) {
     stores.applied.copyFrom(snapshot);
     stores.dropped.copyFrom(snapshot);
     stores.advanceClock(Merger.readMaxClock(snapshot));
