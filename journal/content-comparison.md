@@ -1,0 +1,57 @@
+# Comparing contents while the fleet writes
+
+## The problem
+
+Sites compared only version vectors. A flipped bit, an old `data.db` beside a newer WAL, or a write with triggers disabled
+left two sites with equal vectors and different rows, for good. `digest --depot` could tell only when neither side had an
+unsent, held or newer edit, which at 550 edits a second is never.
+
+## Telling divergence from lag
+
+Three designs were considered; only the third was built.
+
+| Design | Why not |
+|---|---|
+| Compare only cells older than a cut-off time | A laptop that was offline for a week delivers old timestamps now, so no time is safe. Busy rows are never compared |
+| Read at the site, then at the depot once it has caught up, then at the site again; compare the rows that did not change | Needs no knowledge of batches, but a one-shot `sync` would have to keep pulling |
+| Exclude the rows that only one side may have edited | Built. One round trip per part, and no false candidate |
+
+A row that no unsent or held edit writes is a function of the applied vector. The site hashes a part and sends its vector. The
+depot reads from its log which rows the entries beyond that vector write, and both leave those out. More than 200,000 such
+edits postpone the part, which also keeps comparisons out of a reconnect storm.
+
+Rows and row clocks are scanned separately, because SQLite's key order and `RowKey`'s differ for reals, and because a table can
+have millions of tombstones between two rows.
+
+## Which side is wrong
+
+A checksum per row would decide locally, but every merge would have to read and hash whole rows, and capture triggers cannot compute
+one. So the evidence is, in order:
+
+1. A row whose clock and table disagree about its existence is wrong.
+2. A version that has every write of the other and one more is right. Row clocks have checksums, so a later timestamp is real.
+3. The newest 64 MiB of the depot's signed log turn one version into the other.
+4. A majority. With three or more depots only depots vote, because a laptop that joined from a damaged depot is no independent copy.
+
+A depot takes a device's version on the third kind of evidence. A fleet's only depot also takes it when more devices have it than
+agree with the depot, itself included. Two devices together could thereby set a value without being named as its author. The alternative was that such a
+depot stays wrong and fails every laptop's sync; the replaced row and the site are listed.
+
+**What cannot be decided.** Two copies that differ in a value which no log holds are symmetric: nothing in either file says which bit
+flipped. And a row inserted with triggers disabled looks exactly like one whose key was damaged. Both are listed in
+`syncline_differences`, and `sync` fails until another site or the user decides. An UPDATE with triggers disabled looks exactly like
+a flipped value, so it is reverted, and the view keeps the replaced values.
+
+## Wrong guesses
+
+- Excluding the rows of held batches hid the most common damage: a missing row makes the next UPDATE of it fail, which holds the batch,
+  which excluded the row. Such rows are now compared first.
+- An old file beside a newer WAL cannot be recognized from inside, because the WAL has all the bookkeeping pages. The schedule is
+  therefore a separate file, and any exit without closing makes a full pass due.
+
+## Limits
+
+- Between the removal of a corrupt block of row clocks and the comparison that restores it, a late edit can win that should lose.
+  The comparison then corrects the row.
+- The hidden columns of a migration are compared only through the values that they produce.
+- Rebuilding a damaged index holds the write lock for as long as `REINDEX` takes.
