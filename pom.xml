@@ -12,6 +12,7 @@
     <module>syncline-core</module>
     <module>syncline-storage</module>
     <module>syncline-sync</module>
+    <module>syncline-driver</module>
     <module>syncline-jdbc</module>
     <module>syncline-cli</module>
     <module>syncline-sim</module>

@@ -1,6 +1,6 @@
 #!/bin/sh
-# Installs syncline-jdbc into the local Maven repository, builds the Java example against it, and
-# runs both examples as two laptops of a temporary fleet. Fails unless they end with equal data.
+# Installs syncline-jdbc into the local Maven repository, builds the Java examples against it, and
+# runs all examples as laptops of a temporary fleet. Fails unless they end with equal data.
 set -eu
 
 examples=$(CDPATH='' cd -- "$(dirname -- "$0")" && pwd)
@@ -31,11 +31,12 @@ start_depot() {
 
 mvn -B -q -f "$examples/../pom.xml" -Dquick -Dmaven.test.skip=true -pl syncline-jdbc -am install
 mvn -B -q -f "$examples/work-orders-java/pom.xml" package
+mvn -B -q -f "$examples/work-orders-spring/pom.xml" package
 
 "$syncline" init "$fleet/hq"
 "$syncline" migrate "$fleet/hq" "$examples/migrations" --yes
 start_depot
-for name in java python; do
+for name in java python spring; do
   "$syncline" enroll "$fleet/hq" --name "$name" --depot "$address" --output "$fleet/$name.credentials"
   "$syncline" join "$fleet/$name" --credentials "$fleet/$name.credentials"
 done
@@ -52,13 +53,18 @@ fan=$(run_python_app add 'Inspect fan')
 
 run_java_app sync
 "$syncline" sync "$fleet/python"
+"$syncline" sync "$fleet/spring"
+valve=$(java -jar "$examples/work-orders-spring/target/work-orders.jar" --site="$fleet/spring" 'Fit valve') ||
+  { echo "$valve" >&2; exit 1; }
+"$syncline" sync "$fleet/python"
 run_java_app sync
 
-expected=$(printf '%s\n' "$pump done 75 Replace pump" "$fan open 0 Inspect fan" 'unsent edits: 0')
+expected=$(printf '%s\n' "$pump done 75 Replace pump" "$fan open 0 Inspect fan" \
+  "$valve open 0 Fit valve" 'unsent edits: 0')
 for actual in "$(run_java_app list)" "$(run_python_app list)"; do
   if [ "$actual" != "$expected" ]; then
     printf 'expected:\n%s\nactual:\n%s\n' "$expected" "$actual" >&2
     exit 1
   fi
 done
-printf '%s\nBoth examples converged.\n' "$expected"
+printf '%s\nAll examples converged.\n' "$expected"

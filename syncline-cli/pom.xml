@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.syncline</groupId>
-      <artifactId>syncline-jdbc</artifactId>
+      <artifactId>syncline-driver</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

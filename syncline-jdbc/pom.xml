@@ -7,30 +7,132 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>syncline-jdbc</artifactId>
+  <description>
+    The library that applications depend on. It contains syncline-driver with its own SQLite, Netty and
+    Protocol Buffers, so that a framework's dependency management cannot replace their versions.
+  </description>
 
   <dependencies>
     <dependency>
       <groupId>io.syncline</groupId>
-      <artifactId>syncline-sync</artifactId>
+      <artifactId>syncline-driver</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.zaxxer</groupId>
-      <artifactId>HikariCP</artifactId>
-      <version>7.1.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.hibernate.orm</groupId>
-      <artifactId>hibernate-core</artifactId>
-      <version>7.4.17.Final</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.hibernate.orm</groupId>
-      <artifactId>hibernate-community-dialects</artifactId>
-      <version>7.4.17.Final</version>
-      <scope>test</scope>
+      <exclusions>
+        <!-- A relocated Netty cannot load this native library, and uses the JDK's TLS. -->
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>netty-tcnative-boringssl-static</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
+
+  <build>
+    <!-- The module has no source. Classes that another revision left in target must stay out. -->
+    <outputDirectory>${project.build.directory}/empty</outputDirectory>
+    <testOutputDirectory>${project.build.directory}/empty</testOutputDirectory>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <!-- Otherwise a second build would shade the shaded jar. -->
+          <forceCreation>true</forceCreation>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+          </execution>
+        </executions>
+        <configuration>
+          <dependencyReducedPomLocation>${project.build.directory}/reduced-pom.xml</dependencyReducedPomLocation>
+          <promoteTransitiveDependencies>true</promoteTransitiveDependencies>
+          <artifactSet>
+            <includes>
+              <include>io.syncline:*</include>
+              <include>io.netty:*</include>
+              <include>com.google.protobuf:*</include>
+              <!-- Not relocated, because its native library names its classes. -->
+              <include>org.xerial:sqlite-jdbc</include>
+            </includes>
+          </artifactSet>
+          <relocations>
+            <relocation>
+              <pattern>io.netty</pattern>
+              <shadedPattern>io.syncline.shaded.io.netty</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>com.google.protobuf</pattern>
+              <shadedPattern>io.syncline.shaded.protobuf</shadedPattern>
+            </relocation>
+          </relocations>
+          <filters>
+            <filter>
+              <artifact>*:*</artifact>
+              <excludes>
+                <exclude>META-INF/MANIFEST.MF</exclude>
+                <exclude>META-INF/io.netty.versions.properties</exclude>
+                <exclude>META-INF/native-image/**</exclude>
+                <exclude>META-INF/versions/**</exclude>
+                <exclude>**/*.proto</exclude>
+              </excludes>
+            </filter>
+          </filters>
+          <transformers>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+          </transformers>
+        </configuration>
+      </plugin>
+      <plugin>
+        <groupId>org.moditect</groupId>
+        <artifactId>moditect-maven-plugin</artifactId>
+        <version>1.2.2.Final</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>add-module-info</goal>
+            </goals>
+          </execution>
+        </executions>
+        <configuration>
+          <overwriteExistingFiles>true</overwriteExistingFiles>
+          <module>
+            <moduleInfoFile>${project.basedir}/src/main/moditect/module-info.java</moduleInfoFile>
+          </module>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <version>3.11.2</version>
+        <executions>
+          <execution>
+            <phase>verify</phase>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+          </execution>
+        </executions>
+        <configuration>
+          <sourcepath>../syncline-driver/src/main/java;../syncline-sync/src/main/java;../syncline-storage/src/main/java;../syncline-core/src/main/java</sourcepath>
+          <sourceFileIncludes>
+            <include>io/syncline/jdbc/*.java</include>
+            <include>io/syncline/core/SynclineException.java</include>
+            <include>io/syncline/storage/inspect/ReplicaStatus.java</include>
+            <include>io/syncline/sync/device/SyncProgress.java</include>
+            <include>io/syncline/sync/device/SyncResult.java</include>
+          </sourceFileIncludes>
+          <legacyMode>true</legacyMode>
+          <detectOfflineLinks>false</detectOfflineLinks>
+          <doclint>all,-missing</doclint>
+          <quiet>true</quiet>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

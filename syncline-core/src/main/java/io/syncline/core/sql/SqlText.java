@@ -19,6 +19,11 @@ public final class SqlText {
     return "'" + value.replace("'", "''") + "'";
   }
 
+  /** Puts comment-free {@code sql} on one line, because drizzle-kit fails on a multi-line view. */
+  public static String joinLines(String sql) {
+    return sql.replaceAll("\n *", " ");
+  }
+
   /** Returns {@code name} with ASCII letters in lower case, as SQLite compares names. */
   public static String foldCase(String name) {
     char[] characters = name.toCharArray();

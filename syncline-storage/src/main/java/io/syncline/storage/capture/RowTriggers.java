@@ -9,6 +9,7 @@ import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,17 +20,18 @@ import java.util.stream.Stream;
 final class RowTriggers {
   /** Whether the running update's cells exceed the limit. Only a large cell consults it. */
   static final String CREATE_UPDATE_SIZE_VIEW =
-      Text.format(
-          """
+      SqlText.joinLines(
+          Text.format(
+              """
       CREATE VIEW %1$soversized AS SELECT sum(length(CAST(v0 AS BLOB))) > %6$d FROM %2$s
       WHERE %3$s = %4$d AND sequence > (
         SELECT sequence FROM %2$s WHERE %5$s ORDER BY sequence DESC LIMIT 1)""",
-          Capture.NAME_PREFIX,
-          OutboxSql.TABLE,
-          RecordKind.KIND_SQL,
-          RecordKind.CELL.code,
-          RecordKind.IS_START_SQL,
-          Capture.MAX_EDIT_BYTES);
+              Capture.NAME_PREFIX,
+              OutboxSql.TABLE,
+              RecordKind.KIND_SQL,
+              RecordKind.CELL.code,
+              RecordKind.IS_START_SQL,
+              Capture.MAX_EDIT_BYTES));
 
   private static final int MAX_UNCHECKED_CELL_BYTES = 512;
   private static final String RAISE_TOO_LARGE =

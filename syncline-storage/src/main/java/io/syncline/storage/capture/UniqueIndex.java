@@ -57,7 +57,8 @@ record UniqueIndex(
     IndexDefinition definition = IndexDefinition.parse(SqlStatement.parse(sql));
     String hint = " INDEXED BY " + quoteIdentifier(constraint.indexName());
     UniqueIndex hinted = new UniqueIndex(constraint, number, table, definition, collations, hint);
-    return hinted.canPrepareLookup(database)
+    // Only the condition of a partial index can make another index look better.
+    return !definition.predicate().isEmpty() && hinted.canPrepareLookup(database)
         ? hinted
         : new UniqueIndex(constraint, number, table, definition, collations, "");
   }

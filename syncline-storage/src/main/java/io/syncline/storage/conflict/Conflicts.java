@@ -6,6 +6,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
@@ -33,7 +34,8 @@ public final class Conflicts {
   public static void createTables(Database database) {
     SeenRows.createTable(database);
     database.executeScript(
-        """
+        SqlText.joinLines(
+            """
         CREATE TABLE _syncline_conflict(table_id INTEGER, row_key BLOB, column_id INTEGER,
           clock INTEGER, kind TEXT NOT NULL, winner_clock INTEGER, winner_site_id INTEGER,
           detected_at INTEGER NOT NULL, table_name TEXT NOT NULL, column_name TEXT, shown_key, value,
@@ -44,7 +46,7 @@ public final class Conflicts {
           winner_site_id,
           strftime('%Y-%m-%d %H:%M:%f', (winner_clock >> 16) / 1000.0, 'unixepoch') AS winner_time,
           strftime('%Y-%m-%d %H:%M:%f', detected_at / 1000.0, 'unixepoch') AS detection_time
-        FROM _syncline_conflict""");
+        FROM _syncline_conflict"""));
   }
 
   public long countConflicts() {

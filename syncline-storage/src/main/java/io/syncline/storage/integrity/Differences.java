@@ -27,14 +27,15 @@ public final class Differences {
   /** {@code repaired_millis} is 0 while a difference is unresolved. */
   public static void createTables(Database database) {
     database.executeScript(
-        """
+        SqlText.joinLines(
+            """
         CREATE TABLE _syncline_difference(repaired_millis INTEGER NOT NULL, table_id INTEGER NOT NULL, row_key BLOB NOT NULL,
           found_millis INTEGER NOT NULL, table_name TEXT NOT NULL, key_text TEXT NOT NULL,
           other_site TEXT NOT NULL, site_row TEXT, other_row TEXT);
         CREATE INDEX _syncline_difference_row ON _syncline_difference(repaired_millis, table_id, row_key);
         CREATE VIEW syncline_differences AS SELECT datetime(found_millis / 1000, 'unixepoch') AS found_time,
           table_name, key_text AS row_key, repaired_millis > 0 AS is_repaired, other_site, site_row, other_row
-        FROM _syncline_difference""");
+        FROM _syncline_difference"""));
   }
 
   /** Lists the row of {@code repair}, in the caller's transaction. */

@@ -7,6 +7,7 @@ import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.Optional;
@@ -59,14 +60,7 @@ record SchemaObject(String type, String name, String tableName, String sql) {
    * Runs {@code edit}, which writes sqlite_schema, and makes every connection reload the schema.
    */
   static void editSchemaTable(Database database, Runnable edit) {
-    long schemaCookie = database.readSchemaCookie();
-    database.executeScript("PRAGMA writable_schema = ON");
-    try {
-      edit.run();
-      database.executeScript("PRAGMA schema_version = " + (schemaCookie + 1));
-    } finally {
-      reloadSchema(database);
-    }
+    SchemaTable.editRows(database, edit);
   }
 
   /** Discards the parsed schema of this connection, and ends write access to sqlite_schema. */

@@ -66,16 +66,28 @@ final class SuspendedCapture {
                 isGuard(object) && indexNames.contains(object.name()) && !keptSet.contains(object))
         .forEach(guard -> guard.drop(database));
     Capture.addObjects(database, changedTables, siteId);
-    SchemaTable.editRows(database, () -> keptObjects.forEach(this::restoreObject));
+    SchemaTable.editRows(database, () -> restoreObjects(keptObjects));
   }
 
-  private void restoreObject(SchemaObject object) {
-    if (object.isTrigger() || object.isView()) {
-      appendObject(object);
-    } else if (isGuard(object)) {
-      database.execute(
-          "UPDATE sqlite_schema SET sql = ? WHERE name = ?", object.sql(), object.name());
+  /** Also moves the application's triggers, because row order decides the firing order. */
+  private void restoreObjects(List<SchemaObject> keptObjects) {
+    Map<List<String>, Long> rowids = new HashMap<>();
+    database.forEachRow(
+        "SELECT type, name, rowid FROM sqlite_schema",
+        row -> rowids.put(List.of(row.getString(0), row.getString(1)), row.getLong(2)));
+    List<SchemaObject> appendedObjects = new ArrayList<>();
+    for (SchemaObject object : keptObjects) {
+      long rowid = rowids.getOrDefault(List.of(object.type(), object.name()), 0L);
+      if (isGuard(object)) {
+        database.execute("UPDATE sqlite_schema SET sql = ? WHERE rowid = ?", object.sql(), rowid);
+      } else if (object.isTrigger() || object.isView()) {
+        appendedObjects.add(object);
+        if (!isGenerated(object)) {
+          database.execute("DELETE FROM sqlite_schema WHERE rowid = ?", rowid);
+        }
+      }
     }
+    appendedObjects.forEach(this::appendObject);
   }
 
   private boolean canKeepCapture(Table table, List<SchemaObject> before, List<SchemaObject> after) {
@@ -90,12 +102,7 @@ final class SuspendedCapture {
             .equals(after);
   }
 
-  /** Also moves the application's triggers, because row order decides the firing order. */
   private void appendObject(SchemaObject object) {
-    if (!isGenerated(object)) {
-      database.execute(
-          "DELETE FROM sqlite_schema WHERE type = 'trigger' AND name = ?", object.name());
-    }
     database.execute(
         "INSERT INTO sqlite_schema VALUES (?, ?, ?, 0, ?)",
         object.type(),

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,7 +31,7 @@ class EmbeddingTest extends FleetTestBase {
   void namesChangedTablesAndKeysToListener() throws Exception {
     Path writerDirectory = fleet.joinDevice("writer");
     BlockingQueue<ChangeSet> changeSets = new LinkedBlockingQueue<>();
-    CompletableFuture<SyncProgress> firstProgress = new CompletableFuture<>();
+    CompletableFuture<SyncProgress> pushProgress = new CompletableFuture<>();
     try (Syncline reader = Syncline.open(fleet.joinDevice("reader"));
         Connection readerConnection = reader.openConnection();
         Connection writer =
@@ -44,7 +45,9 @@ class EmbeddingTest extends FleetTestBase {
 
             @Override
             public void onProgress(SyncProgress progress) {
-              firstProgress.complete(progress);
+              if (progress.phase() == SyncProgress.Phase.PUSH && progress.doneCount() > 0) {
+                pushProgress.complete(progress);
+              }
             }
           });
       reader.startSync();
@@ -60,7 +63,8 @@ class EmbeddingTest extends FleetTestBase {
       executeSql(readerConnection, "DELETE FROM work_order");
       assertThat(reader.getStatus().pendingEditCount()).isOne();
       assertThat(reader.syncOnce().get().pushedEditCount()).isOne();
-      assertThat(firstProgress.get().totalCount()).isNotNegative();
+      SyncProgress progress = pushProgress.get(30, TimeUnit.SECONDS);
+      assertThat(progress.totalCount()).isEqualTo(progress.doneCount());
     }
   }
 

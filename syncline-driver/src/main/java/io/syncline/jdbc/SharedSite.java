@@ -50,6 +50,7 @@ final class SharedSite {
   private boolean isClosed;
 
   private SharedSite(Key key, Path directory) {
+    SqliteVersion.checkVersion();
     this.key = key;
     this.directory = directory;
     replica = Replica.open(key.databaseFile, key.clock);

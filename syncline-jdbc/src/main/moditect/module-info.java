@@ -1,0 +1,22 @@
+/** The JDBC driver and the embedding API. */
+module io.syncline.jdbc {
+  requires transitive java.sql;
+  requires java.sql.rowset;
+  requires java.management;
+  requires jdk.unsupported;
+  requires com.github.luben.zstd_jni;
+  requires org.bouncycastle.provider;
+  requires org.slf4j;
+
+  exports io.syncline.jdbc;
+
+  // For SynclineException, ReplicaStatus, SyncProgress and SyncResult. Their other types are internal.
+  exports io.syncline.core;
+  exports io.syncline.storage.inspect;
+  exports io.syncline.sync.device;
+
+  // For result codes, functions and collations.
+  exports org.sqlite;
+
+  provides java.sql.Driver with io.syncline.jdbc.SynclineDriver, org.sqlite.JDBC;
+}
