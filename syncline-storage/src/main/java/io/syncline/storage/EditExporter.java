@@ -256,7 +256,9 @@ public final class EditExporter {
 
   private static Map<Column, Value> mapKeyValues(Table table, RowKey key) {
     Map<Column, Value> values = new LinkedHashMap<>();
-    key.getValues().forEach(value -> values.put(table.getKeyColumns().get(values.size()), value));
+    key.toStoredKey(table)
+        .getValues()
+        .forEach(value -> values.put(table.getKeyColumns().get(values.size()), value));
     return values;
   }
 

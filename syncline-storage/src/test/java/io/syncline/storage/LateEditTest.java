@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits that are made on an older schema version and arrive after a migration. */
@@ -171,6 +172,47 @@ class LateEditTest {
         "missed_migration 2 INSERT [5] {state='new'}",
         "missed_migration 2 INSERT [5] {euros=NULL}",
         "missed_migration 2 INSERT [5] {note=NULL}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,id", "true,CAST(id AS TEXT)"})
+  void lateEditsFollowKeyThatBecomesText(boolean isSealedFirst, String keySql) {
+    editAndMigrate(
+        isSealedFirst,
+        "UPDATE job SET note = 'late' WHERE id = 1; DELETE FROM job WHERE id = 2; INSERT INTO job(id, note) VALUES (10, 'a'), (9, 'b')",
+        "UPDATE job SET note = note || (id > 5)",
+        formatKeyChange("TEXT", keySql),
+        "UPDATE job SET note = note || (id > 5)");
+    assertRows("SELECT id, note FROM job ORDER BY id", "'1','late00'", "'10','a10'", "'9','b11'");
+    assertListedEdits();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TEXT", "BIGINT"})
+  void olderSiteHoldsOnlyKeyThatIsNotInteger(String keyType) {
+    fixture.publishMigration(formatKeyChange(keyType, "id"));
+    fixture.applyMigrations(headquarters);
+    mergeBatches(
+        laptop,
+        fixture.commitBatch(
+            headquarters, "DELETE FROM job WHERE id = '1'; INSERT INTO job(id) VALUES ('-3')"),
+        fixture.commitBatch(
+            headquarters, "INSERT INTO job(id) VALUES ('07'), ('x'), ('9223372036854775808')"),
+        fixture.commitBatch(
+            headquarters,
+            "WITH n(i) AS (SELECT 10 UNION ALL SELECT i + 1 FROM n LIMIT 6000) INSERT INTO job(id) SELECT i FROM n"));
+    assertThat(queryRows(laptop, "SELECT id FROM job")).containsExactly("-3", "2");
+    fixture.applyMigrations(laptop);
+    mergeBatches(laptop, headquarters.getSealedBatches().listBatches(0, 10).toArray(Batch[]::new));
+    assertThat(laptop.computeDigest()).isEqualTo(headquarters.computeDigest());
+    assertRows("PRAGMA integrity_check", "'ok'");
+  }
+
+  private static String formatKeyChange(String keyType, String keySql) {
+    return Text.format(
+        "CREATE TABLE new_job(id %s PRIMARY KEY, state TEXT NOT NULL DEFAULT 'new', euros REAL, note TEXT);"
+            + " INSERT INTO new_job SELECT %s, state, euros, note FROM job; DROP TABLE job; ALTER TABLE new_job RENAME TO job",
+        keyType, keySql);
   }
 
   /** The laptop migrates with its edits in place, and headquarters before it receives them. */

@@ -148,6 +148,10 @@ public final class BatchValidator {
     for (int index = 0; index < values.size(); index++) {
       Column column = table.getKeyColumns().get(index);
       Value value = values.get(index);
+      if (column.isWidenedKey() && value instanceof Value.IntegerValue) {
+        continue;
+      }
+      checkCondition(header.schemaVersion() >= column.relaxedVersion(), "a key is not an integer");
       if (column.affinity() == Affinity.REAL && value instanceof Value.IntegerValue integer) {
         value = Value.ofReal((double) integer.value());
         checkCondition(

@@ -32,11 +32,18 @@ final class RequiredVersion {
         }
       }
     }
+    for (int index = 0; index < table.getKeyColumns().size(); index++) {
+      Column column = table.getKeyColumns().get(index);
+      if (column.isWidenedKey()
+          && !(row.key().getValues().get(index) instanceof Value.IntegerValue)) {
+        requireVersion(column.relaxedVersion());
+      }
+    }
     for (Cell cell : row.cells()) {
       Column column = table.getColumn(cell.columnId());
       requireVersion(column.addedVersion());
       if (cell.value() instanceof Value.NullValue) {
-        requireVersion(column.nullableVersion());
+        requireVersion(column.relaxedVersion());
       }
     }
   }

@@ -1,10 +1,28 @@
 package io.syncline.core.schema;
 
+import io.syncline.core.row.Value.StorageClass;
+
 /** A column's SQLite type affinity. ANY in a STRICT table counts as BLOB: no conversion. */
 public enum Affinity {
   INTEGER,
   REAL,
   NUMERIC,
   TEXT,
-  BLOB
+  BLOB;
+
+  /** Returns whether CAST to this affinity leaves every value of {@code type} as it is. */
+  public boolean isKeptByCast(StorageClass type) {
+    return switch (type) {
+      case NULL -> true;
+      case INTEGER -> this == INTEGER || this == NUMERIC;
+      case REAL -> this == REAL;
+      case TEXT -> this == TEXT;
+      case BLOB -> this == BLOB;
+    };
+  }
+
+  /** Returns whether a column with this affinity stores every value of {@code type} as it is. */
+  public boolean isStoredUnchanged(StorageClass type) {
+    return this == BLOB || type == StorageClass.BLOB || isKeptByCast(type);
+  }
 }

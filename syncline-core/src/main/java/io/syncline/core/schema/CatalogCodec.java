@@ -26,7 +26,7 @@ import java.util.Objects;
  * table       id, name, list of column, list of key column id, createdVersion, droppedVersion,
  *             list of unique
  * column      id, name, affinity, keyCollation, strictType (NULL: none), isNotNull, defaultValue,
- *             addedVersion, droppedVersion, [nullableVersion, hasDerivation, derivation if so]
+ *             addedVersion, droppedVersion, [relaxedVersion, hasDerivation, derivation if so]
  * derivation  tableName, expression, list of (columnId, name, collation, isReplaced)
  * unique      indexName, conflictAction
  * </pre>
@@ -98,7 +98,7 @@ final class CatalogCodec {
     ValueCodec.writeValue(column.defaultValue(), writer);
     writer.writeVarint(column.addedVersion());
     writer.writeVarint(column.isDropped() ? column.droppedVersion() : 0);
-    writer.writeVarint(column.nullableVersion());
+    writer.writeVarint(column.relaxedVersion());
     Derivation derivation = column.derivation();
     writeFlag(writer, derivation != null);
     if (derivation != null) {
@@ -124,7 +124,7 @@ final class CatalogCodec {
         ValueCodec.readValue(reader),
         reader.readInt("addedVersion"),
         readDroppedVersion(reader),
-        isVersion1 ? 0 : reader.readInt("nullableVersion"),
+        isVersion1 ? 0 : reader.readInt("relaxedVersion"),
         !isVersion1 && readFlag(reader, "hasDerivation") ? readDerivation(reader) : null);
   }
 

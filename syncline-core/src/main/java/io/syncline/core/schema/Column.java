@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     derivation} fails; it never changes for an id
  * @param droppedVersion the first version that cannot write this id, because it drops or replaces
  *     it; {@link Catalog#NOT_DROPPED} for a live column
- * @param nullableVersion the version that removed its NOT NULL constraint, or 0
+ * @param relaxedVersion the version that removed its NOT NULL constraint or widened its key type,
+ *     or 0
  */
 public record Column(
     int id,
@@ -30,7 +31,7 @@ public record Column(
     Value defaultValue,
     int addedVersion,
     int droppedVersion,
-    int nullableVersion,
+    int relaxedVersion,
     @Nullable Derivation derivation) {
   public static final int MAX_ID = 65_535;
 
@@ -60,39 +61,77 @@ public record Column(
   }
 
   public Column withName(String newName) {
-    return copyColumn(newName, droppedVersion, nullableVersion, derivation);
+    return copyColumn(newName, droppedVersion, derivation);
   }
 
   public Column withDroppedVersion(int version) {
-    return copyColumn(name, version, nullableVersion, derivation);
+    return copyColumn(name, version, derivation);
+  }
+
+  public Column withDerivation(@Nullable Derivation newDerivation) {
+    return copyColumn(name, droppedVersion, newDerivation);
   }
 
   /** Returns this NOT NULL column without that constraint from {@code version} on. */
   public Column withNullableVersion(int version) {
-    return copyColumn(name, droppedVersion, version, derivation);
+    return relaxColumn(version, affinity, strictType, false);
   }
 
-  public Column withDerivation(@Nullable Derivation newDerivation) {
-    return copyColumn(name, droppedVersion, nullableVersion, newDerivation);
+  /**
+   * Returns this key column, which holds only integers, with another type from {@code version} on.
+   */
+  public Column withKeyType(
+      int version, Affinity newAffinity, @Nullable StorageClass newStrictType) {
+    return relaxColumn(version, newAffinity, newStrictType, true);
   }
 
   private Column copyColumn(
-      String newName,
-      int newDroppedVersion,
-      int newNullableVersion,
-      @Nullable Derivation newDerivation) {
+      String newName, int newDroppedVersion, @Nullable Derivation newDerivation) {
     return new Column(
         id,
         newName,
         affinity,
         keyCollation,
         strictType,
-        isNotNull && newNullableVersion == 0,
+        isNotNull,
         defaultValue,
         addedVersion,
         newDroppedVersion,
-        newNullableVersion,
+        relaxedVersion,
         newDerivation);
+  }
+
+  private Column relaxColumn(
+      int version,
+      Affinity newAffinity,
+      @Nullable StorageClass newStrictType,
+      boolean staysNotNull) {
+    return new Column(
+        id,
+        name,
+        newAffinity,
+        keyCollation,
+        newStrictType,
+        staysNotNull,
+        defaultValue,
+        addedVersion,
+        droppedVersion,
+        version,
+        derivation);
+  }
+
+  /** Returns whether this is a key column that held only integers before {@code relaxedVersion}. */
+  public boolean isWidenedKey() {
+    return isNotNull && relaxedVersion > 0;
+  }
+
+  /** Returns whether the table stores as text what a {@code RowKey} holds as an integer. */
+  public boolean isKeyWidenedToText() {
+    return isWidenedKey() && affinity == Affinity.TEXT;
+  }
+
+  public Affinity getAffinityAt(int schemaVersion) {
+    return isWidenedKey() && schemaVersion < relaxedVersion ? Affinity.INTEGER : affinity;
   }
 
   /** Returns the sources of {@code derivation}, or none. */
@@ -121,7 +160,7 @@ public record Column(
   }
 
   public boolean isNullableAt(int schemaVersion) {
-    return !isNotNull && schemaVersion >= nullableVersion;
+    return !isNotNull && schemaVersion >= relaxedVersion;
   }
 
   public boolean isDropped() {

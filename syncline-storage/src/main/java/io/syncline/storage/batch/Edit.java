@@ -56,7 +56,7 @@ public record Edit(
           edits.add(
               new Edit(
                   table == null ? "#" + tableId : table.getName(),
-                  row.key().getValues(),
+                  (table == null ? row.key() : row.key().toStoredKey(table)).getValues(),
                   operation,
                   time,
                   values));

@@ -219,7 +219,7 @@ public final class ConflictDetector {
 
   /** Returns the key in its stored spelling, which a {@link RowKey} can have normalized. */
   private List<Value> readKeyValues(RowState row) {
-    List<Value> values = row.key().getValues();
+    List<Value> values = row.key().toStoredKey(table).getValues();
     for (int index = 0; table.hasAmbiguousKey() && index < values.size(); index++) {
       int columnId = table.getKeyColumns().get(index).id();
       values.set(index, findValue(row.key(), columnId, row.findCell(columnId), values.get(index)));

@@ -1,7 +1,6 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -85,7 +84,9 @@ public final class MergeResult {
 
   void addChangedKeys(TableChanges changes) {
     if (!changes.rows().isEmpty()) {
-      addChangedKeys(changes.table().getName(), changes.rows().stream().map(RowState::key));
+      addChangedKeys(
+          changes.table().getName(),
+          changes.rows().stream().map(row -> row.key().toStoredKey(changes.table())));
     }
   }
 

@@ -71,9 +71,16 @@ public final class HiddenValues {
             .map(column -> quoteIdentifier(column.name()))
             .collect(joining(", ")),
         quoteIdentifier(previous.getName()),
-        previous.getKeyColumns().stream()
-            .map(column -> quoteIdentifier(column.name()) + " COLLATE " + column.keyCollation())
-            .collect(joining(", ")));
+        previous.getKeyColumns().stream().map(HiddenValues::formatSortKey).collect(joining(", ")));
+  }
+
+  private static String formatSortKey(Column column) {
+    return Text.format(
+        column.isKeyWidenedToText()
+            ? "iif(%1$s = '' || CAST(%1$s AS INT), CAST(%1$s AS INT), %1$s)"
+            : "%1$s COLLATE %2$s",
+        quoteIdentifier(column.name()),
+        column.keyCollation());
   }
 
   private void saveRow(Statement row) {

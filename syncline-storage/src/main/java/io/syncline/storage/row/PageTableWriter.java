@@ -64,12 +64,12 @@ public final class PageTableWriter implements TableWriter, RowChanges {
         new StoredRows() {
           @Override
           public boolean containsRow(RowKey key) {
-            return reader.containsRow(key.getValues());
+            return reader.containsRow(key.toStoredKey(table).getValues());
           }
 
           @Override
           public @Nullable List<Value> findValues(RowKey key) {
-            return reader.findValues(key.getValues());
+            return reader.findValues(key.toStoredKey(table).getValues());
           }
         });
   }
@@ -196,7 +196,7 @@ public final class PageTableWriter implements TableWriter, RowChanges {
 
   @Override
   public List<Value> getKey(int rowIndex) {
-    return readKey(rowIndex).getValues();
+    return readKey(rowIndex).toStoredKey(table).getValues();
   }
 
   @Override

@@ -110,7 +110,10 @@ final class CatalogTableBuilder {
     }
     for (ColumnInfo column : info.getStoredColumns()) {
       ValueLineage value = lineage.getState(column.name()).value();
-      Column stored = value.getStoredColumn();
+      Column stored =
+          column.isKey()
+              ? TableSuccession.findOriginalKey(lineage, info, column.name())
+              : value.getStoredColumn();
       if (stored != null
           && (column.isKey()
               || (readerCounts.getOrDefault(stored.id(), 0) == 1
@@ -129,6 +132,9 @@ final class CatalogTableBuilder {
   private void keepId(Column stored, ColumnInfo column) {
     boolean becomesNullable = stored.isNotNull() && !column.isNotNull() && !column.isKey();
     Column renamed = stored.withName(column.name());
+    if (stored.strictType() != info.findStrictType(column)) {
+      renamed = renamed.withKeyType(version, column.getAffinity(), info.findStrictType(column));
+    }
     columns.set(stored.id() - 1, becomesNullable ? renamed.withNullableVersion(version) : renamed);
   }
 

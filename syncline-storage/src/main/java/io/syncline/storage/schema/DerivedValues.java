@@ -10,6 +10,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Derivation;
 import io.syncline.core.schema.Table;
@@ -17,11 +18,14 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +38,9 @@ import java.util.stream.Stream;
 final class DerivedValues implements AutoCloseable {
   static final String ROW_ALIAS = "_syncline_row";
   private static final String STAGING_TABLE = "temp._syncline_derived";
+
+  /** Inlining repeats a shared intermediate result for each of its readers. */
+  private static final int MAX_INLINED_TERM_COUNT = 64;
 
   private final Database database;
   private final Table table;
@@ -60,22 +67,22 @@ final class DerivedValues implements AutoCloseable {
     return !storedNames.containsKey(original.id()) && original.derivation() != null;
   }
 
-  /** SQL cannot give an intermediate result the affinity of its column. */
   boolean canInline(Column column) {
-    Derivation derivation = Objects.requireNonNull(findOriginal(column).derivation());
-    return derivation.sources().stream()
-            .map(source -> findOriginal(table.getColumn(source.columnId())))
-            .allMatch(source -> storedNames.containsKey(source.id()) || isCastableConstant(source))
-        && succeedsOnEveryRow(column);
+    Deque<Column> pending = new ArrayDeque<>(List.of(column));
+    for (int termCount = 0; !pending.isEmpty(); termCount++) {
+      Column term = findOriginal(pending.remove());
+      if (termCount > MAX_INLINED_TERM_COUNT) {
+        return false;
+      } else if (!storedNames.containsKey(term.id())) {
+        term.getSources().forEach(source -> pending.add(table.getColumn(source.columnId())));
+      }
+    }
+    return succeedsOnEveryRow(column);
   }
 
   /** A scan costs less than the statement journal that undoing a failed write would need. */
   private boolean succeedsOnEveryRow(Column column) {
-    String storableTypes =
-        Stream.of(Value.StorageClass.values())
-            .filter(findOriginal(column)::canStore)
-            .map(type -> SqlText.quoteString(SqlText.foldCase(type.name())))
-            .collect(joining(", "));
+    String storableTypes = formatTypes(findOriginal(column)::canStore);
     try {
       return !executeStatement(
           Text.format(
@@ -174,23 +181,34 @@ final class DerivedValues implements AutoCloseable {
     String value = formatValue(column);
     return Text.format(
         ", %s COLLATE %s AS %s",
-        storedNames.containsKey(column.id())
-            ? value
-            : Text.format("CAST(%s AS %s)", value, column.affinity()),
+        storedNames.containsKey(column.id()) ? value : formatIntermediate(value, column.affinity()),
         source.collation(),
         quoteIdentifier(source.name()));
   }
 
-  private String formatStoredValue(int columnId) {
-    return ROW_ALIAS + "." + quoteIdentifier(Objects.requireNonNull(storedNames.get(columnId)));
+  /**
+   * CAST gives {@code value} the affinity of a column, but converts differently. A value that needs
+   * converting therefore raises an integer overflow, after which the results are staged.
+   */
+  private static String formatIntermediate(String value, Affinity affinity) {
+    return Text.format(
+        "CAST((SELECT iif(typeof(v) IN (%s), v%s, abs(%d)) FROM (SELECT %s AS v)) AS %s)",
+        formatTypes(affinity::isKeptByCast),
+        affinity == Affinity.REAL ? " + 0.0" : "", // A REAL column stores -0.0 as 0.0.
+        Long.MIN_VALUE,
+        value,
+        affinity);
   }
 
-  /** Returns whether CAST gives the default of an added column its affinity and the same value. */
-  private static boolean isCastableConstant(Column column) {
-    Value value = column.defaultValue();
-    return column.derivation() == null
-        && (value.equals(Value.NULL)
-            || value.getStorageClass().name().equals(column.affinity().name()));
+  private static String formatTypes(Predicate<Value.StorageClass> filter) {
+    return Stream.of(Value.StorageClass.values())
+        .filter(filter)
+        .map(type -> SqlText.quoteString(SqlText.foldCase(type.name())))
+        .collect(joining(", "));
+  }
+
+  private String formatStoredValue(int columnId) {
+    return ROW_ALIAS + "." + quoteIdentifier(Objects.requireNonNull(storedNames.get(columnId)));
   }
 
   private static String formatStagedNames(List<Column> columns) {

@@ -3,9 +3,12 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.isSameName;
 
 import io.syncline.core.Text;
+import io.syncline.core.row.Value.StorageClass;
+import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.schema.TableInfo.IndexColumn;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -93,17 +96,47 @@ final class TableSuccession {
   private static boolean hasOriginKey(TableLineage lineage, TableInfo info) {
     Set<Column> keyColumns = new HashSet<>();
     for (IndexColumn keyColumn : info.key()) {
-      Column stored = lineage.getState(keyColumn.name()).value().getStoredColumn();
+      Column stored = findOriginalKey(lineage, info, keyColumn.name());
       if (stored == null
           || !keyColumns.add(stored)
-          || stored.keyCollation() != Collation.valueOf(keyColumn.collation())
-          || stored.strictType()
-              != info.findStrictType(info.findColumn(keyColumn.name()).orElseThrow())) {
+          || stored.keyCollation() != Collation.valueOf(keyColumn.collation())) {
         return false;
       }
     }
     Table origin = lineage.getOrigin();
     return origin != null && keyColumns.equals(Set.copyOf(origin.getKeyColumns()));
+  }
+
+  /**
+   * Returns the previous column that {@code columnName} copies, if every key of a late row fits it.
+   * A column that holds only integers may become text, or accept other values as well.
+   */
+  static @Nullable Column findOriginalKey(TableLineage lineage, TableInfo info, String columnName) {
+    ValueLineage value = lineage.getState(columnName).value();
+    Column stored = value.getStoredColumn();
+    if (stored != null
+        && stored.strictType() == info.findStrictType(info.findColumn(columnName).orElseThrow())) {
+      return stored;
+    } else if (value.getAffinity() == Affinity.TEXT && isTextConversion(value.getExpression())) {
+      stored = value.getExpression().inputs().get(0).source().getStoredColumn();
+    }
+    Table origin = lineage.getOrigin();
+    boolean canWiden =
+        origin != null
+            && !origin.hasAmbiguousKey()
+            && stored != null
+            && stored.strictType() == StorageClass.INTEGER;
+    return canWiden ? stored : null;
+  }
+
+  private static boolean isTextConversion(ValueLineage.Expression expression) {
+    return expression.isCopy()
+        || (expression.inputs().size() == 1
+            && isSameName(
+                expression.sql(),
+                "CAST ( "
+                    + SqlText.quoteIdentifier(expression.inputs().get(0).name())
+                    + " AS TEXT )"));
   }
 
   private void refuseKeylessTable(String name) {

@@ -5,32 +5,37 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.Text;
 import io.syncline.core.row.DerivationEvaluator;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Derivation;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Tokenizer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates derivations in a private in-memory database, which is opened on first use. Not
  * thread-safe.
  *
- * <p>Each expression is a generated column of a table with one row. SQLite therefore applies the
- * affinities and collations, and rejects what is not deterministic, such as {@code date(x)} where x
- * is 'now'.
+ * <p>Each expression is a generated column of a table with one row, so SQLite applies affinities
+ * and collations, and rejects what is not deterministic. Values that need no conversion take a
+ * cheaper query without a table.
  */
 public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable {
+  /** Only a column without affinity keeps its sign. */
+  private static final Value NEGATIVE_ZERO = Value.ofReal(-0.0);
+
   private final Table table;
   private final Map<Integer, Program> programsByColumnId = new HashMap<>();
   private @Nullable Database database;
 
-  private record Program(Statement update, Statement select) {}
+  private record Program(
+      List<Affinity> sourceAffinities, Statement query, Statement update, Statement select) {}
 
   public SqliteEvaluator(Table table) {
     this.table = table;
@@ -44,21 +49,42 @@ public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable
   @Override
   public @Nullable Value evaluateExpression(Column column, List<Value> sourceValues) {
     Program program = getProgram(column);
+    boolean canCast = true;
+    for (int index = 0; index < sourceValues.size(); index++) {
+      Value value = sourceValues.get(index);
+      canCast &=
+          program.sourceAffinities().get(index).isKeptByCast(value.getStorageClass())
+              && !value.equals(NEGATIVE_ZERO);
+    }
     try {
-      for (int index = 0; index < sourceValues.size(); index++) {
-        program.update().bindValue(index + 1, sourceValues.get(index));
+      if (canCast) {
+        Value result = runStatement(program.query(), sourceValues);
+        if (column.affinity().isStoredUnchanged(result.getStorageClass())
+            && !result.equals(NEGATIVE_ZERO)) {
+          return result;
+        } else if (column.affinity() == Affinity.INTEGER
+            && result instanceof Value.RealValue real
+            && real.value() == (int) real.value()) {
+          return Value.ofInteger((int) real.value()); // The usual result of round().
+        }
       }
-      program.update().execute();
-      program.select().step();
-      return program.select().getValue(0);
+      runStatement(program.update(), sourceValues);
+      return runStatement(program.select(), List.of());
     } catch (StorageException e) {
       if (!e.isStatementError()) {
         throw e;
       }
       return null;
-    } finally {
-      program.select().reset();
     }
+  }
+
+  private static Value runStatement(Statement statement, List<Value> parameters) {
+    for (int index = 0; index < parameters.size(); index++) {
+      statement.bindValue(index + 1, parameters.get(index));
+    }
+    Value result = statement.step() ? statement.getValue(0) : Value.NULL;
+    statement.reset();
+    return result;
   }
 
   private Program getProgram(Column column) {
@@ -70,20 +96,11 @@ public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable
       database = Database.createInMemory();
       database.executeScript("BEGIN"); // Never committed: a commit costs more than an evaluation.
     }
-    Derivation derivation = Objects.requireNonNull(column.derivation());
-    List<String> names = new ArrayList<>();
-    StringBuilder definitions = new StringBuilder();
-    StringBuilder assignments = new StringBuilder();
-    for (Derivation.Source source : derivation.sources()) {
-      String name = quoteIdentifier(source.name());
-      names.add(source.name());
-      definitions.append(
-          Text.format(
-              ", %s %s COLLATE %s",
-              name, table.getColumn(source.columnId()).affinity(), source.collation()));
-      assignments.append(", ").append(name).append(" = ?");
-    }
     String tableName = "column_" + column.id();
+    String expression =
+        SqlText.normalizeExpression(
+            Tokenizer.tokenize(Objects.requireNonNull(column.derivation()).expression()),
+            column.getSources().stream().map(Derivation.Source::name).toList());
     database.executeScript(
         Text.format(
             """
@@ -91,13 +108,37 @@ public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable
               _syncline_result %3$s AS (CASE WHEN _syncline_is_bound THEN (%4$s) END) STORED);
             INSERT INTO %1$s DEFAULT VALUES""",
             tableName,
-            definitions,
+            formatSources(column, ", %1$s %2$s COLLATE %3$s"),
             column.affinity(),
-            SqlText.normalizeExpression(Tokenizer.tokenize(derivation.expression()), names)));
+            expression));
     return new Program(
+        column.getSources().stream().map(source -> getAffinity(column, source)).toList(),
         database.prepare(
-            Text.format("UPDATE OR FAIL %s SET _syncline_is_bound = 1%s", tableName, assignments)),
+            Text.format(
+                "SELECT %s FROM (SELECT NULL%s)",
+                expression, formatSources(column, ", CAST(? AS %2$s) COLLATE %3$s AS %1$s"))),
+        database.prepare(
+            Text.format(
+                "UPDATE OR FAIL %s SET _syncline_is_bound = 1%s",
+                tableName, formatSources(column, ", %1$s = ?"))),
         database.prepare("SELECT _syncline_result FROM " + tableName));
+  }
+
+  /** Formats {@code template} with each source's name, affinity and collation. */
+  private String formatSources(Column column, String template) {
+    return column.getSources().stream()
+        .map(
+            source ->
+                Text.format(
+                    template,
+                    quoteIdentifier(source.name()),
+                    getAffinity(column, source),
+                    source.collation()))
+        .collect(Collectors.joining());
+  }
+
+  private Affinity getAffinity(Column column, Derivation.Source source) {
+    return table.getColumn(source.columnId()).getAffinityAt(column.addedVersion() - 1);
   }
 
   @Override
