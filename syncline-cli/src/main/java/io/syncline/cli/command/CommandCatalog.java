@@ -26,6 +26,7 @@ public final class CommandCatalog {
           "fleet",
           "history",
           "conflicts",
+          "export",
           "revoke",
           "backup",
           "restore",
@@ -58,6 +59,7 @@ public final class CommandCatalog {
       case "compare" -> new CompareCommand();
       case "fleet" -> new FleetCommand();
       case "history" -> new HistoryCommand();
+      case "export" -> new ExportCommand();
       case "conflicts" -> new ConflictsCommand();
       case "revoke" -> new RevokeCommand();
       case "backup" -> new BackupCommand();

@@ -125,6 +125,7 @@ final class SyncCommand extends SiteCommand {
         .addField("initial_schema_version", result.initialSchemaVersion())
         .addField("schema_version", result.schemaVersion())
         .addField("quarantined_edit_count", result.quarantinedEditCount())
+        .addField("conflict_count", result.conflictCount())
         .addField("is_snapshot_loaded", result.isSnapshotLoaded())
         .addField("duration_millis", result.durationMillis())
         .addField("pull_problem", result.pullProblem());
@@ -132,7 +133,7 @@ final class SyncCommand extends SiteCommand {
 
   private static String summarizeResult(SyncResult result) {
     return Text.format(
-        "%s with %s in %s: pushed %s, pulled %s (%s received%s). Schema version %d%s.%s",
+        "%s with %s in %s: pushed %s, pulled %s (%s received%s). Schema version %d%s.%s%s",
         result.pullProblem() == null ? "Synced" : "Incomplete sync",
         result.depotName(),
         formatDuration(Duration.ofMillis(result.durationMillis())),
@@ -146,7 +147,12 @@ final class SyncCommand extends SiteCommand {
             : ", from " + result.initialSchemaVersion(),
         result.quarantinedEditCount() == 0
             ? ""
-            : " In quarantine: " + formatCount(result.quarantinedEditCount(), "edit") + ".");
+            : " In quarantine: " + formatCount(result.quarantinedEditCount(), "edit") + ".",
+        result.conflictCount() == 0
+            ? ""
+            : " "
+                + formatCount(result.conflictCount(), "conflict")
+                + "; see 'syncline conflicts'.");
   }
 
   /** Prints each round, and logs a failure unless it repeats the previous one. */

@@ -9,6 +9,7 @@ import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.capture.ClockRefusal;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.Restamping;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.sync.device.LastSync;
@@ -42,6 +43,7 @@ public final class StatusReport {
         .addField("pending_edit_count", status.pendingEditCount())
         .addField("quarantined_edit_count", status.quarantinedEditCount())
         .addField("dropped_value_count", status.droppedValueCount())
+        .addField("conflict_count", new Conflicts(replica.getDatabase()).countConflicts())
         .addField(
             "last_sync",
             lastSync.map(sync -> Instant.ofEpochMilli(sync.epochMillis())).orElse(null))

@@ -44,10 +44,12 @@ public final class SnapshotConflicts {
                 // A restored site can lack the values of its own writes.
                 change = snapshotRows.loadValues(change.key(), change);
               }
+              RowState merged = SeenRows.joinTimestamps(clock, change);
               detector.updateConflicts(
                   List.of(change),
                   clock,
-                  SeenRows.joinTimestamps(clock, change),
+                  merged.withCells(
+                      merged.cells().stream().map(cell -> cell.withValue(null)).toList()),
                   unsealedRows.findEdits(table, clock.key()),
                   false);
             }

@@ -157,7 +157,8 @@ public final class WriteHistory {
       winnerTimestamp = current.deleteTime();
     } else if (current.isVisible()) {
       Cell shown = cell == null ? null : current.findCell(cell.columnId());
-      if (cell == null || cell.equals(shown)) {
+      if (cell == null
+          || (shown != null && cell.withReplacedTime(shown.replacedTime()).equals(shown))) {
         outcome = Outcome.CURRENT;
       } else if (shown != null && !cell.timestamp().isAfter(shown.timestamp())) {
         outcome = Outcome.SUPERSEDED;

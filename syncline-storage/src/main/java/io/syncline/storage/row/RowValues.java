@@ -30,7 +30,7 @@ public final class RowValues {
       Cell cell = state.findCell(column.id());
       Value value = values != null ? values.get(index) : column.defaultValue();
       if (cell != null) {
-        cells.add(cell.value() != null ? cell : new Cell(column.id(), cell.timestamp(), value));
+        cells.add(cell.value() != null ? cell : cell.withValue(value));
       } else if (values != null && state.deleteTime() == null) {
         cells.add(new Cell(column.id(), Timestamp.ZERO, value));
       }

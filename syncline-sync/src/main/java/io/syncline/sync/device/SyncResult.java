@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isIsolated whether the depot reached none of the other depots
  * @param pulledEditCount the edits handed to the merge, held ones and duplicates included
+ * @param conflictCount the rows of {@code syncline_conflicts}, from this round and earlier ones
  * @param isSnapshotLoaded whether a snapshot replaced all or part of the log
  * @param pullProblem why received changes are not applied, with the remedy; null if there is none
  */
@@ -24,6 +25,7 @@ public record SyncResult(
     int initialSchemaVersion,
     int schemaVersion,
     long quarantinedEditCount,
+    long conflictCount,
     boolean isSnapshotLoaded,
     long durationMillis,
     @Nullable String pullProblem) {}

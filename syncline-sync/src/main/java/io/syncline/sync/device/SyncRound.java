@@ -190,6 +190,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
         Objects.requireNonNull(initialSchema).version(),
         status.getSchemaVersion(),
         status.getQuarantinedEditCount(),
+        status.getConflictCount(),
         snapshotCount > 0,
         getElapsedMillis(),
         status.getProblem().isEmpty() ? null : status.getProblem());

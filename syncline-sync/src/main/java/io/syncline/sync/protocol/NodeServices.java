@@ -3,6 +3,7 @@ package io.syncline.sync.protocol;
 import io.syncline.core.Clock;
 import io.syncline.core.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
@@ -232,6 +233,7 @@ public final class NodeServices {
                   .setPendingEditCount(state.pendingEditCount())
                   .setQuarantinedEditCount(state.quarantinedEditCount())
                   .setDroppedValueCount(state.droppedValueCount())
+                  .setConflictCount(new Conflicts(opened.getDatabase()).countConflicts())
                   .setProblem(problem);
           opened.getSchema().getPin().ifPresent(status::setPinnedVersion);
           return status.build();

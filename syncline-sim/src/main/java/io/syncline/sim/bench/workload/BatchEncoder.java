@@ -5,6 +5,8 @@ import io.syncline.core.batch.BatchBuilder;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.DeletedRow;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -71,6 +73,8 @@ public record BatchEncoder(
       Edit edit, Table table, BiFunction<Edit, Integer, Value> valueSource) {
     RowKey key = RowKey.of(table, edit.table().createKey(edit.rowIndex()));
     Timestamp timestamp = new Timestamp(edit.clock(), edit.author().siteId());
+    // Every author edits the adopted base, and has received no other edit.
+    Timestamp replacedTime = edit.kind() == Edit.Kind.INSERT ? ReplacedTime.NO_ROW : Timestamp.ZERO;
     List<Cell> cells = new ArrayList<>();
     for (int columnIndex : TableSpec.listColumnIndexes(edit.columnMask())) {
       ColumnSpec spec = edit.table().columns().get(columnIndex);
@@ -83,13 +87,16 @@ public record BatchEncoder(
           new Cell(
               column.id(),
               timestamp,
-              spec.convertValue(valueSource.apply(edit, columnIndex), version)));
+              spec.convertValue(valueSource.apply(edit, columnIndex), version),
+              replacedTime));
     }
     cells.sort(Comparator.comparingInt(Cell::columnId));
     return switch (edit.kind()) {
-      case INSERT -> RowState.ofInsert(key, timestamp, cells);
+      case INSERT -> new RowState(key, timestamp, null, cells, replacedTime, DeletedRow.UNKNOWN);
       case UPDATE -> RowState.ofUpdate(key, cells);
-      case DELETE -> RowState.ofDelete(key, timestamp);
+      case DELETE ->
+          RowState.ofDelete(key, timestamp)
+              .withDeletedRow(new DeletedRow(replacedTime, List.of(), false));
     };
   }
 }

@@ -1,0 +1,68 @@
+package io.syncline.cli;
+
+import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that show or recover writes which the tables do not have. */
+class LostWorkTest {
+  @TempDir Path root;
+  private TestFleet fleet;
+
+  @BeforeEach
+  void startFleet() throws IOException {
+    fleet =
+        new TestFleet(
+            root,
+            "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, hours REAL); INSERT INTO job VALUES (1, 'new', 0);");
+    fleet.addDevices("ana", "ben");
+  }
+
+  @AfterEach
+  void stopFleet() {
+    fleet.close();
+  }
+
+  @Test
+  void laptopListsTheJobThatADeleteDiscarded() {
+    fleet.runCommand("sql", "ana", "UPDATE job SET state = 'done'");
+    fleet.runCommand("sql", "ben", "DELETE FROM job");
+    fleet.syncDevices("ben", "ana");
+
+    assertThat(fleet.readReport("conflicts", "ana").toString())
+        .contains("\"done\"", "\"deleted\"", "\"winner_site\":\"ben\"");
+    assertThat(fleet.queryValue("ana", "SELECT conflict_count FROM syncline_status"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void exportsEditsOfRevokedLaptop() throws IOException {
+    fleet.runCommand(
+        "sql", "ana", "UPDATE job SET state = 'done'; INSERT INTO job(hours) VALUES (0.1)");
+    fleet.runCommand("revoke", HEADQUARTERS, "ana");
+    assertThat(fleet.tryCommand("sync", "ana").standardError()).contains("syncline export");
+    Path file = root.resolve("unsent.sql");
+
+    assertThat(fleet.readReport("export", "ana", file.toString()).required("edit_count").asInt())
+        .isEqualTo(2);
+    fleet.runCommand("sql", "ben", "--", Files.readString(file));
+
+    assertThat(fleet.readDigest("ben")).isEqualTo(fleet.readDigest("ana"));
+  }
+
+  @Test
+  void refusesToOverwriteAnotherFileWithAnExport() throws IOException {
+    Path file = Files.writeString(root.resolve("notes.sql"), "SELECT 1");
+
+    assertThat(fleet.tryCommand("export", "ana", file.toString()).standardError())
+        .contains("exists");
+    assertThat(file).hasContent("SELECT 1");
+  }
+}
