@@ -255,7 +255,7 @@ final class TableSteps {
       if (!previousColumns.containsKey(column)) {
         findings.addNote(
             Text.format(
-                "Dropping a column rewrites %s on every site, and local writes wait until it ends.",
+                "Dropping a column rewrites %s on every site, which needs free disk space of twice its size.",
                 table.getName()));
       }
     }
