@@ -48,3 +48,42 @@ A BEFORE INSERT trigger that a client had just created recorded a phantom row fo
 it. Nothing can fire ahead of the newest trigger, and a trigger cannot read `sqlite_temp_schema`. But `total_changes()`
 counts the writes of nested triggers at once, so the assigning trigger compares it around the marker, in statements that
 it already ran, and fails the insert with the missing condition. The driver adds that condition itself.
+
+## A second layout: below 2^53 and consecutive
+
+JavaScript rounded every key of the layout above: 198 of 200 `lastInsertRowid` values from better-sqlite3 12 named a wrong
+row or none, and Sequelize 6's `bulkCreate` ran out of memory. Following the absolute clock also let one fast clock put
+the table ahead of every other, where a restored copy repeated its keys. Both are now 0 wrong ids, of 200 and of 20,000.
+
+SQLite assigns only above the maximum, so slots x run length x rounds <= 2^53 in any layout. These are calculations for one
+table with 110 inserts a second in working hours, visible everywhere after 0.2 s.
+
+| Option | Outcome |
+|---|---|
+| The site id in the low bits | No consecutive keys, which Sequelize and TypeORM assume |
+| One slot for each of the 2^18 site ids | About 7 years of 100-row statements |
+| 8,192 slots, reassigned at enrolment | About 190 years, but it needs new signed state, and existing fleets have larger ids |
+| **8,192 slots of their own, and 8,192 in which the larger ids take turns** | Chosen: 93 years of 100-row statements and 224 below 2^53. With only large ids, 3.4 and 52 years |
+
+With a visibility of 0.03 s the chosen layout gives 23 and 133 years, and with only large ids 0.8 and 16, which misses 50.
+Tables that already have large keys keep the old site bits, so the two releases cannot collide during an upgrade.
+
+A copy skips 256 keys per millisecond of pause, which separates it from its original once the pause exceeds one period, 12
+minutes or less. A copy that is restored within seconds has only chance to rely on, and chance costs keys: the first 1/32 of
+the keys goes to random steps of up to 512 runs, which lasts for about 4,000 separate inserts. A detected restore skips further.
+
+The state is one row, and the usual insert updates it once. Python with SQLite 3.40 in memory, thread CPU time in µs per row,
+median of five alternated runs on a busy machine:
+
+| Insert | Plain | First layout | Second |
+|---|---|---|---|
+| Prepared, assigned key | 1.3 | 6.0 | 7.2 |
+| INSERT … SELECT, assigned keys | 0.3 | 2.3 | 2.5 |
+| Prepared, explicit key | 1.1 | 5.1 | 5.3 |
+| With its prepare, assigned key | 5.1 | 171 | 235 |
+
+## The key expression runs twice
+
+With any BEFORE INSERT trigger, SQLite codes the rowid expression of a single-row VALUES once for NEW and once for the row.
+Assignment needs such a trigger, because nothing later can change the key that `last_insert_rowid()` reports, so this cannot
+be avoided. `INSERT … SELECT f()` evaluates once (keys 1, 2, 3 where VALUES gave every second number), and the guide says so.

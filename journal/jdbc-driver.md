@@ -47,3 +47,21 @@ query began. Running the write on a second connection would hide it from the fir
 a `TEMP` table does not help, because SQLite keeps every snapshot of a connection while any of its statements reads. So
 after `SQLITE_BUSY` the driver copies the remaining rows to a separate temporary database and runs the write again. Nothing
 is copied unless the write would have failed, or is an auto-commit batch, which cannot be repeated.
+
+## Lost writes
+
+SQLite commits an auto-commit write only when no writing statement is active, and an unread `RETURNING` result is one. So are
+`EXPLAIN INSERT`, `PRAGMA journal_mode` and `PRAGMA wal_checkpoint`. sqlite-jdbc's BEGIN and COMMIT after each statement then
+left a transaction open that the driver's own state did not show, and the retry hid the error. Now every statement but a query
+runs to its end, with its rows in the temporary database, and the state is probed before each statement by stepping a prepared
+BEGIN. A SAVEPOINT in auto-commit mode followed by `commit()` had the same cause.
+
+The test of pragmas showed that sqlite-jdbc's `enableFullSync` runs `PRAGMA fullsync`, which does not exist, so no connection
+had used F_FULLFSYNC on macOS.
+
+## Frameworks that pin versions
+
+Spring Boot 3.5 replaces Netty and sqlite-jdbc with older versions. Supporting those is not possible, because migrations need
+SQLite 3.54. A private class loader would allow two SQLite libraries on one file in one process, which breaks POSIX locks. So
+the application's jar contains a relocated Netty and sqlite-jdbc under its own name, and refuses an older one that comes first.
+The relocated Netty uses the JDK's TLS; BoringSSL was chosen for the command's start time, and stays there.

@@ -123,6 +123,7 @@
           <sourceFileIncludes>
             <include>io/syncline/jdbc/*.java</include>
             <include>io/syncline/core/SynclineException.java</include>
+            <include>io/syncline/storage/capture/Violation.java</include>
             <include>io/syncline/storage/inspect/ReplicaStatus.java</include>
             <include>io/syncline/sync/device/SyncProgress.java</include>
             <include>io/syncline/sync/device/SyncResult.java</include>

@@ -10,8 +10,10 @@ module io.syncline.jdbc {
 
   exports io.syncline.jdbc;
 
-  // For SynclineException, ReplicaStatus, SyncProgress and SyncResult. Their other types are internal.
+  // For the types in the signatures of io.syncline.jdbc. Their other types are internal.
   exports io.syncline.core;
+  exports io.syncline.core.row;
+  exports io.syncline.storage.capture;
   exports io.syncline.storage.inspect;
   exports io.syncline.sync.device;
 

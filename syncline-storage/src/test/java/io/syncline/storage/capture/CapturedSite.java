@@ -8,6 +8,7 @@ import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
@@ -32,6 +33,7 @@ final class CapturedSite implements AutoCloseable {
     database = Database.create(directory.resolve("data.db"), clock);
 
     Outbox.createTables(database);
+    Conflicts.createTables(database);
     Metadata.createTables(database);
     ReplicaSchema.createTables(database);
     outbox = new Outbox(database, SITE_ID, clock);
