@@ -117,8 +117,7 @@ final class MigrateCommand extends SiteCommand {
   }
 
   private static void applyPublishedMigrations(Site site, Replica replica) {
-    site.installMigrations(replica);
-    replica.getSchema().applyPendingMigrations();
+    site.applyMigrations(replica);
     Optional<String> failure = replica.getSchema().getMigrationFailure();
     if (failure.isPresent()) {
       throw new SynclineException("a published migration failed here: " + failure.get());

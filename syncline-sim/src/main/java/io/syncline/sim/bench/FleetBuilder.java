@@ -87,8 +87,7 @@ public final class FleetBuilder implements AutoCloseable {
         Migration migration =
             MigrationPlanner.planNext(schema.getMigrations(), script, clock).migration();
         Futures.awaitResult(createHeadquarters().publishMigration(migration));
-        site.installMigrations(replica);
-        schema.applyPendingMigrations();
+        site.applyMigrations(replica);
       }
     }
   }

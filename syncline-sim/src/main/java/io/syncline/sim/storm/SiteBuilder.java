@@ -79,8 +79,7 @@ final class SiteBuilder implements AutoCloseable {
       if (version < Workload.LAPTOP_VERSION) {
         replica.getSchema().setPin(version);
       }
-      site.installMigrations(replica);
-      replica.getSchema().applyPendingMigrations();
+      site.applyMigrations(replica);
       if (replica.getSchema().getVersion() != version) {
         throw new SynclineException(
             Text.format(

@@ -56,9 +56,6 @@ final class DropArchive {
     }
   }
 
-  /** Does nothing: archiving depends only on the site id. */
-  void cancelArchive() {}
-
   void createDirectory() {
     try {
       Files.createDirectories(directory);

@@ -39,13 +39,10 @@ final class MigrationRunner {
 
   /** Runs {@code work} in one write transaction without foreign keys. */
   void runInTransaction(Runnable work) {
-    runInTransaction(false, work);
-  }
 
-  void runInTransaction(boolean enforcesForeignKeys, Runnable work) {
     long foreignKeys = database.queryLong("PRAGMA foreign_keys");
     long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
-    database.executeScript("PRAGMA foreign_keys = " + enforcesForeignKeys);
+    database.executeScript("PRAGMA foreign_keys = OFF");
     try {
       database.runInTransaction(() -> runWithPreallocatedWal(work));
     } catch (RuntimeException | Error e) {

@@ -84,12 +84,6 @@ final class MigrationStore {
     new StagedEdits(database).deleteThrough(version);
   }
 
-  void clearStagedStatements() {
-    new StagedEdits(database).deleteThrough(Integer.MAX_VALUE);
-    findMigration(getAppliedVersion())
-        .ifPresent(applied -> ShippedObjects.clearTables(database, applied.getCatalog()));
-  }
-
   private Migration readMigration(int version) {
     return database
         .queryFirst(

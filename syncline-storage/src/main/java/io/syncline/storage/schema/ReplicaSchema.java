@@ -193,8 +193,8 @@ public final class ReplicaSchema implements SchemaHistory {
   public void clearSiteState() {
     inspectSchema().getUnreplicatedObjects().forEach(object -> object.drop(database));
     database.execute("UPDATE _syncline_schema_state SET pin = NULL, migration_failure = NULL");
-    store.clearStagedStatements();
-    new DropArchive(this).cancelArchive();
+    new StagedEdits(database).deleteThrough(Integer.MAX_VALUE);
+    ShippedObjects.clearTables(database, getCatalog());
   }
 
   Database getDatabase() {

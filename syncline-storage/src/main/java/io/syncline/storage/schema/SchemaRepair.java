@@ -129,7 +129,7 @@ public final class SchemaRepair {
   private void runInTransaction(Runnable work) {
     UnsealedRows.createTemporaryTable(database);
     try {
-      schema.getRunner().runInTransaction(false, work);
+      schema.getRunner().runInTransaction(work);
     } finally {
       schema.discardInspection();
     }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * each previous version, and compares every replica with plain SQLite.
  */
 final class MigrationHistoryCheck {
-  private static final int SEED_COUNT = 12;
+  private static final int SEED_COUNT = 40;
 
   private final MigrationFleet fleet;
 

@@ -82,7 +82,7 @@ public final class Headquarters {
 
   /**
    * Reserves {@code migration} on the voters, stores it and sends it to the reachable depots. The
-   * caller then applies it through {@link Site#installMigrations}.
+   * caller then applies it through {@link Site#applyMigrations}.
    */
   public CompletableFuture<Void> publishMigration(Migration migration) {
     return operations.publishMigration(migration);

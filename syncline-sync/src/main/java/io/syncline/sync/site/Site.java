@@ -157,6 +157,12 @@ public final class Site implements AutoCloseable {
     }
   }
 
+  /** Installs the published migrations in {@code replica}, and applies them up to its pin. */
+  public void applyMigrations(Replica replica) {
+    installMigrations(replica);
+    replica.applyPendingMigrations();
+  }
+
   /** Hands the published migrations that {@code replica} lacks to it, without applying them. */
   public void installMigrations(Replica replica) {
     ReplicaSchema schema = replica.getSchema();

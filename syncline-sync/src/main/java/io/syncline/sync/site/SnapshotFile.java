@@ -73,8 +73,7 @@ public final class SnapshotFile {
         return;
       }
       try (Replica replica = site.openReplica()) {
-        site.installMigrations(replica);
-        replica.applyPendingMigrations();
+        site.applyMigrations(replica);
         replica.mergeSnapshot(snapshot);
       }
     }

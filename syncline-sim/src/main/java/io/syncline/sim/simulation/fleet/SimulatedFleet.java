@@ -240,8 +240,7 @@ public final class SimulatedFleet implements AutoCloseable {
 
   private static Replica openMigratedReplica(Site site) {
     Replica replica = site.openReplica();
-    site.installMigrations(replica);
-    replica.getSchema().applyPendingMigrations();
+    site.applyMigrations(replica);
     return replica;
   }
 }
