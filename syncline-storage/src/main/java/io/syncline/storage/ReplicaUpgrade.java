@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.capture.StateViews;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.row.RowClockStore;
@@ -52,6 +53,7 @@ final class ReplicaUpgrade {
     Differences.createTables(database);
     AppliedBatches.upgradeTables(database);
     Conflicts.createTables(database);
+    StateViews.createViews(database);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();

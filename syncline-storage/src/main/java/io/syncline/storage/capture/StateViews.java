@@ -15,6 +15,7 @@ public final class StateViews {
     database.executeScript(
         Text.format(
             """
+        DROP VIEW IF EXISTS syncline_status;
         CREATE VIEW syncline_status AS SELECT
           (SELECT value FROM _syncline_meta WHERE name = 'site_id') AS site_id,
           %1$s AS schema_version,
@@ -40,9 +41,11 @@ public final class StateViews {
           (SELECT nullif(value, '') FROM _syncline_meta WHERE name = 'sync_problem') AS sync_problem
         FROM _syncline_schema_state AS state LEFT JOIN _syncline_clock_refusal AS refusal;
 
+        DROP VIEW IF EXISTS syncline_quarantine;
         CREATE VIEW syncline_quarantine AS SELECT
           reason, required_version, site_id, edit_count FROM (%3$s);
 
+        DROP VIEW IF EXISTS syncline_restamping;
         CREATE VIEW syncline_restamping AS SELECT
           datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
         FROM _syncline_restamping""",

@@ -15,8 +15,10 @@ final class TransactionSizer {
   /** Writing this many bytes of values takes about as long as one more edit. */
   private static final int BYTES_PER_EDIT = 1_000;
 
-  /** Starts low, because a new process has no compiled code and may have no cached page. */
-  private long maxCost = 2_000;
+  /**
+   * Until a measurement says otherwise, a merge too small for the page writer is one transaction.
+   */
+  private long maxCost = WriterSelector.MIN_PAGE_EDIT_COUNT;
 
   /** Returns how many of the leading {@code batches} fit one transaction; at least one of them. */
   int countFittingBatches(List<Batch> batches) {

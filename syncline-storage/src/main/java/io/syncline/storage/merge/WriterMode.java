@@ -18,7 +18,7 @@ public enum WriterMode {
   public static final String PROPERTY = "syncline.merge.writer";
 
   public static WriterMode readProperty() {
-    String name = System.getProperty(PROPERTY, "sql");
+    String name = System.getProperty(PROPERTY, "auto");
     return Stream.of(values())
         .filter(mode -> mode.name().equalsIgnoreCase(name))
         .findFirst()

@@ -11,7 +11,7 @@ import java.util.Set;
 /** Decides which batches the page writer may take. */
 final class WriterSelector {
   /** Below this count, the page writer's fixed cost exceeds its gain. */
-  private static final long MIN_PAGE_EDIT_COUNT = 5_000;
+  static final long MIN_PAGE_EDIT_COUNT = 4_000;
 
   /** The edits of one call, after which the site can seal and push again. */
   private static final long MAX_SQL_EDIT_COUNT = 100_000;
