@@ -7,8 +7,10 @@ import static io.syncline.cli.output.TextFormat.formatDuration;
 import io.syncline.cli.output.Logging;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ShutdownSignal;
-import io.syncline.cli.process.Writeback;
+import io.syncline.cli.report.MergeWriterReport;
 import io.syncline.core.Text;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncResult;
@@ -46,6 +48,8 @@ final class SyncCommand extends SiteCommand {
 
   @Mixin ReportOption reportOption;
 
+  private final MergeWriterReport writerReport = new MergeWriterReport();
+
   @Override
   int runOnSite(Site site) throws InterruptedException {
     if (depots.isEmpty() && site.getDepotAddresses().isEmpty()) {
@@ -59,16 +63,14 @@ final class SyncCommand extends SiteCommand {
 
   /** Prints the result before closing the device, which waits for the checkpoint of the merge. */
   private int syncOnce(Site site) {
-    SyncProgressBar progress = new SyncProgressBar(getContext());
-    try (Writeback writeback = Writeback.start(site.getDatabaseFile());
-        NodeRuntime runtime = new NodeRuntime(getContext());
+    SyncProgressBar progress = new SyncProgressBar(getContext(), writerReport::addMerge);
+    try (NodeRuntime runtime = new NodeRuntime(getContext());
         DeviceNode device = runtime.createDevice(site, progress)) {
       SyncResult result;
       try (progress) {
         result = Futures.awaitResult(device.syncOnce(depots));
       }
       printResult(result);
-      writeback.switchToDatabase();
       if (!reportComparison(Futures.awaitResult(device.awaitComparison()))) {
         return ExitCode.FAILED;
       }
@@ -103,7 +105,10 @@ final class SyncCommand extends SiteCommand {
   }
 
   private void printResult(SyncResult result) {
-    reportOption.printOutcome(getContext(), createReport(result), summarizeResult(result));
+    reportOption.printOutcome(
+        getContext(),
+        writerReport.addFieldsAndReset(createReport(result)),
+        summarizeResult(result));
     if (result.pullProblem() != null) {
       printWarning(result.pullProblem());
     }
@@ -159,6 +164,11 @@ final class SyncCommand extends SiteCommand {
   private final class WatchListener implements SyncListener {
     private final Logger logger = LoggerFactory.getLogger(SyncCommand.class);
     private String lastFailure = "";
+
+    @Override
+    public void onMerge(MergeResult result, VersionVector appliedVector) {
+      writerReport.addMerge(result);
+    }
 
     @Override
     public void onRoundComplete(SyncResult result) {

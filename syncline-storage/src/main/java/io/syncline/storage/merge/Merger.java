@@ -35,7 +35,7 @@ import java.util.function.ToIntFunction;
 public final class Merger implements AutoCloseable {
   private static final int MAX_REPLAY_BATCH_COUNT = 50_000;
 
-  private static final int EDITS_PER_FRAME = 2;
+  private static final int EDITS_PER_FRAME = 3;
 
   private final MergeStores stores;
   private final WriteScheduler scheduler;

@@ -30,7 +30,7 @@ public final class WalManager implements AutoCloseable {
   private static final long MIN_LIMIT_FRAME_COUNT = 65_536;
 
   /** Every page read searches one hash table per 4,096 frames. */
-  private static final long MAX_LIMIT_FRAME_COUNT = 360_000;
+  private static final long MAX_LIMIT_FRAME_COUNT = 1_000_000;
 
   /** An application's blocking checkpoint holds the write lock while it waits for the barrier. */
   private static final long BARRIER_TIMEOUT_MILLIS = 100;

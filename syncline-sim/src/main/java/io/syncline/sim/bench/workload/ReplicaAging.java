@@ -53,6 +53,10 @@ public final class ReplicaAging {
         if (replica.mergeBatches(batches, Map.of()).getHeldEditCount() > 0) {
           throw new SynclineException("the replica has held edits that should age it");
         }
+        boolean isCompacting = true;
+        while (isCompacting) {
+          isCompacting = replica.compactRowClocks();
+        }
       }
     }
   }
