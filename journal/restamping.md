@@ -78,3 +78,6 @@ copy reuses the sequences after the backup for new edits.
   a pause unless an error needs it.
 - Marking a regression as measured when the uptime showed no net step around it. That only says that an equal forward step
   preceded it; the edit won by the 30 seconds between the readings.
+- Assuming that a slow clock is corrected in one step. The simulator corrected 88 minutes to 8, and the next edit was moved
+  80 minutes past its true time. A gap of half the error or more now counts as a possible correction.
+- Letting the larger of two measurements count for a slow clock too. A pause before the correction then became an advantage.

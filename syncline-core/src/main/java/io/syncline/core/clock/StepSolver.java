@@ -63,12 +63,37 @@ final class StepSolver {
       startErrorMillis += isChecked ? Math.max(0, unassignedMillis) : 0;
       roundUpUnmeasuredErrors();
     }
+    return listCorrections(isChecked);
+  }
+
+  /**
+   * Only a certainly slow edit moves forward. A gap of at least half the error can be a rough
+   * correction, unless the uptime or the closing check shows that the error outlasted it.
+   */
+  private List<ClockCorrection> listCorrections(boolean isChecked) {
     List<ClockCorrection> corrections = new ArrayList<>();
+    long lastStepSequence =
+        findLastGap(gap -> gap.forwardStepMillis + gap.backwardStepMillis > MATCH_TOLERANCE_MILLIS)
+            .map(gap -> gap.sequence)
+            .orElse(-1L);
     long errorMillis = startErrorMillis;
-    for (Gap gap : gaps) {
-      boolean isCorrected = errorMillis > 0 || (isChecked && errorMillis < -MAX_SKEW_MILLIS);
-      corrections.add(new ClockCorrection(gap.sequence, isCorrected ? errorMillis : 0));
-      errorMillis += gap.forwardStepMillis - gap.backwardStepMillis;
+    long doubtMillis = 0;
+    for (Span span : spans) {
+      boolean canHaveStep = !span.isMeasured || span.observedStepMillis > 0;
+      for (Gap gap : span.gaps) {
+        long slowMillis = -errorMillis - doubtMillis;
+        boolean isSlow = isChecked && slowMillis > MAX_SKEW_MILLIS;
+        corrections.add(
+            new ClockCorrection(gap.sequence, isSlow ? -slowMillis : Math.max(0, errorMillis)));
+        if (isSlow
+            && canHaveStep
+            && gap.sequence < lastStepSequence
+            && gap.getCapacityMillis() >= slowMillis / 2) {
+          doubtMillis += gap.getCapacityMillis();
+        }
+        errorMillis += gap.forwardStepMillis - gap.backwardStepMillis;
+        doubtMillis = errorMillis >= 0 || gap.sequence >= lastStepSequence ? 0 : doubtMillis;
+      }
     }
     return corrections;
   }
@@ -146,7 +171,7 @@ final class StepSolver {
       if (excessMillis > 0 && Math.abs(excessMillis - stepMillis) <= MATCH_TOLERANCE_MILLIS) {
         // A short pause can hide a part of a backward step, so the larger measurement counts.
         Optional<Gap> backward =
-            findLastGap(gap -> gap.backwardStepMillis == stepMillis && !span.gaps.contains(gap));
+            findLastGap(gap -> gap.backwardStepMillis == stepMillis && canMeasureStep(span, gap));
         backward.ifPresent(gap -> enlargeBackwardStep(gap, Math.max(0, excessMillis - stepMillis)));
         distributeStep(span.gaps, backward.map(gap -> gap.backwardStepMillis).orElse(stepMillis));
         return true;
@@ -188,13 +213,20 @@ final class StepSolver {
       if (hiddenMillis > 0
           && hiddenMillis <= stepMillis
           && stepMillis == backward.backwardStepMillis
-          && !span.gaps.contains(backward)) {
+          && canMeasureStep(span, backward)
+          && findFirstGap(span.gaps, stepMillis + hiddenMillis).isPresent()) {
         enlargeBackwardStep(backward, hiddenMillis);
         distributeStep(span.gaps, stepMillis + hiddenMillis);
         return;
       }
     }
     assignToFirstGap(stepMillis);
+  }
+
+  /** A later excess does not enlarge a measured step, which would move slow edits too far. */
+  private boolean canMeasureStep(Span span, Gap backward) {
+    return !span.gaps.contains(backward)
+        && (!backward.isMeasured || gaps.indexOf(span.getLastGap()) < gaps.indexOf(backward));
   }
 
   /** A regression understates the error that it ended by the time between its two readings. */

@@ -200,6 +200,30 @@ class RestampingTest {
   }
 
   @Test
+  void givesNoAdvantageToEditAfterRoughCorrectionOfSlowClock() {
+    clock.setError(-90 * MINUTE);
+    outbox.recordClockRefusal(clock.getError(), true);
+    clock.setError(-8 * MINUTE);
+    commitEdit();
+    clock.advanceTime(8 * HOUR);
+    clock.setError(0);
+
+    assertNoEditIsLate(sealEdits(), "rough correction");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9_000, HOUR})
+  void movesSlowEditOnlyByMeasuredStepWhenPausePrecedesCorrection(long pauseMillis) {
+    outbox.recordClockSample();
+    setErrorAndSample(-2 * DAY);
+    commitEdit();
+    clock.suspendMachine(pauseMillis);
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
   void usesEvidenceOfFormatVersion1() {
     commitEdit();
     long stepSequence = outbox.getLastSequence();
