@@ -57,7 +57,8 @@ number it is the earlier middle value, because a fast clock is the one that wins
 
 Two of three depots once stepped back together, verified each other, outvoted the third and backdated a right laptop.
 Each handshake now says whether the sender's clock has stepped against its uptime since its last check, and such a clock
-has no vote. If all neighbours have stepped alike they verify each other, or a corrected fleet could never resume.
+has no vote. If all neighbours have stepped alike they verify each other after 30 heartbeats, or once a device agrees,
+unless a device with a vote opposes. Otherwise a corrected fleet could never resume.
 Independently, a device discards a refusal once its clock passes a check without having moved.
 
 ## A restored outbox

@@ -134,6 +134,17 @@ class DepotClockTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  void depotsThatAllStepBrieflySealNothing() {
+    fleet.getDepots().forEach(site -> setClockOffset(site, TWO_HOURS));
+    commitSql(wrongDepot, "UPDATE job SET state = 'early'");
+    fleet.getDepots().forEach(site -> setClockOffset(site, Duration.ZERO));
+    commitSql(firstLaptop, "UPDATE job SET state = 'late'");
+    settleFleet();
+
+    assertThat(readJobs(wrongDepot)).containsExactly("pump=late");
+  }
+
+  @Test
   void fleetWhoseClocksAllStepGoesOn() {
     fleet.getSites().forEach(site -> setClockOffset(site, TWO_HOURS));
     commitSql(firstLaptop, "UPDATE job SET state = 'late'");

@@ -196,6 +196,7 @@ class DeviceClockTest extends SimulatedFleetTestBase {
     fleet.getScheduler().runFor(Duration.ofHours(4).toMillis());
     tablet.getHost().resumeFromSuspend();
     fleet.getSites().forEach(site -> site.getHost().resume());
+    fleet.getScheduler().runFor(10_000);
     commitSql(tablet, "UPDATE job SET state = 'late'");
     rebootTablet(Duration.ZERO);
     settleFleet();

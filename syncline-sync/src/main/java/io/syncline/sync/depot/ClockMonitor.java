@@ -51,6 +51,7 @@ final class ClockMonitor {
   private long tickCount;
   private boolean isVerified;
   private boolean isOnlyDepot;
+  private boolean hasDeviceWitness;
   private boolean hasJumpedInProcess;
   private @Nullable Disagreement majority;
 
@@ -109,6 +110,7 @@ final class ClockMonitor {
   void recordWitness(int siteId, Role role, ClockContinuity continuity) {
     disagreements.remove(siteId);
     deviceDisagreements.remove(siteId);
+    hasDeviceWitness |= !role.isDepot();
     if (role.isDepot() || sumWitnessWeights() < MAX_WITNESS_COUNT * SUFFICIENT_WEIGHT) {
       weightsByWitness.put(
           siteId, getWeight(continuity) * (role.isDepot() ? SUFFICIENT_WEIGHT : 1));
@@ -131,6 +133,8 @@ final class ClockMonitor {
     disagreements.clear();
     deviceDisagreements.clear();
     weightsByWitness.clear();
+    hasDeviceWitness = false;
+    tickCount = 0;
     isVerified = false;
     majority = null;
     followUptime();
@@ -151,13 +155,13 @@ final class ClockMonitor {
     boolean losesTie = group.size() == ownVoteCount && !isVerified && verifiedPeer.isPresent();
     majority = group.size() > ownVoteCount || losesTie ? verifiedPeer.orElse(group.get(0)) : null;
     boolean isCompared = !neighbours.leadsByDepot().isEmpty() && neighbours.isComplete();
-    // Clocks that have all stepped are right for lack of any other, if no neighbour is missing.
+
     boolean isConfirmed =
         isOnlyDepot
             ? isSupportedAsOnlyDepot()
             : isCompared
                 && ownVoteCount > group.size()
-                && (isVerified || !neighbours.hasFailure() || isSupported());
+                && (isVerified || isSupported() || (!neighbours.hasFailure() && isStepUnopposed()));
     isVerified = majority == null && (isConfirmed || (isVerified && !isOnlyDepot));
     if (isVerified && isConfirmed && !stepsSinceReset.hasStepped()) {
       agreedClock.adoptMedian(neighbours.leadsByDepot().values());
@@ -211,6 +215,12 @@ final class ClockMonitor {
     int weight = ownWeight + sumWitnessWeights();
     return ownWeight >= SUFFICIENT_WEIGHT
         || (weight >= SUFFICIENT_WEIGHT && weight > sumOpposingWeights());
+  }
+
+  /** If every depot has stepped alike, the new time holds once a device shares it or it lasts. */
+  private boolean isStepUnopposed() {
+    return sumOpposingWeights() == 0
+        && (hasDeviceWitness || tickCount > DISAGREEMENT_LIFETIME_TICKS);
   }
 
   /** No other depot can ever confirm the clock, so any agreeing site does unless others oppose. */
