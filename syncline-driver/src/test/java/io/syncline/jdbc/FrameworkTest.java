@@ -11,14 +11,18 @@ import jakarta.persistence.GeneratedValue;
 import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
 import jakarta.persistence.PersistenceException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.flywaydb.core.Flyway;
 import org.hibernate.SessionFactory;
 import org.hibernate.annotations.DynamicUpdate;
 import org.hibernate.cfg.Configuration;
@@ -38,6 +42,44 @@ class FrameworkTest extends FleetTestBase {
     String title = "pump";
     String state = "open";
     int hours;
+  }
+
+  @Test
+  void migratesLocalTableWithFlyway() throws Exception {
+    Path scripts = Files.createDirectory(root.resolve("flyway"));
+    Files.writeString(scripts.resolve("V2__note.sql"), "CREATE TABLE local_note AS SELECT 7 AS x;");
+    Flyway.configure()
+        .dataSource(url, null, null)
+        .locations("filesystem:" + scripts)
+        .table("local_flyway_history")
+        .baselineOnMigrate(true)
+        .load()
+        .migrate();
+
+    try (Connection connection = DriverManager.getConnection(url)) {
+      assertThat(TestFleet.queryColumn(connection, "SELECT x FROM local_note"))
+          .containsExactly("7");
+    }
+  }
+
+  /**
+   * drizzle-kit parses each view with this pattern, and Sequelize reads each index column's name.
+   */
+  @Test
+  void hasSchemaThatToolsCanIntrospect() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      assertThat(
+              TestFleet.queryColumn(
+                  connection, "SELECT sql FROM sqlite_schema WHERE type = 'view'"))
+          .isNotEmpty()
+          .allMatch(sql -> sql.matches("CREATE VIEW \\w+ AS\\s+SELECT.+"));
+      assertThat(
+              TestFleet.queryColumn(
+                  connection,
+                  "SELECT term.name FROM sqlite_schema AS s, pragma_index_info(s.name) AS term"))
+          .contains("title")
+          .doesNotContainNull();
+    }
   }
 
   @Test

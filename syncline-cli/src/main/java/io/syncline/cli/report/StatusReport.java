@@ -7,6 +7,7 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.capture.ClockRefusal;
+import io.syncline.storage.capture.KeyGaps;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.Restamping;
 import io.syncline.storage.conflict.Conflicts;
@@ -54,6 +55,7 @@ public final class StatusReport {
             "clock_refusal",
             outbox.findClockRefusal().map(StatusReport::describeRefusal).orElse(null))
         .addField("future_timestamp", outbox.findFutureTime().orElse(null))
+        .addField("key_gaps", KeyGaps.describeGaps(replica.getDatabase()))
         .addField("unreplicated_tables", status.unreplicatedTables())
         .addField(
             "schema_drift",

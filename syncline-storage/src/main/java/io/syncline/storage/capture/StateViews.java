@@ -1,6 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.Text;
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.sqlite.Database;
 
@@ -13,8 +14,9 @@ public final class StateViews {
 
   public static void createViews(Database database) {
     database.executeScript(
-        Text.format(
-            """
+        SqlText.joinLines(
+            Text.format(
+                """
         DROP VIEW IF EXISTS syncline_status;
         CREATE VIEW syncline_status AS SELECT
           (SELECT value FROM _syncline_meta WHERE name = 'site_id') AS site_id,
@@ -49,6 +51,6 @@ public final class StateViews {
         CREATE VIEW syncline_restamping AS SELECT
           datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
         FROM _syncline_restamping""",
-            VERSION_SQL, OutboxSql.COUNT_EDITS, HeldBatches.formatGroupsQuery(VERSION_SQL)));
+                VERSION_SQL, OutboxSql.COUNT_EDITS, HeldBatches.formatGroupsQuery(VERSION_SQL))));
   }
 }

@@ -80,6 +80,7 @@ class KeyLayoutTest extends CapturedSiteTestBase {
     assertThat(keys).filteredOn(key -> !keySet.contains(key + 1)).hasSize(3);
     assertThat(site.dumpRows("SELECT table_name, gap_count FROM syncline_key_gaps"))
         .containsExactly("['item', 2]");
+    assertThat(KeyGaps.describeGaps(site.database)).singleElement().asString().startsWith("item:");
   }
 
   @Test
@@ -107,6 +108,17 @@ class KeyLayoutTest extends CapturedSiteTestBase {
       site.executeAsMerge("INSERT INTO item(id) VALUES(" + zone.firstRun() + ")");
       assertThat(hasCollisionAfterRestore(Duration.ofHours(1), 5_000)).as("%s", zone).isFalse();
     }
+  }
+
+  @Test
+  void assignsLargerKeysAfterDetectedRestore() {
+    site.executeAsMerge("INSERT INTO item(id) VALUES(1 << 50)");
+    site.execute("BEGIN");
+    long lostKey = Collections.max(insertRows(5_000));
+    site.execute("ROLLBACK");
+    KeyCounters.skipKeys(site.database, site.getCatalog());
+
+    assertThat(insertRows(1).get(0)).isGreaterThan(lostKey);
   }
 
   /** One trial collides with a probability of 1 in 512. */
