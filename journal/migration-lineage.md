@@ -65,6 +65,7 @@ followed only in part:
 
 The first runs of memos and karakeep stopped because the generator had made rows on which plain SQLite
 fails too unless the late edits come first. The listed files change a key, delete rows or read other rows.
+With other seeds memos had 55 and 56 exact files.
 In up to one file per history the generator found no valid rows, and the file ran on empty tables.
 
 What real files are still refused for: a table without any key, a foreign key to a UNIQUE column,

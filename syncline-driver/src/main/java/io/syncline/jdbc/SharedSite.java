@@ -115,9 +115,8 @@ final class SharedSite {
     schema.setPin(version);
     if (schema.getVersion() < version) {
       try (Site site = Site.open(directory, key.clock)) {
-        site.installMigrations(replica);
+        site.applyMigrations(replica);
       }
-      schema.applyPendingMigrations();
       MergeResult result;
       do {
         result = replica.replayBatches();

@@ -93,8 +93,11 @@ final class PlainScriptRun {
       if (!e.isStatementError()) {
         throw e;
       }
+      String error = Findings.describeError(e);
+      String hint =
+          error.startsWith("FOREIGN KEY") ? " (PRAGMA foreign_keys = OFF allows such rows)" : "";
       throw new SynclineException(
-          Text.format("%s fails on this site's rows: %s", subject, Findings.describeError(e)), e);
+          Text.format("%s fails on this site's rows: %s%s", subject, error, hint), e);
     }
   }
 }

@@ -112,8 +112,7 @@ final class ReplicaRebuild {
     if (!agreement.welcome().getPushRefusal().isEmpty()) {
       throw new SynclineException("the depot's clock is implausible; sync with another depot");
     }
-    services.getSite().installMigrations(replica);
-    replica.applyPendingMigrations();
+    services.getSite().applyMigrations(replica);
     int version = replica.getSchema().getVersion();
     if (version < replica.getSchema().getLatestVersion()) {
       throw new SynclineException(

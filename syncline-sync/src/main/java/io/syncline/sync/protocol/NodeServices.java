@@ -266,8 +266,7 @@ public final class NodeServices {
   }
 
   private void runMigrations(Replica opened) {
-    site.installMigrations(opened);
-    opened.applyPendingMigrations();
+    site.applyMigrations(opened);
   }
 
   private MergeResult mergeSnapshot(Replica opened, Path file) {
