@@ -211,6 +211,20 @@ class ConflictTest {
   }
 
   @Test
+  void keepsConflictAcrossATransformWhenTheWinnerIsDeleted() {
+    fleet.publishMigration("UPDATE job SET state = upper(state)");
+    List.of(office, ana).forEach(fleet::applyMigrations);
+    Batch[] batches = {
+      fleet.commitBatch(ana, "UPDATE job SET state = 'DONE' WHERE id = 1"),
+      fleet.commitBatch(ben, "UPDATE job SET state = 'open' WHERE id = 1")
+    };
+    List.of(office, ana).forEach(replica -> mergeBatches(replica, batches));
+    mergeBatches(ana, fleet.commitBatch(office, "DELETE FROM job"));
+
+    assertThat(listConflicts(ana)).containsExactly("1,'state','DONE','overwritten',3");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",

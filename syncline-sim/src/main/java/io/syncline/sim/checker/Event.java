@@ -12,7 +12,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Read.class), @JsonSubTypes.Type(Event.Prepared.class),
   @JsonSubTypes.Type(Event.Committed.class), @JsonSubTypes.Type(Event.Round.class),
   @JsonSubTypes.Type(Event.Audit.class), @JsonSubTypes.Type(Event.Fault.class),
-  @JsonSubTypes.Type(Event.Failure.class)
+  @JsonSubTypes.Type(Event.Failure.class), @JsonSubTypes.Type(Event.ConflictList.class)
 })
 sealed interface Event {
   /**
@@ -63,6 +63,11 @@ sealed interface Event {
       Set<String> heldValues,
       Set<String> droppedValues)
       implements Event {}
+
+  /**
+   * The kinds in {@code syncline_conflicts} after the final audit, by {@code row_key=lost_value}.
+   */
+  record ConflictList(Map<String, String> kindsByValue) implements Event {}
 
   /** The recorder injected a fault, or an operator's command succeeded. */
   record Fault(long timeMillis, FaultKind kind) implements Event {}

@@ -38,6 +38,7 @@ final class HistoryVerifier {
   private final Function<String, List<Event>> eventsBySite;
   private final List<List<Transaction>> transactionsByAuthor = new ArrayList<>();
   private final SharedRowModel model = new SharedRowModel();
+  private final ConflictAccounting conflicts = new ConflictAccounting();
   private final Report report = new Report();
   private @Nullable Audit referenceAudit;
   private long lastCommitMillis;
@@ -67,6 +68,7 @@ final class HistoryVerifier {
     List<Event> events = eventsBySite.apply(CheckPlan.getDeviceName(author));
     List<Transaction> transactions = Transaction.listCommitted(author, events);
     transactionsByAuthor.add(transactions);
+    conflicts.addTransactions(transactions, events);
     for (Transaction transaction : transactions) {
       model.addTransaction(transaction);
       report.addCount("transactions", 1);
@@ -117,6 +119,9 @@ final class HistoryVerifier {
         checkRound(round);
       } else if (event instanceof Audit audit) {
         checkAudit(audit);
+      } else if (event instanceof Event.ConflictList list) {
+        conflicts.checkDevice(
+            deviceIndex, reads.get(reads.size() - 1), list.kindsByValue(), report);
       } else if (event instanceof Fault fault) {
         report.addCount("events " + fault.kind(), 1);
         checkMigrationDelivery(fault);

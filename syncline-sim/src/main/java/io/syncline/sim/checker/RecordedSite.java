@@ -107,6 +107,9 @@ record RecordedSite(
   void recordAudit(AuditStage stage) throws IOException, InterruptedException, SQLException {
     log.appendEvent(readAudit(stage, readQuarantine()));
     try (SiteClient client = openClient(false)) {
+      if (stage == AuditStage.FINAL) {
+        log.appendEvent(new Event.ConflictList(client.readConflictKinds()));
+      }
       String verdict = client.checkIntegrity();
       if (!verdict.equals("ok")) {
         recordFailure("PRAGMA integrity_check returned " + verdict);

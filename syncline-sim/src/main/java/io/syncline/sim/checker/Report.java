@@ -22,6 +22,7 @@ final class Report {
     TRANSACTION_ORDER("P6"),
     PROGRESS("P7"),
     REVOCATION("P8"),
+    CONFLICT_LIST("P9"),
     PIN("P3");
 
     private final String promises;

@@ -112,6 +112,20 @@ final class SiteClient implements AutoCloseable {
     return checksums;
   }
 
+  Map<String, String> readConflictKinds() throws SQLException {
+    Map<String, String> kinds = new TreeMap<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT row_key || '=' || lost_value, kind FROM syncline_conflicts"
+                    + " WHERE table_name = 'item' AND lost_value NOT NULL")) {
+      while (rows.next()) {
+        kinds.put(rows.getString(1), rows.getString(2));
+      }
+    }
+    return kinds;
+  }
+
   private int readSchemaVersion() throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows =

@@ -29,12 +29,14 @@ final class HistoryRunner {
   private final ReceivedBatches allBatches = new ReceivedBatches();
   private final Map<EditTime, Edit> sealedEditsByTime = new HashMap<>();
   private final AtomicLong elapsedMillis = new AtomicLong();
+  private final ConflictChecker conflictChecker;
   private int fileCount;
 
   private HistoryRunner(PublishedSchema schema, Path directory, HistoryLog log) {
     this.schema = schema;
     this.directory = directory;
     this.log = log;
+    conflictChecker = new ConflictChecker(schema);
   }
 
   /** Throws if a replica fails or differs from the model. Replaces all files in the directory. */
@@ -200,7 +202,7 @@ final class HistoryRunner {
         Text.format(
             "PRAGMA foreign_keys = %b; PRAGMA recursive_triggers = %b",
             random.nextBoolean(70), random.nextBoolean(25));
-    ModeledSite site = new ModeledSite(driver, pragmas, schema, log);
+    ModeledSite site = new ModeledSite(driver, pragmas, schema, log, conflictChecker);
     sites.add(site);
     traceAction(
         site,
@@ -260,6 +262,7 @@ final class HistoryRunner {
       migrateSite(site, version);
       compareSite(site);
     }
+    conflictChecker.checkConflicts(log);
     List<Digest> digests = sites.stream().map(site -> site.getReplica().computeDigest()).toList();
     if (digests.stream().distinct().count() > 1) {
       throw new PropertyViolationException("the digests of equal replicas differ: " + digests);

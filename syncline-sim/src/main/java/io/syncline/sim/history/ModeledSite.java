@@ -25,6 +25,7 @@ final class ModeledSite implements AutoCloseable {
   private final String connectionPragmas;
   private final ReceivedBatches received = new ReceivedBatches();
   private final DroppedValueChecker droppedValueChecker;
+  private final ConflictChecker conflictChecker;
   private ReplicaDriver driver;
   private UnsealedEdits unsealed;
   private int version = 1;
@@ -34,7 +35,12 @@ final class ModeledSite implements AutoCloseable {
   private boolean hadClockError;
 
   ModeledSite(
-      ReplicaDriver driver, String connectionPragmas, PublishedSchema schema, HistoryLog log) {
+      ReplicaDriver driver,
+      String connectionPragmas,
+      PublishedSchema schema,
+      HistoryLog log,
+      ConflictChecker conflictChecker) {
+    this.conflictChecker = conflictChecker;
     this.driver = driver;
     this.connectionPragmas = connectionPragmas;
     this.schema = schema;
@@ -82,6 +88,7 @@ final class ModeledSite implements AutoCloseable {
     runAfterAudit(
         () -> {
           List<Edit> edits = unsealed.readEdits(getReplica(), hadClockError);
+          conflictChecker.recordSeal(this, edits);
           log.addCount(Counter.SEALED_EDITS, edits.size());
           log.addCount(Counter.RESTAMPED_EDITS, unsealed.countRestampedEdits(edits));
           batches.addAll(SealedBatch.assignEdits(driver.sealEdits(), edits, schema));
@@ -121,6 +128,7 @@ final class ModeledSite implements AutoCloseable {
   /** Merges a snapshot of {@code source}, whose version must not exceed this site's. */
   void mergeSnapshot(Path snapshotFile, ModeledSite source) {
     runAfterAudit(() -> getReplica().mergeSnapshot(snapshotFile));
+    conflictChecker.recordSnapshot(this);
     droppedValueChecker.excludeBatches(source.getReceivedBatches());
     received.addBatches(source.getReceivedBatches());
   }
@@ -161,7 +169,9 @@ final class ModeledSite implements AutoCloseable {
   ModeledSite cloneSite(Path cloneFile) {
     reopenAfter(() -> Directories.copyFile(driver.getFile(), cloneFile));
     ReplicaDriver cloneDriver = ReplicaDriver.openReplica(cloneFile, getClock().copyClock());
-    ModeledSite clone = new ModeledSite(cloneDriver, connectionPragmas, schema, log);
+    ModeledSite clone =
+        new ModeledSite(cloneDriver, connectionPragmas, schema, log, conflictChecker);
+    conflictChecker.recordClone(this);
     clone.inheritState(this);
     clone.unsealed = unsealed.copyEdits();
     clone.pinnedVersion = pinnedVersion;
@@ -224,6 +234,9 @@ final class ModeledSite implements AutoCloseable {
     SeenClocks seenClocks =
         new SeenClocks(appliedClock, SealedBatch.findMaxClock(received.getBatches()));
     boolean hadStatements = unsealed.auditStatements(replica, seenClocks);
+    if (hadStatements) {
+      conflictChecker.recordEdits(this, unsealed.readEdits(replica, hadClockError), hadClockError);
+    }
     operation.run();
     if (hadStatements) {
       replica

@@ -98,13 +98,17 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
             ? DeletedRow.UNKNOWN
             : new DeletedRow(
                 rowTime,
-                listColumnTimes(seen, rowTime),
+                listColumnTimes(table, seen, rowTime),
                 !isNewRow && hasNearbyInsert(deleteTime, insertClocks));
     return new RowState(
         row.key(), row.insertTime(), deleteTime, cells, insertReplacedTime, deletedRow);
   }
 
   private static Timestamp findShownTime(Table table, RowState seen, int columnId) {
+    if (!table.getLineage().hasDerivedColumns()) {
+      Cell cell = seen.findCell(columnId);
+      return cell == null ? Timestamp.ZERO : cell.timestamp();
+    }
     Timestamp time = Timestamp.ZERO;
     for (Cell cell : seen.cells()) {
       if (ConflictRules.isSameColumn(table, columnId, cell.columnId())
@@ -115,10 +119,10 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     return time;
   }
 
-  private static List<ColumnTime> listColumnTimes(RowState seen, Timestamp rowTime) {
+  private static List<ColumnTime> listColumnTimes(Table table, RowState seen, Timestamp rowTime) {
     return seen.cells().stream()
-        .filter(cell -> cell.timestamp().clock() != 0 && !cell.timestamp().equals(rowTime))
-        .map(cell -> new ColumnTime(cell.columnId(), cell.timestamp()))
+        .map(cell -> new ColumnTime(cell.columnId(), findShownTime(table, seen, cell.columnId())))
+        .filter(column -> column.time().clock() != 0 && !column.time().equals(rowTime))
         .toList();
   }
 

@@ -15,6 +15,7 @@ import java.util.Set;
  * What the applications of one run committed and read, and what the injected faults permit. The run
  * appends to the collections and the checkers read them.
  *
+ * @param conflictLists one for each of {@code finalObservations}
  * @param transactions in commit order
  * @param observations one for each commit on any replica, local or by a merge, in time order
  * @param finalObservations one for each unrevoked site, after the faults have stopped
@@ -32,6 +33,7 @@ import java.util.Set;
  * @param failures unexpected exceptions, and the reason why the fleet did not drain
  */
 public record History(
+    List<ConflictList> conflictLists,
     List<Transaction> transactions,
     List<Observation> observations,
     List<Round> rounds,
@@ -50,6 +52,7 @@ public record History(
 
   public static History createEmpty() {
     return new History(
+        new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>(),

@@ -177,6 +177,9 @@ public final class HistoryRecorder {
       if (site.hasReplica()) {
         Observation observation = observeReplica(site);
         history.finalObservations().add(observation);
+        history
+            .conflictLists()
+            .add(ConflictList.readConflicts(observation, site.getReplica().getDatabase()));
         observation.editIds().stream()
             .forEach(
                 editId ->

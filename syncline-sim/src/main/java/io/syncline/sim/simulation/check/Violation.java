@@ -14,7 +14,8 @@ public record Violation(String promiseName, String description) {
           new ClockSkewChecker(),
           new TransactionVisibilityChecker(),
           new ProgressChecker(),
-          new AuthorizationChecker());
+          new AuthorizationChecker(),
+          new ConflictListChecker());
 
   /** Runs the checker of every promise. */
   public static List<Violation> findViolations(History history) {
