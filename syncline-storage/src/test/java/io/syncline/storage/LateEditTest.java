@@ -10,10 +10,12 @@ import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.ResidualEffects;
 import io.syncline.core.schema.ResidualEffects.TableUse;
 import io.syncline.storage.capture.Violations;
+import io.syncline.storage.inspect.WriteHistory;
 import io.syncline.storage.schema.MigrationPlanner;
 import java.nio.file.Path;
 import java.util.List;
@@ -206,6 +208,22 @@ class LateEditTest {
     mergeBatches(laptop, headquarters.getSealedBatches().listBatches(0, 10).toArray(Batch[]::new));
     assertThat(laptop.computeDigest()).isEqualTo(headquarters.computeDigest());
     assertRows("PRAGMA integrity_check", "'ok'");
+  }
+
+  @Test
+  void historyFollowsWriteThroughTransform() {
+    fixture.publishMigration("UPDATE job SET note = upper(note)");
+    fixture.applyMigrations(headquarters);
+    Batch newer = fixture.commitBatch(headquarters, "UPDATE job SET note = 'first'");
+    Batch late = fixture.commitBatch(laptop, "UPDATE job SET note = 'second'");
+    mergeBatches(headquarters, late);
+    Catalog catalog = headquarters.getSchema().getCatalog();
+    RowKey key = RowKey.of(catalog.getTable(1), List.of(Value.ofInteger(1)));
+    assertThat(
+            new WriteHistory(headquarters.getDatabase(), catalog)
+                .listRowWrites(catalog.getTable(1), key, List.of(newer, late)::forEach))
+        .map(WriteHistory.Write::outcome)
+        .containsExactly(WriteHistory.Outcome.SUPERSEDED, WriteHistory.Outcome.CURRENT);
   }
 
   private static String formatKeyChange(String keyType, String keySql) {

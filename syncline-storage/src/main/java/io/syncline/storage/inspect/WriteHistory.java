@@ -9,11 +9,13 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.Edit;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -138,13 +140,26 @@ public final class WriteHistory {
     }
   }
 
+  /** Returns the latest cell of the column, its predecessors and its successors in transforms. */
+  private static @Nullable Cell findWinningCell(Table table, RowState row, int columnId) {
+    ColumnLineage lineage = table.getLineage();
+    return row.cells().stream()
+        .filter(
+            cell ->
+                cell.columnId() == columnId
+                    || lineage.replaces(cell.columnId(), columnId)
+                    || lineage.replaces(columnId, cell.columnId()))
+        .max(Comparator.comparing(Cell::timestamp).thenComparingInt(Cell::columnId))
+        .orElse(null);
+  }
+
   private static Write explainWrite(
       Table table, Edit edit, @Nullable Cell cell, @Nullable RowState current) {
     Column column = cell == null ? null : table.findColumn(cell.columnId());
     Outcome outcome = Outcome.PENDING;
     Timestamp winnerTimestamp = null;
     Value winnerValue = null;
-    if (current == null || (column != null && column.isDropped())) {
+    if (current == null || (column != null && !table.getLineage().isContinued(column.id()))) {
       outcome = Outcome.DROPPED;
     } else if (edit.operation() == Edit.Operation.DELETE) {
       if (!edit.timestamp().isAfter(current.deleteTime())) {
@@ -156,7 +171,7 @@ public final class WriteHistory {
       outcome = Outcome.DELETED;
       winnerTimestamp = current.deleteTime();
     } else if (current.isVisible()) {
-      Cell shown = cell == null ? null : current.findCell(cell.columnId());
+      Cell shown = cell == null ? null : findWinningCell(table, current, cell.columnId());
       if (cell == null
           || (shown != null && cell.withReplacedTime(shown.replacedTime()).equals(shown))) {
         outcome = Outcome.CURRENT;
