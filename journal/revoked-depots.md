@@ -55,3 +55,10 @@ stolen one and took its snapshot. Credentials now carry the revocations of depot
 Depots trust each other's ranges and snapshots. A stolen key that reaches two depots before they know can give them
 different entries for one offset. The hash chain detects that at the next range, but not if both branches end at
 the same offset; `digest` does.
+
+## Removed edits
+
+The rebuild erased honest edits from every table: they were only in a laptop's backup, and no command listed them.
+They must reach headquarters without any depot vouching for them. A separate exchange would need its own fragments,
+receipts, retries and gossip. So the device wraps each batch in an envelope, a batch of its own chain without edits,
+and all of that applies unchanged. A release is an envelope of headquarters, so it needs no new signed record.

@@ -3,6 +3,7 @@ package io.syncline.storage;
 import io.syncline.core.Clock;
 import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
+import io.syncline.storage.batch.BodyStore;
 import io.syncline.storage.integrity.TableCheck;
 import io.syncline.storage.merge.UnsentWork;
 import io.syncline.storage.sqlite.Database;
@@ -38,7 +39,8 @@ public final class CorruptReplica {
                       row -> row.getString(0))
                   .stream())
           .flatMap(name -> TableCheck.findDefect(database, name).stream())
-          .findFirst();
+          .findFirst()
+          .or(() -> BodyStore.findDefect(database));
     } catch (StorageException e) {
       if (!e.isCorrupt()) {
         throw e;

@@ -2,18 +2,23 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.QuarantineReports;
+import io.syncline.cli.report.SiteNames;
+import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
-    description = "Show held edits and dropped values; replay, retry or purge them.",
+    description = "Show held edits and dropped values; replay, retry, release or purge them.",
     footer = {
       "%nExamples:",
       "  syncline quarantine laptop",
@@ -36,6 +41,14 @@ final class QuarantineCommand extends ReplicaCommand {
   @Option(names = "--purge", description = "Delete this site's dropped values, permanently.")
   boolean isPurging;
 
+  @Option(
+      names = "--release",
+      arity = "0..1",
+      paramLabel = "AUTHOR",
+      description =
+          "At headquarters: make every site apply the edits listed as revoked_depot, all or those of one site.")
+  @Nullable String releasedAuthor;
+
   @Override
   void validateArguments() {
     checkUsage(pageNumber >= 1, "--page must be at least 1");
@@ -51,12 +64,28 @@ final class QuarantineCommand extends ReplicaCommand {
     if (isRetrying) {
       report.addField("retried_batch_count", replica.getQuarantine().retryFailedBatches());
     }
-    if (isRetrying || isReplaying) {
+    if (releasedAuthor != null) {
+      report.addField("released_edit_count", releaseEdits(site, replica, releasedAuthor));
+    }
+    if (isRetrying || isReplaying || releasedAuthor != null) {
       replayOffline(site);
     }
     addContents(report, site, replica);
     reportOption.printReport(getContext(), report);
     return ExitCode.DONE;
+  }
+
+  private static long releaseEdits(Site site, Replica replica, String author) {
+    if (site.getIdentity().role() != Role.HEADQUARTERS) {
+      throw new SynclineException(
+          site.getIdentity() + " cannot release edits; run this command at headquarters");
+    }
+    SiteNames names = new SiteNames(site);
+    return new UnverifiedBatches(replica.getDatabase())
+        .releaseBatches(
+            siteId -> author.isEmpty() || author.equals(names.getName(siteId)),
+            new UnverifiedBatches.Sender(
+                replica.getSiteId(), replica.getSchema(), site.getClock()));
   }
 
   private void replayOffline(Site site) {

@@ -44,8 +44,11 @@ public final class AppliedBatches {
         CREATE TABLE _syncline_vector(stream_id INTEGER PRIMARY KEY, end_offset INTEGER NOT NULL)""");
   }
 
-  /** Converts the records of format version 1, which had one per batch. */
+  /** Converts the stored batches of format version 1, and its record of each applied batch. */
   public static void upgradeTables(Database database) {
+    UnverifiedBatches.createTables(database);
+    BodyStore.upgradeBatches(database, "_syncline_held");
+    BodyStore.upgradeBatches(database, "_syncline_sealed");
     database.executeScript(CREATE_CHAIN_TABLE);
     Map<Integer, AppliedChain> chains = new TreeMap<>();
     database.forEachRow(

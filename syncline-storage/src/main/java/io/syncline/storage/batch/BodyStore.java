@@ -6,13 +6,26 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.Parity;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.Statement;
+import io.syncline.storage.sqlite.StorageException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Optional;
+import org.sqlite.SQLiteErrorCode;
 
-/** Stores the bodies of sealed and held batches in parts, so that none has to fit in memory. */
-final class BodyStore {
+/**
+ * Stores the bodies of sealed and held batches in parts, so that none has to fit in memory. Each
+ * part, and the description that the owning table keeps in its {@code header} column, has {@link
+ * Parity}. Damage beyond that makes the file count as corrupt.
+ */
+public final class BodyStore {
   private static final int PART_BYTES = 256 << 10;
 
   private final Database database;
@@ -28,24 +41,117 @@ final class BodyStore {
           bytes BLOB NOT NULL, PRIMARY KEY(body_id, start))""");
   }
 
-  /** Copies {@code body} and returns its id. */
-  long copyBody(ByteSource body) {
+  /** The values of the owning table's columns {@code header} and {@code body_id}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Reference(byte[] header, long bodyId) {}
+
+  /** Adds parity to the batches of format version 1. One that differs from its hash gets none. */
+  static void upgradeBatches(Database database, String tableName) {
+    BodyStore bodies = new BodyStore(database);
+    for (long rowid : database.queryList("SELECT rowid FROM " + tableName, row -> row.getLong(0))) {
+      database.forEachRow(
+          "SELECT header, hash, body_id, body_size FROM " + tableName + " WHERE rowid = ?",
+          row -> {
+            if (bodies.upgradeBody(row.getLong(2), row.getBytes(0), row.getHash(1))) {
+              database.execute(
+                  "UPDATE " + tableName + " SET header = ? WHERE rowid = ?",
+                  describeBatch(row.getBytes(0), row.getHash(1), row.getLong(2), row.getLong(3)),
+                  rowid);
+            }
+          },
+          rowid);
+    }
+  }
+
+  private boolean upgradeBody(long bodyId, byte[] header, Hash hash) {
+    MessageDigest digest = Hash.createDigest();
+    for (long rowid :
+        database.queryList(
+            "SELECT rowid FROM _syncline_body WHERE body_id = ? ORDER BY start",
+            row -> row.getLong(0),
+            bodyId)) {
+      byte[] part =
+          database
+              .queryFirst(
+                  "SELECT bytes FROM _syncline_body WHERE rowid = ?", row -> row.getBytes(0), rowid)
+              .orElseThrow();
+      digest.update(part);
+      database.execute(
+          "UPDATE _syncline_body SET bytes = ? WHERE rowid = ?", Parity.encodeContent(part), rowid);
+    }
+    return Hash.fromBytes(digest.digest(header)).equals(hash);
+  }
+
+  Reference copyBatch(Batch batch) {
+    ByteSource body = batch.body();
     Metadata metadata = new Metadata(database);
     metadata.addToCounter("last_body_id", 1);
     long bodyId = metadata.getLong("last_body_id");
     for (long start = 0; start < body.getSize(); start += PART_BYTES) {
       byte[] part = body.read(start, (int) Math.min(PART_BYTES, body.getSize() - start));
-      database.execute("INSERT INTO _syncline_body VALUES (?, ?, ?)", bodyId, start, part);
+      database.execute(
+          "INSERT INTO _syncline_body VALUES (?, ?, ?)", bodyId, start, Parity.encodeContent(part));
     }
-    return bodyId;
+    return new Reference(
+        describeBatch(batch.header().encode(), batch.hash(), bodyId, body.getSize()), bodyId);
   }
 
-  /** Maps the result columns header, hash, body_id and body_size, starting at index 0. */
+  /** Maps the result columns header and hash, at the indexes 0 and 1. */
   Batch mapBatch(Statement row) {
-    return new Batch(
-        BatchHeader.read(new ByteReader(row.getBytes(0))),
-        row.getHash(1),
-        openBody(row.getLong(2), row.getLong(3)));
+    ByteReader description = new ByteReader(decodeContent(row.getBytes(0)));
+    Batch batch =
+        new Batch(
+            BatchHeader.read(description),
+            Hash.read(description),
+            openBody(description.readVarint(), description.readVarint()));
+    if (!Arrays.equals(batch.hash().toBytes(), row.getBytes(1))) {
+      throw createCorruptionError();
+    }
+    return batch;
+  }
+
+  private static byte[] describeBatch(byte[] header, Hash hash, long bodyId, long bodySize) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeBytes(header);
+    writer.writeBytes(hash.toBytes());
+    writer.writeVarint(bodyId);
+    writer.writeVarint(bodySize);
+    return Parity.encodeContent(writer.toByteArray());
+  }
+
+  private byte[] decodeContent(byte[] encoded) {
+    byte[] content = Parity.decodeContent(encoded);
+    if (content == null) {
+      throw createCorruptionError();
+    }
+    return content;
+  }
+
+  private StorageException createCorruptionError() {
+    return new StorageException(
+        database.getFile(),
+        new SQLException("a stored batch is damaged", null, SQLiteErrorCode.SQLITE_CORRUPT.code));
+  }
+
+  /** Reads every stored batch, and describes the first one that differs from its hash. */
+  public static Optional<String> findDefect(Database database) {
+    try {
+      BodyStore bodies = new BodyStore(database);
+      database.forEachRow(
+          "SELECT header, hash FROM _syncline_sealed UNION ALL SELECT header, hash FROM _syncline_held UNION ALL SELECT header, hash FROM _syncline_unverified",
+          row -> {
+            Batch batch = bodies.mapBatch(row);
+            if (!Batch.decode(batch.getEncoded()).hash().equals(batch.hash())) {
+              throw bodies.createCorruptionError();
+            }
+          });
+      return Optional.empty();
+    } catch (SynclineException e) {
+      if (e instanceof StorageException storage && !storage.isCorrupt()) {
+        throw e;
+      }
+      return Optional.of("a stored batch is damaged");
+    }
   }
 
   void deleteBody(long bodyId) {
@@ -59,11 +165,16 @@ final class BodyStore {
   private byte[] readRange(long bodyId, long offset, int length) {
     ByteBuffer result = ByteBuffer.allocate(length);
     database.forEachRow(
-        """
-        SELECT substr(bytes, max(?2 - start, 0) + 1, ?3 - max(start, ?2)) FROM _syncline_body
-        WHERE body_id = ?1 AND start > ?2 - ?4 AND start < ?3 AND start + length(bytes) > ?2
-        ORDER BY start""",
-        row -> result.put(row.getBytes(0)),
+        "SELECT start, bytes FROM _syncline_body WHERE body_id = ?1 AND start > ?2 - ?4 AND start < ?3 ORDER BY start",
+        row -> {
+          byte[] part = decodeContent(row.getBytes(1));
+          long position = offset + result.position();
+          int partOffset = (int) (position % PART_BYTES);
+          if (row.getLong(0) != position - partOffset) {
+            throw createCorruptionError();
+          }
+          result.put(part, partOffset, Math.min(result.remaining(), part.length - partOffset));
+        },
         bodyId,
         offset,
         offset + length,

@@ -31,13 +31,15 @@ public final class HeldBatches {
           + " AS reason, required_version, site_id, sum(edit_count) AS edit_count,"
           + " max(error) FROM _syncline_held GROUP BY 1, 2, 3"
           + " UNION ALL SELECT '"
+          + UnverifiedBatches.REASON
+          + "', required_version, site_id, sum(edit_count), NULL FROM _syncline_unverified GROUP BY 2, 3"
+          + " UNION ALL SELECT '"
           + PendingUpdates.REASON
           + "', ?1, site_id, count(*), NULL"
           + PendingUpdates.LISTED_SQL
           + "GROUP BY site_id";
 
-  private static final String SELECT =
-      "SELECT header, hash, body_id, body_size FROM _syncline_held ";
+  private static final String SELECT = "SELECT header, hash FROM _syncline_held ";
 
   private final Database database;
   private final BodyStore bodies;
@@ -48,6 +50,7 @@ public final class HeldBatches {
   }
 
   public static void createTables(Database database) {
+    UnverifiedBatches.createTables(database);
     database.executeScript(
         """
         CREATE TABLE _syncline_held(hash BLOB NOT NULL UNIQUE, site_id INTEGER NOT NULL,
@@ -82,6 +85,7 @@ public final class HeldBatches {
       return false;
     }
     BatchHeader header = batch.header();
+    BodyStore.Reference stored = bodies.copyBatch(batch);
     database.execute(
         "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, NULL, NULL)",
         batch.hash(),
@@ -91,8 +95,8 @@ public final class HeldBatches {
         header.schemaVersion(),
         header.requiredVersion(),
         header.editCount(),
-        header.encode(),
-        bodies.copyBody(batch.body()),
+        stored.header(),
+        stored.bodyId(),
         batch.body().getSize(),
         isBlocked);
     new Metadata(database).addToCounter("held_edit_count", header.editCount());

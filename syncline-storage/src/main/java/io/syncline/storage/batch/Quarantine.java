@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
- * {@code predecessor}, {@code apply_error}, {@code ready} (awaiting replay), {@code missing_row},
- * {@code dropped} and {@code missed_migration}.
+ * {@code predecessor}, {@code apply_error}, {@code revoked_depot}, {@code ready} (awaiting replay),
+ * {@code missing_row}, {@code dropped} and {@code missed_migration}.
  */
 public final class Quarantine {
 
@@ -83,9 +83,11 @@ public final class Quarantine {
     List<Entry> page = new ArrayList<>();
     long[] skipCount = {offset};
     database.forEachRow(
-        "SELECT header, hash, body_id, body_size, "
+        "SELECT header, hash, max_clock, site_id, "
             + HeldBatches.LISTED_REASON_SQL
-            + " FROM _syncline_held ORDER BY max_clock, hash",
+            + " FROM _syncline_held UNION ALL SELECT header, hash, sequence, site_id, '"
+            + UnverifiedBatches.REASON
+            + "' FROM _syncline_unverified ORDER BY 3, 2",
         row -> {
           if (page.size() < limit) {
             Batch batch = bodies.mapBatch(row);

@@ -16,8 +16,7 @@ import java.util.function.Consumer;
  * position at which a depot last confirmed it. Bodies are read lazily, on the owner's thread.
  */
 public final class SealedBatches {
-  private static final String SELECT =
-      "SELECT header, hash, body_id, body_size FROM _syncline_sealed ";
+  private static final String SELECT = "SELECT header, hash FROM _syncline_sealed ";
   private static final int NO_RECEIPT = -1;
   private static final String REPLICATED_SEQUENCE = "replicated_sequence";
 
@@ -172,14 +171,15 @@ public final class SealedBatches {
 
   /** Appends {@code batch}, which follows the chain head, inside the caller's transaction. */
   public void appendBatch(Batch batch, long nowMillis) {
+    BodyStore.Reference stored = bodies.copyBatch(batch);
     database.execute(
         """
         INSERT INTO _syncline_sealed(sequence, hash, header, body_id, body_size, edit_count, sealed_at)
         VALUES (?, ?, ?, ?, ?, ?, ?)""",
         batch.header().sequence(),
         batch.hash(),
-        batch.header().encode(),
-        bodies.copyBody(batch.body()),
+        stored.header(),
+        stored.bodyId(),
         batch.body().getSize(),
         batch.header().editCount(),
         nowMillis);

@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
+import io.syncline.storage.batch.UnverifiedBatches;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -119,6 +120,7 @@ final class MergeTransaction {
   void recordBatches(List<Batch> batches) {
     stores.missed.checkBatches(batches, stores.schema);
     stores.applied.recordApplied(batches);
+    new UnverifiedBatches(stores.database).recordApplied(batches);
     boolean hasHeldBatches = !stores.held.isEmpty();
     long maxClock = 0;
     for (Batch batch : batches) {

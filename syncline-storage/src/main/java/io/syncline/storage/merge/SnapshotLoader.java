@@ -13,6 +13,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.integrity.ReplicaPosition;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.row.RowClocks;
@@ -197,6 +198,7 @@ final class SnapshotLoader {
   private void mergeBatchRecords(Database snapshot) {
     stores.applied.copyFrom(snapshot);
     stores.dropped.copyFrom(snapshot);
+    new UnverifiedBatches(stores.database).copyFrom(snapshot);
     stores.advanceClock(Merger.readMaxClock(snapshot));
     mergeQuarantines(snapshot);
   }

@@ -125,11 +125,27 @@ final class PushReceiver {
     if (!fragment.getIsLast()) {
       return new Outcome(Receipt.getDefaultInstance(), null, 0);
     }
+    ByteSource upload = streamLog.getUploads().openUpload(authorId, hash);
     Outcome outcome =
-        appendBatches(
-            streamLog, List.of(streamLog.getUploads().openUpload(authorId, hash)), validation);
+        hasHash(upload, hash)
+            ? appendBatches(streamLog, List.of(upload), validation)
+            : new Outcome(
+                Receipt.getDefaultInstance(),
+                Rejection.newBuilder()
+                    .setDescription(
+                        "batch " + hash + " arrived damaged or in an unknown format; sync again")
+                    .build(),
+                0);
     streamLog.getUploads().deleteUpload(authorId, hash);
     return outcome;
+  }
+
+  private static boolean hasHash(ByteSource upload, Hash expectedHash) {
+    try {
+      return Batch.decode(upload).hash().equals(expectedHash);
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   /** Returns the key of the fragment's upload. Storing a fragment twice changes nothing. */

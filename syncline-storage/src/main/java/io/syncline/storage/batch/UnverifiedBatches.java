@@ -1,0 +1,150 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.Clock;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.batch.Envelope;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.SchemaHistory;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * The batches for which only a revoked depot vouches. A device that has one reports it in an {@link
+ * Envelope}. Every site then lists it, until its author sends it again or headquarters releases it.
+ */
+public final class UnverifiedBatches {
+  static final String REASON = "revoked_depot";
+
+  private final Database database;
+  private final BodyStore bodies;
+
+  /** The site whose file this is. */
+  public record Sender(int siteId, SchemaHistory schema, Clock clock) {}
+
+  public UnverifiedBatches(Database database) {
+    this.database = database;
+    bodies = new BodyStore(database);
+  }
+
+  static void createTables(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_unverified(hash BLOB NOT NULL UNIQUE, site_id INTEGER NOT NULL,
+          sequence INTEGER NOT NULL, required_version INTEGER NOT NULL, edit_count INTEGER NOT NULL,
+          header BLOB NOT NULL, body_id INTEGER NOT NULL)""");
+  }
+
+  /** Returns each author's batches in chain order. */
+  public List<Batch> listBatches() {
+    return database.queryList(
+        "SELECT header, hash FROM _syncline_unverified ORDER BY site_id, sequence",
+        bodies::mapBatch);
+  }
+
+  /** Lists {@code batch} and queues it for the fleet. Fails if it is malformed. */
+  public void reportBatch(Batch batch, Sender sender) {
+    database.runInTransaction(
+        () -> {
+          if (addBatch(batch)) {
+            sealEnvelope(new Envelope(false, batch), sender);
+          }
+        });
+  }
+
+  /**
+   * At headquarters: makes every site apply the batches of some authors. Returns the edit count.
+   */
+  public long releaseBatches(IntPredicate isReleasedAuthor, Sender sender) {
+    return database.callInTransaction(
+        () -> {
+          long editCount = 0;
+          for (Batch batch : listBatches()) {
+            if (isReleasedAuthor.test(batch.header().siteId())) {
+              recordApplied(List.of(sealEnvelope(new Envelope(true, batch), sender)));
+              editCount += batch.header().editCount();
+            }
+          }
+          return editCount;
+        });
+  }
+
+  /** Opens the envelopes among {@code batches}, and stops listing the batches themselves. */
+  public void recordApplied(List<Batch> batches) {
+    batches.stream().filter(Batch::isEnvelope).map(Envelope::decode).forEach(this::openEnvelope);
+    if (database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_unverified)") != 0) {
+      batches.forEach(this::removeBatch);
+    }
+  }
+
+  /**
+   * Adds the batches that {@code snapshot} lists. Call it after its applied batches are recorded.
+   */
+  public void copyFrom(Database snapshot) {
+    new UnverifiedBatches(snapshot).listBatches().forEach(this::addBatch);
+    listBatches().stream().filter(this::isApplied).forEach(this::removeBatch);
+  }
+
+  /** Returns whether this file has applied {@code batch} or a later one of its author. */
+  public boolean isApplied(Batch batch) {
+    return new AppliedBatches(database)
+        .isChainApplied(batch.header().siteId(), batch.toChainHead());
+  }
+
+  private void openEnvelope(Envelope envelope) {
+    Batch batch = envelope.batch();
+    if (envelope.isRelease()) {
+      new HeldBatches(database)
+          .holdBatch(batch, !new AppliedBatches(database).isPredecessorApplied(batch.header()));
+      removeBatch(batch);
+    } else if (!isApplied(batch)) {
+      addBatch(batch);
+    }
+  }
+
+  private Batch sealEnvelope(Envelope envelope, Sender sender) {
+    SealedBatches sealed = new SealedBatches(database);
+    Migration migration = sender.schema().findMigration(sender.schema().getVersion()).orElseThrow();
+    Batch carrier =
+        envelope.encode(
+            sender.siteId(),
+            sealed.getChainHead(),
+            migration.getVersion(),
+            migration.getHash().high());
+    BatchValidator.validateBatch(carrier, migration.getCatalog());
+    sealed.appendBatch(carrier, sender.clock().getEpochMillis());
+    new AppliedBatches(database).recordApplied(List.of(carrier));
+    return carrier;
+  }
+
+  /** Returns false if {@code batch} is listed already. */
+  private boolean addBatch(Batch batch) {
+    if (database.queryLong("SELECT 1 FROM _syncline_unverified WHERE hash = ?", batch.hash())
+        != 0) {
+      return false;
+    }
+    BatchHeader header = batch.header();
+    BodyStore.Reference stored = bodies.copyBatch(batch);
+    database.execute(
+        "INSERT INTO _syncline_unverified VALUES (?, ?, ?, ?, ?, ?, ?)",
+        batch.hash(),
+        header.siteId(),
+        header.sequence(),
+        header.requiredVersion(),
+        header.editCount(),
+        stored.header(),
+        stored.bodyId());
+    return true;
+  }
+
+  private void removeBatch(Batch batch) {
+    database
+        .queryList(
+            "DELETE FROM _syncline_unverified WHERE hash = ? RETURNING body_id",
+            row -> row.getLong(0),
+            batch.hash())
+        .forEach(bodies::deleteBody);
+  }
+}
