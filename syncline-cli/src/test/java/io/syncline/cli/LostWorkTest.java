@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,11 @@ class LostWorkTest {
 
     assertThat(fleet.readReport("conflicts", "ana").toString())
         .contains("\"done\"", "\"deleted\"", "\"winner_site\":\"ben\"");
+    for (String command : List.of("sync", "status")) {
+      assertThat(fleet.readReport(command, "ana").required("conflict_count").asInt()).isOne();
+    }
+    assertThat(fleet.readReport("fleet", HEADQUARTERS).findValuesAsText("conflict_count"))
+        .contains("1");
     assertThat(fleet.queryValue("ana", "SELECT conflict_count FROM syncline_status"))
         .isEqualTo("1");
   }

@@ -9,6 +9,7 @@ import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.EditCursor;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -34,6 +35,7 @@ final class TestSite implements AutoCloseable {
             Metadata.createTables(database);
             ReplicaSchema.createTables(database);
             Outbox.createTables(database);
+            Conflicts.createTables(database);
             AppliedBatches.createTables(database);
             SealedBatches.createTables(database);
             DroppedValues.createTables(database);
