@@ -25,4 +25,16 @@ public enum Affinity {
   public boolean isStoredUnchanged(StorageClass type) {
     return this == BLOB || type == StorageClass.BLOB || isKeptByCast(type);
   }
+
+  /** Follows section 3.1 of SQLite's "Datatypes" page. {@code type} is in lower case. */
+  public static Affinity ofDeclaredType(String type, boolean isStrict) {
+    if (type.contains("int")) {
+      return INTEGER;
+    } else if (type.contains("char") || type.contains("clob") || type.contains("text")) {
+      return TEXT;
+    } else if (type.contains("blob") || type.isEmpty() || (isStrict && type.equals("any"))) {
+      return BLOB;
+    }
+    return type.contains("real") || type.contains("floa") || type.contains("doub") ? REAL : NUMERIC;
+  }
 }

@@ -115,7 +115,7 @@ final class TableDescriber {
     }
     String type = SqlText.foldCase(row.getString(2));
     boolean isAny = isStrict && type.equals("any");
-    Affinity affinity = isAny ? Affinity.BLOB : selectAffinity(type);
+    Affinity affinity = Affinity.ofDeclaredType(type, isStrict);
     return new ColumnLayout(
         name,
         affinity,
@@ -129,20 +129,6 @@ final class TableDescriber {
             .findConstraint(Constraint.Kind.DEFAULT)
             .map(constraint -> SqlText.getSource(table.sql(), constraint.operand()))
             .orElse("NULL"));
-  }
-
-  /** Follows section 3.1 of SQLite's "Datatypes" page. */
-  private static Affinity selectAffinity(String type) {
-    if (type.contains("int")) {
-      return Affinity.INTEGER;
-    } else if (type.contains("char") || type.contains("clob") || type.contains("text")) {
-      return Affinity.TEXT;
-    } else if (type.contains("blob") || type.isEmpty()) {
-      return Affinity.BLOB;
-    }
-    return type.contains("real") || type.contains("floa") || type.contains("doub")
-        ? Affinity.REAL
-        : Affinity.NUMERIC;
   }
 
   private IndexLayout describeIndex(IndexRow index) {

@@ -138,21 +138,10 @@ record TableInfo(
       boolean isNotNull,
       boolean isKey,
       boolean isGenerated) {
-    private static final Pattern TEXT_TYPE = Pattern.compile("char|clob|text");
-    private static final Pattern REAL_TYPE = Pattern.compile("real|floa|doub");
     private static final Pattern DECIMAL_TYPE = Pattern.compile("num|dec|money|any");
 
     Affinity getAffinity() {
-      if (declaredType.contains("int")) {
-        return Affinity.INTEGER;
-      } else if (TEXT_TYPE.matcher(declaredType).find()) {
-        return Affinity.TEXT;
-      } else if (declaredType.contains("blob")
-          || declaredType.isEmpty()
-          || (isStrict && declaredType.equals("any"))) {
-        return Affinity.BLOB;
-      }
-      return REAL_TYPE.matcher(declaredType).find() ? Affinity.REAL : Affinity.NUMERIC;
+      return Affinity.ofDeclaredType(declaredType, isStrict);
     }
 
     @Nullable StorageClass findStrictType() {

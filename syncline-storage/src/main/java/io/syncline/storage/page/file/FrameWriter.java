@@ -17,11 +17,6 @@ final class FrameWriter {
   private static final int MIN_HOLD_CHUNK_COUNT = 2;
   private static final int MAX_HOLD_CHUNK_COUNT = 8;
 
-  /**
-   * A longer hold was lengthened by garbage collection, and an equal pause would stall planning.
-   */
-  private static final long MAX_PAUSE_NANOS = 8_000_000;
-
   /** A client's fsync also waits for these chunks, so they are bounded. */
   private static final int MAX_UNSYNCED_CHUNK_COUNT = 48;
 
@@ -209,7 +204,7 @@ final class FrameWriter {
       } finally {
         isOverwritten = !isWritten;
         if (!wasHeld) {
-          lock.releaseLock(MAX_PAUSE_NANOS);
+          lock.releaseLock();
         }
       }
     }

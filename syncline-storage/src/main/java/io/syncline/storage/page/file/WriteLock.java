@@ -23,11 +23,21 @@ final class WriteLock {
   private static final long TIMEOUT_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Database.BUSY_TIMEOUT_MILLIS);
 
+  /** Holds follow each other freely for this long. */
+  private static final long MAX_BURST_NANOS = 35_000_000;
+
+  /** The default busy handler sleeps for up to 25 ms, or half of its wait so far, or 100 ms. */
+  private static final long MIN_PAUSE_NANOS = 26_000_000;
+
+  private static final long MAX_PAUSE_NANOS = 101_000_000;
+
   private final Database connection;
   private final Clock clock;
   private final BooleanSupplier isCheckpointRunning;
   private boolean isHeld;
+  private long burstStartNanos;
   private long acquireNanos;
+  private long releaseNanos;
   private volatile long pauseEndNanos;
   private long maxHoldNanos;
 
@@ -36,6 +46,7 @@ final class WriteLock {
     this.connection = connection;
     this.clock = clock;
     pauseEndNanos = clock.getMonotonicNanos();
+    releaseNanos = pauseEndNanos - MIN_PAUSE_NANOS;
   }
 
   synchronized boolean isHeld() {
@@ -46,16 +57,15 @@ final class WriteLock {
     return maxHoldNanos;
   }
 
-  /**
-   * Returns the rest of the pause that follows each hold. It is as long as the hold, so each retry
-   * of a client's busy handler has an even chance.
-   */
+  /** Returns the rest of the pause that lets every waiting client retry. */
   long getRemainingPauseNanos() {
     return pauseEndNanos - clock.getMonotonicNanos();
   }
 
   /** Gives way to a client's blocking checkpoint, which holds the lock and waits for the pin. */
   synchronized void acquireLock() {
+    // A permit left by an earlier unpark ends the first call at once.
+    LockSupport.parkNanos(getRemainingPauseNanos());
     LockSupport.parkNanos(getRemainingPauseNanos());
     long waitedNanos = 0;
     long nextProbeNanos = CHECKPOINT_PROBE_NANOS;
@@ -76,20 +86,24 @@ final class WriteLock {
     }
     isHeld = true;
     acquireNanos = clock.getMonotonicNanos();
+    if (acquireNanos - releaseNanos >= MIN_PAUSE_NANOS) {
+      burstStartNanos = acquireNanos;
+    }
   }
 
   /** Releases the lock if it is held. */
-  void releaseLock() {
-    releaseLock(Long.MAX_VALUE);
-  }
-
-  synchronized void releaseLock(long maxPauseNanos) {
+  synchronized void releaseLock() {
     if (isHeld) {
       isHeld = false;
       connection.execute("COMMIT");
       long nowNanos = clock.getMonotonicNanos();
       maxHoldNanos = Math.max(maxHoldNanos, nowNanos - acquireNanos);
-      pauseEndNanos = nowNanos + Math.min(maxPauseNanos, nowNanos - acquireNanos);
+      releaseNanos = nowNanos;
+      long burstNanos = nowNanos - burstStartNanos;
+      if (burstNanos >= MAX_BURST_NANOS) {
+        pauseEndNanos =
+            nowNanos + Math.max(MIN_PAUSE_NANOS, Math.min(MAX_PAUSE_NANOS, burstNanos / 2));
+      }
     }
   }
 
