@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.device.SyncResult;
@@ -54,6 +56,37 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
 
     assertConverged("acknowledged=own", "j1=new", "j2=new", "unsealed=own");
     assertThat(syncDevice(device, headquarters).isSnapshotLoaded()).isFalse();
+  }
+
+  @Test
+  void listsRemovedEditsAtHeadquartersAndReleasesThem() {
+    isolateStolenDepot();
+    commitSql(stolen, "INSERT INTO job VALUES ('j3', 'new')");
+    syncDevice(device, stolen);
+    commitSql(device, "UPDATE job SET state = 'done' WHERE id = 'j3'");
+    stolen.crash(CrashKind.POWER_LOSS);
+    fleet.getScheduler().runFor(30_000);
+    revokeStolenDepot();
+
+    syncDevice(device, headquarters);
+    fleet.getScheduler().runFor(5_000);
+
+    for (SimulatedSite site : List.of(device, headquarters)) {
+      assertThat(readJobs(site)).isEqualTo(INITIAL_JOBS);
+      assertThat(site.getReplica().getQuarantine().listHeldEdits(0, 10))
+          .asString()
+          .contains("revoked_depot", "'j3'");
+    }
+    Replica replica = headquarters.getReplica();
+    assertThat(
+            new UnverifiedBatches(replica.getDatabase())
+                .releaseBatches(
+                    siteId -> true,
+                    new UnverifiedBatches.Sender(
+                        replica.getSiteId(), replica.getSchema(), headquarters.getHost())))
+        .isOne();
+    assertConverged("j1=new", "j2=new", "j3=done");
+    assertThat(queryStrings(device, "SELECT reason FROM syncline_quarantine")).isEmpty();
   }
 
   @Test

@@ -2,11 +2,18 @@ package io.syncline.sync.device;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.Handshakes;
@@ -97,6 +104,11 @@ final class ReplicaRebuild {
         .thenCompose(unused -> services.getControl().downloadSnapshot(connection, file, progress))
         .thenCompose(
             unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
+        .thenCompose(
+            unused ->
+                services
+                    .getReplica()
+                    .execute(replica -> reportUnverifiedBatches(replica, file, view)))
         .thenCompose(unused -> services.getReplica().submit(this::createBackup))
         .thenCompose(
             backupFile ->
@@ -121,6 +133,38 @@ final class ReplicaRebuild {
               replica.getSchema().getLatestVersion(),
               version,
               replica.getSchema().getMigrationFailure().orElse("raise or remove the pin")));
+    }
+  }
+
+  /** Queues for the fleet's quarantine what the rebuild removes. Own batches are pushed again. */
+  private void reportUnverifiedBatches(Replica replica, Path snapshotFile, FleetView view) {
+    UnverifiedBatches unverified = new UnverifiedBatches(replica.getDatabase());
+    var sender =
+        new UnverifiedBatches.Sender(replica.getSiteId(), replica.getSchema(), services.getClock());
+    try (StreamLog log = services.getSite().openLog();
+        Database snapshot = Database.openReadOnly(snapshotFile)) {
+      BatchCursor cursor =
+          log.getReader()
+              .openBatchCursor(
+                  log.getFloors().listMissing(log.getHeads()).stream()
+                      .filter(
+                          interval -> view.isDistrusted(StreamIds.getDepotId(interval.streamId())))
+                      .toList());
+      for (LoggedBatch logged = cursor.readNextBatch();
+          logged != null;
+          logged = cursor.readNextBatch()) {
+        try {
+          Batch batch = Batch.decode(logged.encoded());
+          if (batch.header().siteId() != replica.getSiteId()
+              && !new UnverifiedBatches(snapshot).isApplied(batch)) {
+            unverified.reportBatch(batch, sender);
+          }
+        } catch (MalformedDataException e) {
+          LOGGER.warn(
+              "a revoked depot sent a batch that no honest site can have sealed: {}",
+              e.getMessage());
+        }
+      }
     }
   }
 
