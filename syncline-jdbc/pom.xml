@@ -108,6 +108,49 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>collect-api-sources</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/api-sources</outputDirectory>
+              <resources>
+                <resource>
+                  <directory>../syncline-driver/src/main/java</directory>
+                  <includes>
+                    <include>io/syncline/jdbc/*.java</include>
+                  </includes>
+                </resource>
+                <resource>
+                  <directory>../syncline-core/src/main/java</directory>
+                  <includes>
+                    <include>io/syncline/core/SynclineException.java</include>
+                  </includes>
+                </resource>
+                <resource>
+                  <directory>../syncline-storage/src/main/java</directory>
+                  <includes>
+                    <include>io/syncline/storage/capture/Violation.java</include>
+                    <include>io/syncline/storage/inspect/ReplicaStatus.java</include>
+                  </includes>
+                </resource>
+                <resource>
+                  <directory>../syncline-sync/src/main/java</directory>
+                  <includes>
+                    <include>io/syncline/sync/device/SyncProgress.java</include>
+                    <include>io/syncline/sync/device/SyncResult.java</include>
+                  </includes>
+                </resource>
+              </resources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-javadoc-plugin</artifactId>
         <version>3.11.2</version>
         <executions>
@@ -119,15 +162,7 @@
           </execution>
         </executions>
         <configuration>
-          <sourcepath>../syncline-driver/src/main/java;../syncline-sync/src/main/java;../syncline-storage/src/main/java;../syncline-core/src/main/java</sourcepath>
-          <sourceFileIncludes>
-            <include>io/syncline/jdbc/*.java</include>
-            <include>io/syncline/core/SynclineException.java</include>
-            <include>io/syncline/storage/capture/Violation.java</include>
-            <include>io/syncline/storage/inspect/ReplicaStatus.java</include>
-            <include>io/syncline/sync/device/SyncProgress.java</include>
-            <include>io/syncline/sync/device/SyncResult.java</include>
-          </sourceFileIncludes>
+          <sourcepath>${project.build.directory}/api-sources</sourcepath>
           <legacyMode>true</legacyMode>
           <detectOfflineLinks>false</detectOfflineLinks>
           <doclint>all,-missing</doclint>

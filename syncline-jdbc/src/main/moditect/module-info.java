@@ -2,7 +2,7 @@
 module io.syncline.jdbc {
   requires transitive java.sql;
   requires java.sql.rowset;
-  requires java.management;
+  requires jdk.management;
   requires jdk.unsupported;
   requires com.github.luben.zstd_jni;
   requires org.bouncycastle.provider;

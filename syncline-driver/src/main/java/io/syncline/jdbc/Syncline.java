@@ -25,7 +25,8 @@ import java.util.concurrent.CompletableFuture;
  * }
  * }</pre>
  *
- * <p>Methods other than {@link #openConnection} report failures as {@link SynclineException}.
+ * <p>Methods other than {@link #openConnection} report failures as {@link
+ * io.syncline.core.SynclineException}.
  */
 public final class Syncline implements AutoCloseable {
   private final Path directory;
