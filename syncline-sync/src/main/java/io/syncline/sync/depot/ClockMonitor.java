@@ -106,14 +106,14 @@ final class ClockMonitor {
     }
   }
 
-  /** Notes a site whose clock agrees. One depot suffices unless its clock has stepped. */
+  /** Notes a site whose clock agrees. One depot suffices unless either clock has stepped. */
   void recordWitness(int siteId, Role role, ClockContinuity continuity) {
     disagreements.remove(siteId);
     deviceDisagreements.remove(siteId);
     hasDeviceWitness |= !role.isDepot();
+    boolean isSufficient = role.isDepot() && getContinuity() != ClockContinuity.STEPPED;
     if (role.isDepot() || sumWitnessWeights() < MAX_WITNESS_COUNT * SUFFICIENT_WEIGHT) {
-      weightsByWitness.put(
-          siteId, getWeight(continuity) * (role.isDepot() ? SUFFICIENT_WEIGHT : 1));
+      weightsByWitness.put(siteId, getWeight(continuity) * (isSufficient ? SUFFICIENT_WEIGHT : 1));
     }
   }
 

@@ -125,6 +125,17 @@ class ClockMonitorTest {
     assertThat(monitor.isPlausible()).isTrue();
   }
 
+  @Test
+  void isNotVerifiedAfterStepByOneDepotThatHasRebooted() {
+    wallMillis += HOUR_MILLIS;
+    monitor.resetIfStepped();
+
+    updateVerdict(false, 1, true);
+    assertThat(monitor.isVerified()).isFalse();
+    updateVerdict(false, 2, true);
+    assertThat(monitor.isVerified()).isTrue();
+  }
+
   private void updateVerdict(boolean isOnlyDepot, int agreeingCount, boolean isComplete) {
     Map<Integer, Long> leadsByDepot = new TreeMap<>();
     for (int depotId = 10; depotId < 10 + agreeingCount; depotId++) {
