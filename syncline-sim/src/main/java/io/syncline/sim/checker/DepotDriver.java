@@ -2,6 +2,8 @@ package io.syncline.sim.checker;
 
 import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.FaultKind;
+import io.syncline.sim.simulation.fleet.ReferenceRow;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +17,8 @@ import java.util.Optional;
  */
 final class DepotDriver implements SiteDriver {
   private static final int READ_INTERVAL_MILLIS = 500;
+  private static final List<String> RESTORED_FILE_NAMES =
+      List.of("", "data.db", "", "log.db", "control.db");
 
   private final RecordedSite site;
   private final boolean isHeadquarters;
@@ -26,9 +30,12 @@ final class DepotDriver implements SiteDriver {
   /** Keeps an operator's command from running while the directory is being restored. */
   private final Object directoryLock = new Object();
 
+  private int restoreCount;
+
   DepotDriver(RecordedSite site, int depotIndex, String listenHost) {
     this.site = site;
     isHeadquarters = depotIndex == 0;
+    restoreCount = depotIndex;
     isRevoked = site.plan().isRevokedDepot(depotIndex);
     String address = site.plan().depotAddresses().get(depotIndex);
     String listenAddress = listenHost + address.substring(address.lastIndexOf(':'));
@@ -42,7 +49,8 @@ final class DepotDriver implements SiteDriver {
                 FaultKind.KILL,
                 isHeadquarters || isRevoked ? FaultKind.KILL : FaultKind.EMPTY,
                 FaultKind.RESTORE,
-                FaultKind.PAUSE),
+                FaultKind.PAUSE,
+                depotIndex == 2 ? FaultKind.FLIPPED_BIT : FaultKind.RESTORE),
             depotIndex);
     backupFile = site.directory().resolveSibling(site.name() + ".backup");
   }
@@ -83,7 +91,8 @@ final class DepotDriver implements SiteDriver {
 
   /** A revoked depot cannot converge. It is read, and keeps serving, until the load ends. */
   private boolean checkCompletion() throws IOException, SQLException {
-    return site.checkConvergence() || (isRevoked && site.timeline().hasReached(1));
+    return (site.checkConvergence() && site.hasIntactReferenceRow())
+        || (isRevoked && site.timeline().hasReached(1));
   }
 
   private void injectFault(FaultKind kind) throws IOException, InterruptedException {
@@ -99,7 +108,24 @@ final class DepotDriver implements SiteDriver {
       deleteSite();
       site.joinFleet();
     } else if (kind == FaultKind.RESTORE) {
+      restoreBackup(RESTORED_FILE_NAMES.get(restoreCount++ % RESTORED_FILE_NAMES.size()));
+    } else if (kind == FaultKind.FLIPPED_BIT) {
+      ReferenceRow.flipBit(site.directory().resolve("data.db"));
+    }
+  }
+
+  /** Restores one file of the backup, or all of them if {@code fileName} is empty. */
+  private void restoreBackup(String fileName) throws IOException, InterruptedException {
+    if (fileName.isEmpty()) {
       restoreSite(backupFile);
+      return;
+    }
+    Path extracted = site.directory().resolveSibling(site.name() + ".extracted");
+    DurableFiles.deleteRecursively(extracted);
+    site.runner().requireSuccess("restore", extracted, backupFile);
+    synchronized (directoryLock) {
+      DatabaseFiles.deleteDatabase(site.directory().resolve(fileName));
+      DatabaseFiles.moveDatabase(extracted.resolve(fileName), site.directory());
     }
   }
 

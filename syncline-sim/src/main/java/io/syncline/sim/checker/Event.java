@@ -96,6 +96,7 @@ sealed interface Event {
     PAUSE,
     EMPTY,
     RESTORE,
+    FLIPPED_BIT,
     REBUILD,
     CLOCK_OFFSET,
     MIGRATION,

@@ -2,6 +2,7 @@ package io.syncline.sim.checker;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
+import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,7 @@ final class PlanCommand implements Callable<Integer> {
     Path workDirectory = Files.createDirectories(planDirectory.resolve("work"));
     try (SiteClient client = new SiteClient(workDirectory, false, plan)) {
       client.executeAll(Workload.INITIAL_SCHEMA);
+      client.executeSql(ReferenceRow.CREATE_SQL);
     }
     Path headquarters = workDirectory.resolve("headquarters");
     Path siteList = Files.write(workDirectory.resolve("sites.csv"), listEnrolments(plan));
@@ -59,6 +61,7 @@ final class PlanCommand implements Callable<Integer> {
           siteList,
           "--output",
           planDirectory.resolve("credentials"));
+      runner.requireSuccess("sql", headquarters, ReferenceRow.INSERT_SQL);
       runner.requireSuccess("backup", headquarters, planDirectory.resolve(HEADQUARTERS_BACKUP));
     }
     DurableFiles.deleteRecursively(workDirectory);

@@ -7,6 +7,8 @@ import io.syncline.sim.checker.Event.Failure;
 import io.syncline.sim.checker.Event.Fault;
 import io.syncline.sim.checker.Event.FaultKind;
 import io.syncline.sim.checker.Event.Read;
+import io.syncline.sim.simulation.fleet.ReferenceRow;
+import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +93,12 @@ record RecordedSite(
         .isPresent();
   }
 
+  boolean hasIntactReferenceRow() {
+    try (Database database = Database.openReadOnly(directory.resolve("data.db"))) {
+      return ReferenceRow.isIntact(database);
+    }
+  }
+
   /** The caller ensures that no merge runs between {@link #readQuarantine} and this call. */
   Audit readAudit(AuditStage stage, Quarantine quarantine) throws SQLException {
     try (SiteClient client = openClient(false)) {
@@ -106,6 +114,12 @@ record RecordedSite(
 
   void recordAudit(AuditStage stage) throws IOException, InterruptedException, SQLException {
     log.appendEvent(readAudit(stage, readQuarantine()));
+    try (Database database = Database.openReadOnly(directory.resolve("data.db"))) {
+      Optional<String> difference = ReferenceRow.findUnexpectedDifference(database);
+      if (stage == AuditStage.FINAL && difference.isPresent()) {
+        recordFailure("a comparison listed the difference " + difference.get());
+      }
+    }
     try (SiteClient client = openClient(false)) {
       if (stage == AuditStage.FINAL) {
         log.appendEvent(new Event.ConflictList(client.readConflictKinds()));

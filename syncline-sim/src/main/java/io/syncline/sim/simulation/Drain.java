@@ -3,6 +3,7 @@ package io.syncline.sim.simulation;
 import io.syncline.core.Text;
 import io.syncline.sim.simulation.check.HistoryRecorder;
 import io.syncline.sim.simulation.fault.FaultInjector;
+import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.Observation;
@@ -99,6 +100,9 @@ final class Drain {
           || status.quarantinedEditCount() > 0
           || status.schemaVersion() < status.latestSchemaVersion()) {
         return Optional.of(site + " has " + status);
+      }
+      if (!ReferenceRow.isIntact(site.getReplica().getDatabase())) {
+        return Optional.of(site + " has a flipped bit");
       }
       Observation observation = recorder.observeReplica(site);
       if (previous != null

@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation;
 
+import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.MigrationGenerator;
@@ -41,7 +42,11 @@ final class FleetTemplates {
 
   private static List<String> buildTemplate(Path template, int depotCount, int deviceCount) {
     try (SimulatedFleet fleet = new SimulatedFleet(template, SEED, SyncSettings.DEFAULT)) {
-      fleet.createHeadquarters(MigrationGenerator.INITIAL_SCHEMA);
+      fleet
+          .createHeadquarters(MigrationGenerator.INITIAL_SCHEMA + ReferenceRow.CREATE_SQL)
+          .getReplica()
+          .getDatabase()
+          .execute(ReferenceRow.INSERT_SQL);
       for (int number = 2; number <= depotCount; number++) {
         fleet.addSite("depot" + number, Role.DEPOT);
       }

@@ -22,7 +22,7 @@ record RunProfile(
     boolean commitsOnDepots) {
   /** Each of these can remove the only other copy of an edit that a sole depot loses. */
   private static final Set<Fault> DEVICE_LOSSES =
-      Set.of(Fault.DEVICE_RESTORE, Fault.DEVICE_REVOCATION, Fault.LONG_ABSENCE);
+      Set.of(Fault.DEVICE_RESTORE, Fault.DEVICE_REVOCATION, Fault.SINGLE_FILE_RESTORE);
 
   static RunProfile generateProfile(RandomGenerator random) {
     int depotCount = chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5);
@@ -46,7 +46,8 @@ record RunProfile(
             .setRingCount(chooseValue(random, 1, 3))
             .setMaxRangeBytes(chooseValue(random, 100, 1_000, SyncSettings.DEFAULT.maxRangeBytes()))
             .setMaxDeviceCount(chooseValue(random, 1_000, 1_000, 1_000, 2));
-    if (random.nextInt(3) == 0) {
+    // A snapshot can copy a flipped bit to a majority of sites, and only the log then refutes it.
+    if (random.nextInt(3) == 0 && !faults.contains(Fault.FLIPPED_BIT)) {
       settings.setRetentionMillis(chooseValue(random, 0, 5_000, 20_000));
     }
     if (random.nextInt(4) == 0 && !losesOnlyDepot) {

@@ -6,6 +6,7 @@ import io.syncline.sim.simulation.check.Round;
 import io.syncline.sim.simulation.check.Violation;
 import io.syncline.sim.simulation.fault.Fault;
 import io.syncline.sim.simulation.fault.FaultInjector;
+import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
@@ -84,6 +85,17 @@ final class Simulation implements SiteListener {
     }
     new Drain(fleet, recorder, injector).drainFleet();
     recorder.recordFinalState(injector.getMembers());
+    for (SimulatedSite site : injector.getMembers()) {
+      if (site.hasReplica()) {
+        ReferenceRow.findUnexpectedDifference(site.getReplica().getDatabase())
+            .ifPresent(
+                difference ->
+                    recorder
+                        .getHistory()
+                        .failures()
+                        .add(site + " lists the difference " + difference));
+      }
+    }
   }
 
   private void runStep(FaultInjector injector) {

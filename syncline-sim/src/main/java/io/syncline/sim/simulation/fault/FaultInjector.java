@@ -27,6 +27,7 @@ public final class FaultInjector {
             new ProcessFaults(context),
             new ClockFaults(context),
             new DiskFaults(context, backups),
+            new FileFaults(context, backups),
             new SchemaFaults(context, backups),
             membership);
     groups.forEach(group -> injectors.putAll(group.getInjectors()));

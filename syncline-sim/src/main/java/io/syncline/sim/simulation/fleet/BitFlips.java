@@ -15,10 +15,16 @@ public final class BitFlips {
    * number.
    */
   public static int flipLastBit(Path file, byte[] pattern) {
+    return flipLastBit(file, pattern, 0, Integer.MAX_VALUE);
+  }
+
+  static int flipLastBit(Path file, byte[] pattern, int startOffset, int endOffset) {
     try {
       byte[] content = Files.readAllBytes(file);
       int flipCount = 0;
-      for (int end = pattern.length; end <= content.length; end++) {
+      for (int end = startOffset + pattern.length;
+          end <= Math.min(endOffset, content.length);
+          end++) {
         if (Arrays.equals(content, end - pattern.length, end, pattern, 0, pattern.length)) {
           content[end - 1] ^= 1;
           flipCount++;
