@@ -53,6 +53,10 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final LinkSpeedProbe speedProbe;
   private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
   private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
+
+  /** Precedes a snapshot, whose load would occupy the worker that reads the pushes. */
+  private final CompletableFuture<Boolean> pushEnd = new CompletableFuture<>();
+
   private final Deque<Push> unsentPushes = new ArrayDeque<>();
   private PullState pullState = PullState.RECEIVING;
   private @Nullable RuntimeException pushFailure;
@@ -100,7 +104,9 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     if (agreement.welcome().hasSnapshotVersion()) {
       pullState = PullState.MERGING;
       link.continueWith(
-          services.getApplier().awaitApplied(new VersionVector()), unused -> loadSnapshot());
+          pushEnd.thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector())),
+          unused -> loadSnapshot());
+      finishRoundIfDone();
     } else {
       // A closed link counts as a stall, so a quick failover still leaves the part to one merge.
       services
@@ -333,6 +339,9 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   }
 
   private void finishRoundIfDone() {
+    if (pushSender.isIdle()) {
+      pushEnd.complete(true);
+    }
     if (!isReporting
         && pullState == PullState.DONE
         && pushSender.isIdle()

@@ -8,6 +8,7 @@ import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
@@ -16,8 +17,10 @@ import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -27,6 +30,8 @@ import java.util.stream.Collectors;
  */
 public final class SnapshotFetcher {
   private static final int MAX_REPORTED_FAILURE_COUNT = 5;
+  private static final int MAX_RETRY_COUNT = 3;
+  private static final long INITIAL_BUILD_TIMEOUT_MILLIS = 20_000;
 
   private final Environment environment;
   private final ControlService service;
@@ -34,7 +39,18 @@ public final class SnapshotFetcher {
   private final Path target;
   private final TransferProgress progress;
   private final Map<Address, RuntimeException> failures = new LinkedHashMap<>();
-  private long mostDoneByteCount;
+
+  /** The depots that broke a transfer or exceeded the build timeout. They are tried again last. */
+  private final Set<Address> deferredAddresses = new LinkedHashSet<>();
+
+  private long buildTimeoutMillis = INITIAL_BUILD_TIMEOUT_MILLIS;
+  private EventLoop.Timer buildTimer = () -> {};
+
+  /** Negative until the first manifest, which counts as progress. */
+  private long mostDoneByteCount = -1;
+
+  /** Counts the broken transfers since the last progress. */
+  private int retryCount;
 
   SnapshotFetcher(
       Environment environment, ControlStore store, Path target, TransferProgress progress) {
@@ -60,12 +76,16 @@ public final class SnapshotFetcher {
 
   private CompletableFuture<Path> tryNextDepot() {
     List<Address> addresses = new ArrayList<>(store.getDepotAddresses());
+    addresses.removeAll(deferredAddresses);
+    addresses.addAll(deferredAddresses);
     addresses.removeAll(failures.keySet());
     if (addresses.isEmpty()) {
       return CompletableFuture.failedFuture(summarizeFailures());
     }
     Address address = addresses.get(0);
     long initialByteCount = mostDoneByteCount;
+    long initialTimeoutMillis = buildTimeoutMillis;
+    CompletableFuture<Boolean> opened = new CompletableFuture<>();
     return ClockProbe.sendProbe(environment, service, address)
         .thenCompose(
             refusal ->
@@ -73,24 +93,60 @@ public final class SnapshotFetcher {
                     ? CompletableFuture.<Connection>failedFuture(refusal.get())
                     : service.openSession(address))
         .thenCompose(
-            connection ->
-                service
-                    .downloadSnapshot(connection, target, this::recordProgress)
-                    .whenComplete((file, failure) -> connection.close()))
+            connection -> {
+              opened.complete(true);
+              return downloadFrom(address, connection);
+            })
         .exceptionallyCompose(
             failure -> {
               RuntimeException cause = Futures.unwrapFailure(failure);
               if (!(cause instanceof TransportException || cause instanceof ClockSkewException)) {
                 return CompletableFuture.failedFuture(failure);
               }
-              if (mostDoneByteCount == initialByteCount) {
+              if (mostDoneByteCount > initialByteCount
+                  || buildTimeoutMillis > initialTimeoutMillis) {
+                retryCount = 0;
+              } else if ((opened.isDone() || mostDoneByteCount >= 0)
+                  && retryCount++ < MAX_RETRY_COUNT) {
+                deferAddress(address);
+              } else {
                 failures.put(address, cause);
               }
               return tryNextDepot();
             });
   }
 
+  /** A depot cannot build a snapshot while an application holds its write lock. */
+  private CompletableFuture<Path> downloadFrom(Address address, Connection connection) {
+    if (store.getDepotAddresses().stream()
+        .anyMatch(other -> !other.equals(address) && !failures.containsKey(other))) {
+      buildTimer =
+          environment
+              .getEventLoop()
+              .schedule(
+                  buildTimeoutMillis,
+                  () -> {
+                    buildTimeoutMillis *= 2;
+                    deferAddress(address);
+                    connection.close();
+                  });
+    }
+    return service
+        .downloadSnapshot(connection, target, this::recordProgress)
+        .whenComplete(
+            (file, failure) -> {
+              buildTimer.cancel();
+              connection.close();
+            });
+  }
+
+  private void deferAddress(Address address) {
+    deferredAddresses.remove(address);
+    deferredAddresses.add(address);
+  }
+
   private void recordProgress(long doneByteCount, long totalByteCount) {
+    buildTimer.cancel();
     mostDoneByteCount = Math.max(mostDoneByteCount, doneByteCount);
     progress.reportProgress(doneByteCount, totalByteCount);
   }

@@ -11,6 +11,7 @@ import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.snapshot.SnapshotProto.Chunk;
+import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,10 +19,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A file read and written in chunks of 1 MiB. Thread-safe; every method blocks. */
 final class ChunkedFile {
   static final int CHUNK_BYTES = 1 << 20;
+  static final int FRAGMENT_BYTES = 64 << 10;
+
   private static final int COMPRESSION_LEVEL = 1;
 
   private final Path file;
@@ -82,33 +89,90 @@ final class ChunkedFile {
     return content.length == 0 ? ByteString.EMPTY : computeHash(content);
   }
 
+  /** Returns the hash of each fragment of a chunk; an empty one where the file ends too early. */
+  List<ByteString> hashFragments(int index) {
+    return listFragmentOffsets(index).stream()
+        .map(offset -> readBytes(getOffset(index) + offset, getFragmentLength(index, offset)))
+        .map(content -> content.length == 0 ? ByteString.EMPTY : computeHash(content))
+        .toList();
+  }
+
   Chunk encodeChunk(int index, boolean isCompressed) {
-    byte[] content = readChunk(index);
-    Chunk.Builder chunk = Chunk.newBuilder().setIndex(index);
+    return encodeContent(Chunk.newBuilder().setIndex(index), readChunk(index), isCompressed);
+  }
+
+  /** Returns the whole chunk, or the fragments that {@code request} lacks and the last one. */
+  List<Chunk> encodeChunk(SnapshotRequest request) {
+    int index = request.getChunkIndex();
+    boolean isCompressed = !request.getIsUncompressed();
+    if (request.getFragmentHashesCount() == 0) {
+      return List.of(encodeChunk(index, isCompressed));
+    }
+    List<Chunk> fragments = new ArrayList<>();
+    Iterator<ByteString> hashes = request.getFragmentHashesList().iterator();
+    for (int offset : listFragmentOffsets(index)) {
+      byte[] content = readBytes(getOffset(index) + offset, getFragmentLength(index, offset));
+      boolean isContinued = offset + content.length < getChunkLength(index);
+      if (!isContinued || !hashes.hasNext() || !hashes.next().equals(computeHash(content))) {
+        fragments.add(
+            encodeContent(
+                Chunk.newBuilder().setIndex(index).setOffset(offset).setIsContinued(isContinued),
+                content,
+                isCompressed));
+      }
+    }
+    return fragments;
+  }
+
+  private static Chunk encodeContent(Chunk.Builder chunk, byte[] content, boolean isCompressed) {
     return isCompressed
         ? chunk.setCompressedBytes(unsafeWrap(Zstd.compress(content, COMPRESSION_LEVEL))).build()
         : chunk.setUncompressedBytes(unsafeWrap(content)).build();
   }
 
-  /** Writes a chunk if it decompresses to the expected length and hash. */
+  /** Writes a chunk or a fragment, and checks the hash of the chunk once it is complete. */
   void writeChunk(Chunk chunk, ByteString expectedHash) {
     byte[] content =
         chunk.hasUncompressedBytes()
             ? chunk.getUncompressedBytes().toByteArray()
             : decompressChunk(chunk);
-    if (content.length != getChunkLength(chunk.getIndex())
-        || !computeHash(content).equals(expectedHash)) {
-      throw new MalformedDataException(
-          "snapshot chunk " + chunk.getIndex() + " does not match its hash");
-    }
+    boolean isFragment = chunk.getIsContinued() || chunk.getOffset() != 0;
+    checkChunk(
+        chunk,
+        isFragment
+            ? listFragmentOffsets(chunk.getIndex()).contains(chunk.getOffset())
+                && content.length == getFragmentLength(chunk.getIndex(), chunk.getOffset())
+            : content.length == getChunkLength(chunk.getIndex())
+                && computeHash(content).equals(expectedHash));
     try {
       ByteBuffer buffer = ByteBuffer.wrap(content);
       while (buffer.hasRemaining()) {
-        channel.write(buffer, getOffset(chunk.getIndex()) + buffer.position());
+        channel.write(buffer, getOffset(chunk.getIndex()) + chunk.getOffset() + buffer.position());
       }
     } catch (IOException e) {
       throw FileFailures.describeFailure("write", file, e);
     }
+    if (isFragment && !chunk.getIsContinued()) {
+      checkChunk(chunk, hashChunk(chunk.getIndex()).equals(expectedHash));
+    }
+  }
+
+  private static void checkChunk(Chunk chunk, boolean isValid) {
+    if (!isValid) {
+      throw new MalformedDataException(
+          "snapshot chunk " + chunk.getIndex() + " does not match its hash");
+    }
+  }
+
+  private List<Integer> listFragmentOffsets(int index) {
+    return IntStream.iterate(
+            0, offset -> offset < getChunkLength(index), offset -> offset + FRAGMENT_BYTES)
+        .boxed()
+        .toList();
+  }
+
+  private int getFragmentLength(int index, int offset) {
+    return Math.min(FRAGMENT_BYTES, getChunkLength(index) - offset);
   }
 
   void syncFile() {
@@ -138,14 +202,18 @@ final class ChunkedFile {
   }
 
   private byte[] readChunk(int index) {
+    return readBytes(getOffset(index), getChunkLength(index));
+  }
+
+  private byte[] readBytes(long offset, int length) {
     try {
-      if (channel.size() < getOffset(index) + getChunkLength(index)) {
+      if (channel.size() < offset + length) {
         return new byte[0];
       }
-      byte[] content = new byte[getChunkLength(index)];
+      byte[] content = new byte[length];
       ByteBuffer buffer = ByteBuffer.wrap(content);
       while (buffer.hasRemaining()) {
-        if (channel.read(buffer, getOffset(index) + buffer.position()) < 0) {
+        if (channel.read(buffer, offset + buffer.position()) < 0) {
           throw new EOFException("it was truncated");
         }
       }

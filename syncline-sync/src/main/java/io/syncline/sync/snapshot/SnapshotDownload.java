@@ -56,6 +56,7 @@ public final class SnapshotDownload {
   private @Nullable RuntimeException failure;
   private Timer heartbeatTimer = () -> {};
   private boolean isRequesting = true;
+  private boolean isResuming;
   private int runningTaskCount;
   private int writingCount;
   private int writtenCount;
@@ -82,10 +83,12 @@ public final class SnapshotDownload {
     scheduleHeartbeat(0);
     runTask(
         fileWorker.submit(() -> Files.exists(path)),
-        isResuming ->
-            sendRequest(
-                SnapshotRequest.newBuilder()
-                    .setManifest(ManifestRequest.newBuilder().setIsResuming(isResuming))));
+        exists -> {
+          isResuming = exists;
+          sendRequest(
+              SnapshotRequest.newBuilder()
+                  .setManifest(ManifestRequest.newBuilder().setIsResuming(isResuming)));
+        });
     return result;
   }
 
@@ -158,7 +161,23 @@ public final class SnapshotDownload {
         missingIndexes.add(index);
       }
     }
-    requestChunks();
+    if (isResuming && !missingIndexes.isEmpty()) {
+      requestFragments(missingIndexes.remove());
+    } else {
+      requestChunks();
+    }
+  }
+
+  /** Lets a connection make progress that breaks before it has carried one whole chunk. */
+  private void requestFragments(int index) {
+    progress.reportProgress(doneByteCount, getFile().getByteCount());
+    requestedIndexes.add(index);
+    ChunkedFile target = getFile();
+    runTask(
+        fileWorker.submit(() -> target.hashFragments(index)),
+        hashes ->
+            sendRequest(
+                SnapshotRequest.newBuilder().setChunkIndex(index).addAllFragmentHashes(hashes)));
   }
 
   private void requestChunks() {
@@ -185,15 +204,25 @@ public final class SnapshotDownload {
 
   private void writeChunk(Chunk chunk) {
     int index = chunk.getIndex();
-    if (!requestedIndexes.remove(index)) {
+    if (!requestedIndexes.contains(index)) {
       throw new MalformedDataException("snapshot chunk " + index + " was not requested");
     }
-    compression.recordChunk(chunk.hasCompressedBytes(), chunk.getSerializedSize());
-    writingCount++;
     ChunkedFile target = getFile();
     ByteString expectedHash = getExpectedHash(index);
+    if (chunk.getIsContinued()) {
+      progress.reportProgress(
+          doneByteCount + chunk.getOffset() + ChunkedFile.FRAGMENT_BYTES, target.getByteCount());
+      runTask(fileWorker.submitAction(() -> target.writeChunk(chunk, expectedHash)), unused -> {});
+      return;
+    }
+    requestedIndexes.remove(index);
+    if (chunk.getOffset() == 0) {
+      compression.recordChunk(chunk.hasCompressedBytes(), chunk.getSerializedSize());
+    }
+    writingCount++;
+    Worker worker = chunk.getOffset() == 0 ? chunkWorkers.getNextWorker() : fileWorker;
     runTask(
-        chunkWorkers.getNextWorker().submitAction(() -> target.writeChunk(chunk, expectedHash)),
+        worker.submitAction(() -> target.writeChunk(chunk, expectedHash)),
         unused -> {
           writingCount--;
           doneByteCount += target.getChunkLength(index);

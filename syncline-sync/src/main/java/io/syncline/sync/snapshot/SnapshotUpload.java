@@ -117,9 +117,10 @@ public final class SnapshotUpload {
         server
             .getChunkWorkers()
             .getNextWorker()
-            .submit(() -> file.encodeChunk(request.getChunkIndex(), !request.getIsUncompressed()))
+            .submit(() -> file.encodeChunk(request))
             .whenComplete((chunk, failure) -> encodingCount--),
-        chunk -> sendProgress(SnapshotResponse.newBuilder().setChunk(chunk)));
+        chunks ->
+            chunks.forEach(chunk -> sendProgress(SnapshotResponse.newBuilder().setChunk(chunk))));
   }
 
   private void sendProgress(SnapshotResponse.Builder response) {
