@@ -76,6 +76,19 @@ final class FleetHealth {
             "Run 'syncline sync' there and follow its message. Their edits are saved.",
             listProblems(others, false)),
         new Check(
+            "damaged_files",
+            "Sites with differing rows or a second copy",
+            "Run 'syncline status' there and follow its warnings.",
+            observation.members().stream()
+                .filter(member -> !member.isRevoked())
+                .flatMap(
+                    member ->
+                        Optional.ofNullable(member.lastSync())
+                            .map(SiteStatus.Sync::warning)
+                            .map(warning -> getName(member) + ": " + warning)
+                            .stream())
+                .toList()),
+        new Check(
             "refused_clocks",
             "Sites refused for a wrong clock",
             "Set the clock there, then sync again. Their edits are saved.",

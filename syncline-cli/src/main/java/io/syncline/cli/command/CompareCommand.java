@@ -71,6 +71,7 @@ final class CompareCommand extends SiteCommand {
             TextFormat.formatBytes(result.comparedByteCount()),
             TextFormat.formatCount(result.repairedRowCount(), "row")));
     Stream.concat(result.warnings().stream(), Stream.ofNullable(problem))
+        .distinct()
         .forEach(this::printWarning);
     return problem == null ? ExitCode.DONE : ExitCode.FAILED;
   }

@@ -82,8 +82,7 @@ final class SyncCommand extends SiteCommand {
 
   /** Returns false if rows differ from the depot's. */
   private boolean reportComparison(ComparisonResult comparison) {
-    Stream.concat(comparison.warnings().stream(), Stream.ofNullable(comparison.problem()))
-        .forEach(this::printWarning);
+    comparison.warnings().forEach(this::printWarning);
     if (comparison.isOverdue() && comparison.postponement() != null) {
       printWarning(
           "this site has not compared all its rows with a depot for a week, because "

@@ -85,6 +85,7 @@ public record FleetMember(
         .addField("dropped_value_count", readSync(SiteStatus.Sync::droppedValueCount))
         .addField("conflict_count", readSync(SiteStatus.Sync::conflictCount))
         .addField("problem", readSync(SiteStatus.Sync::problem))
+        .addField("warning", readSync(SiteStatus.Sync::warning))
         .addField("is_clock_refused", isClockRefused())
         .addField(
             "clock_refusal_time",
@@ -113,7 +114,7 @@ public record FleetMember(
     if (isRevoked) {
       return "revoked";
     }
-    Object problem = readSync(SiteStatus.Sync::problem);
+    Object problem = readSync(sync -> sync.problem() != null ? sync.problem() : sync.warning());
     if (lastRefusal == null || (problem != null && !isClockRefused())) {
       return problem;
     }

@@ -13,6 +13,7 @@ import io.syncline.storage.capture.Restamping;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.SyncProblem;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.sync.device.LastSync;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
@@ -56,6 +57,12 @@ public final class StatusReport {
             outbox.findClockRefusal().map(StatusReport::describeRefusal).orElse(null))
         .addField("future_timestamp", outbox.findFutureTime().orElse(null))
         .addField("key_gaps", KeyGaps.describeGaps(replica.getDatabase()))
+        .addField(
+            "warnings",
+            FileWarnings.listWarnings(
+                replica.getDatabase(),
+                replica.getSchema().getCatalog(),
+                site.getClock().getEpochMillis()))
         .addField("unreplicated_tables", status.unreplicatedTables())
         .addField(
             "schema_drift",

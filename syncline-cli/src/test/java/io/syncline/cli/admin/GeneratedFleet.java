@@ -100,6 +100,7 @@ final class GeneratedFleet implements AdminSource {
             0,
             0,
             null,
+            null,
             Release.NUMBER,
             siteId == 50 ? List.of(51) : List.of(),
             2);
@@ -124,6 +125,7 @@ final class GeneratedFleet implements AdminSource {
             pin == null ? 0 : random.nextInt(90_000),
             0,
             number == 7 ? MARKUP : null,
+            null,
             Release.NUMBER,
             List.of(),
             2);

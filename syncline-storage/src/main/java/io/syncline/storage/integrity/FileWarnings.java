@@ -1,6 +1,7 @@
 package io.syncline.storage.integrity;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -45,8 +46,10 @@ public final class FileWarnings {
     }
   }
 
-  public static List<String> listWarnings(Database database, long nowMillis) {
+  /** Returns the most urgent warning first. */
+  public static List<String> listWarnings(Database database, Catalog catalog, long nowMillis) {
     List<String> warnings = new ArrayList<>();
+    new Differences(database).findProblem(catalog).ifPresent(warnings::add);
     if (new Metadata(database).getLong(OTHER_COPY_MILLIS)
         > Math.max(0, nowMillis - WARNING_MILLIS)) {
       warnings.add(

@@ -302,6 +302,7 @@ final class DeviceSession implements Link.Listener {
             .setDroppedValueCount(status.getDroppedValueCount())
             .setConflictCount(status.getConflictCount())
             .setDurationMillis(status.getDurationMillis())
+            .setWarning(PeerText.sanitizeText(status.getWarning()))
             .setProblem(PeerText.sanitizeText(status.getProblem()));
     return status.hasPinnedVersion() ? copy.setPinnedVersion(status.getPinnedVersion()) : copy;
   }

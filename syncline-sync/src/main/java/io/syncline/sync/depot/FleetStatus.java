@@ -81,6 +81,7 @@ public final class FleetStatus {
         status.getQuarantinedEditCount(),
         status.getDroppedValueCount(),
         status.getProblem().isEmpty() ? null : PeerText.sanitizeText(status.getProblem()),
+        status.getWarning().isEmpty() ? null : PeerText.sanitizeText(status.getWarning()),
         status.getRelease().isEmpty()
             ? PeerVersion.FIRST.release()
             : PeerText.sanitizeText(status.getRelease()),

@@ -11,6 +11,7 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
    * @param depotId the depot that served it; a depot reports itself
    * @param pinnedVersion null if the site is not pinned
    * @param problem why the site does not apply or push changes; null if it does
+   * @param warning a finding about the site's file that does not stop its sync, or null
    * @param unreachableDepotIds of a depot: the neighbours that it fails to connect to
    */
   public record Sync(
@@ -23,6 +24,7 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
       long quarantinedEditCount,
       long droppedValueCount,
       @Nullable String problem,
+      @Nullable String warning,
       String release,
       List<Integer> unreachableDepotIds,
       long conflictCount) {}

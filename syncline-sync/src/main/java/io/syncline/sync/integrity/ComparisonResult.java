@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param postponement why the run ended before it had compared everything that was due; else null
  * @param isOverdue whether the site has not completed a pass for a week
  * @param problem the differences that remain, with the remedy; null if there is none
- * @param warnings recent repairs and other findings about the site's files
+ * @param warnings {@code problem}, recent repairs and other findings about the site's files
  */
 public record ComparisonResult(
     long comparedByteCount,

@@ -241,6 +241,7 @@ public final class ContentComparer {
                                           .orElse(null),
                                       FileWarnings.listWarnings(
                                           replica.getDatabase(),
+                                          replica.getSchema().getCatalog(),
                                           services.getClock().getEpochMillis()))));
             });
   }

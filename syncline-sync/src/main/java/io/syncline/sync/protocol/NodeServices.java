@@ -5,6 +5,7 @@ import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
@@ -236,6 +237,13 @@ public final class NodeServices {
                   .setConflictCount(new Conflicts(opened.getDatabase()).countConflicts())
                   .setProblem(problem);
           opened.getSchema().getPin().ifPresent(status::setPinnedVersion);
+          FileWarnings.listWarnings(
+                  opened.getDatabase(),
+                  opened.getSchema().getCatalog(),
+                  getClock().getEpochMillis())
+              .stream()
+              .findFirst()
+              .ifPresent(status::setWarning);
           return status.build();
         });
   }
