@@ -222,7 +222,10 @@ public final class ConflictDetector {
     List<Value> values = row.key().toStoredKey(table).getValues();
     for (int index = 0; table.hasAmbiguousKey() && index < values.size(); index++) {
       int columnId = table.getKeyColumns().get(index).id();
-      values.set(index, findValue(row.key(), columnId, row.findCell(columnId), values.get(index)));
+      Value value = findValue(row.key(), columnId, row.findCell(columnId), Value.NULL);
+      if (!value.equals(Value.NULL)) { // An unsealed DELETE has removed the stored spelling.
+        values.set(index, value);
+      }
     }
     return values;
   }
