@@ -225,6 +225,19 @@ class ConflictTest {
   }
 
   @Test
+  void reportsNoDeletionWhenASnapshotSkipsAnInformedDelete() {
+    mergeBatches(office, fleet.commitBatch(ana, "UPDATE topic SET reply_count = 5"));
+    fleet.commitBatch(office, "DELETE FROM topic");
+    fleet.commitBatch(office, "INSERT INTO topic VALUES (1, 0); DELETE FROM topic");
+    Path snapshotFile = directory.resolve("snapshot.db");
+    office.writeSnapshot(snapshotFile);
+
+    ana.mergeSnapshot(snapshotFile);
+
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'undetermined',1");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",

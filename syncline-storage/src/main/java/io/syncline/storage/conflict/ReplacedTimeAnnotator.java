@@ -91,17 +91,19 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
         cell ->
             cell.withReplacedTime(
                 isNewRow ? ReplacedTime.NO_ROW : findShownTime(table, seen, cell.columnId())));
-    Timestamp insertReplacedTime =
+    // The time of a DELETE that the author had received shows that earlier writes may have been
+    // seen.
+    Timestamp replacedRowTime =
         isNewRow ? Objects.requireNonNullElse(seen.deleteTime(), rowTime) : rowTime;
     DeletedRow deletedRow =
         deleteTime == null
             ? DeletedRow.UNKNOWN
             : new DeletedRow(
-                rowTime,
+                replacedRowTime,
                 listColumnTimes(table, seen, rowTime),
                 !isNewRow && hasNearbyInsert(deleteTime, insertClocks));
     return new RowState(
-        row.key(), row.insertTime(), deleteTime, cells, insertReplacedTime, deletedRow);
+        row.key(), row.insertTime(), deleteTime, cells, replacedRowTime, deletedRow);
   }
 
   private static Timestamp findShownTime(Table table, RowState seen, int columnId) {
