@@ -42,6 +42,18 @@ flipped. And a row inserted with triggers disabled looks exactly like one whose 
 `syncline_differences`, and `sync` fails until another site or the user decides. An UPDATE with triggers disabled looks exactly like
 a flipped value, so it is reverted, and the view keeps the replaced values.
 
+## Measurements
+
+One run each of `syncline compare`, with real processes on loopback and the reference database at a quarter of its size (486 MB).
+The machine had a load average of about 70 on 32 cores, so the wall times are high.
+
+| Case | Wall time | CPU of the site | CPU of the depot |
+|---|---|---|---|
+| No writes, no difference | 34.5 s | 12.2 s | 8.3 s |
+| The depot commits 430 edits a second; 5,000 rows differ and are repaired from the log | 35.9 s | 22.7 s | 26.3 s, sealing included |
+
+In the second run the slowest of 516 commits on the site took 151 ms. The time under the write lock was not measured separately.
+
 ## Wrong guesses
 
 - Excluding the rows of held batches hid the most common damage: a missing row makes the next UPDATE of it fail, which holds the batch,

@@ -100,7 +100,7 @@ class RetentionTest extends SimulatedFleetTestBase {
   void choosesASnapshotWhenTheLogIsMuchLargerThanTheDatabase() {
     commitSql(headquarters, "INSERT INTO job VALUES ('j1', 'new')");
     assertThat(syncDevice(device).isSnapshotLoaded()).isFalse();
-    for (int index = 0; index < 4; index++) {
+    for (int index = 0; index < 8; index++) {
       commitSql(headquarters, "UPDATE job SET state = hex(randomblob(50000))");
     }
 
