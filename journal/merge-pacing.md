@@ -1,5 +1,7 @@
 # The size and order of merge transactions
 
+This is the design of 0.1.0. [write-scheduling.md](write-scheduling.md) says what replaced it.
+
 Two goals conflict: an application's commit should wait at most 250 ms, and a long backlog should cost no more per
 edit than the 500,000-edit job. The base is the 1.95 GB reference database on a 32-core AMD EPYC virtual machine.
 "Quiet" means that nothing else ran on it; even then one transaction's time varied by a factor of two. "Busy" means six

@@ -14,6 +14,7 @@ import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.merge.WriterChoice;
 import io.syncline.sync.device.LastSync;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
@@ -32,45 +33,47 @@ public final class StatusReport {
     Optional<LastSync> lastSync = LastSync.findLastSync(replica);
     String problem = SyncProblem.readProblem(replica.getDatabase()).description();
     Outbox outbox = replica.getOutbox();
-    return new Report()
-        .addField("site", site.getIdentity().name())
-        .addField("site_id", site.getIdentity().siteId())
-        .addField("role", site.getIdentity().role())
-        .addField("is_revoked", site.getControlStore().getView().isSelfRevoked())
-        .addField("release", Release.NUMBER)
-        .addField("database", site.getDatabaseFile())
-        .addField("schema_version", status.schemaVersion())
-        .addField("latest_schema_version", status.latestSchemaVersion())
-        .addField("pinned_version", pin.isPresent() ? pin.getAsInt() : null)
-        .addField("pending_edit_count", status.pendingEditCount())
-        .addField("quarantined_edit_count", status.quarantinedEditCount())
-        .addField("dropped_value_count", status.droppedValueCount())
-        .addField("conflict_count", new Conflicts(replica.getDatabase()).countConflicts())
-        .addField(
-            "last_sync",
-            lastSync.map(sync -> Instant.ofEpochMilli(sync.epochMillis())).orElse(null))
-        .addField("last_sync_depot", lastSync.map(LastSync::depotName).orElse(null))
-        .addField("sync_problem", problem.isEmpty() ? null : problem)
-        .addField("migration_failure", replica.getSchema().getMigrationFailure().orElse(null))
-        .addField(
-            "clock_refusal",
-            outbox.findClockRefusal().map(StatusReport::describeRefusal).orElse(null))
-        .addField("future_timestamp", outbox.findFutureTime().orElse(null))
-        .addField("key_gaps", KeyGaps.describeGaps(replica.getDatabase()))
-        .addField(
-            "warnings",
-            FileWarnings.listWarnings(
-                replica.getDatabase(),
-                replica.getSchema().getCatalog(),
-                site.getClock().getEpochMillis()))
-        .addField("unreplicated_tables", status.unreplicatedTables())
-        .addField(
-            "schema_drift",
-            new ReplicaRepair(replica)
-                .findObstacles().stream().map(StatusReport::describeObstacle).toList())
-        .addField(
-            "restampings",
-            outbox.listRestampings().stream().map(StatusReport::describeRestamping).toList());
+    Report report =
+        new Report()
+            .addField("site", site.getIdentity().name())
+            .addField("site_id", site.getIdentity().siteId())
+            .addField("role", site.getIdentity().role())
+            .addField("is_revoked", site.getControlStore().getView().isSelfRevoked())
+            .addField("release", Release.NUMBER)
+            .addField("database", site.getDatabaseFile())
+            .addField("schema_version", status.schemaVersion())
+            .addField("latest_schema_version", status.latestSchemaVersion())
+            .addField("pinned_version", pin.isPresent() ? pin.getAsInt() : null)
+            .addField("pending_edit_count", status.pendingEditCount())
+            .addField("quarantined_edit_count", status.quarantinedEditCount())
+            .addField("dropped_value_count", status.droppedValueCount())
+            .addField("conflict_count", new Conflicts(replica.getDatabase()).countConflicts())
+            .addField(
+                "last_sync",
+                lastSync.map(sync -> Instant.ofEpochMilli(sync.epochMillis())).orElse(null))
+            .addField("last_sync_depot", lastSync.map(LastSync::depotName).orElse(null))
+            .addField("sync_problem", problem.isEmpty() ? null : problem)
+            .addField("migration_failure", replica.getSchema().getMigrationFailure().orElse(null))
+            .addField(
+                "clock_refusal",
+                outbox.findClockRefusal().map(StatusReport::describeRefusal).orElse(null))
+            .addField("future_timestamp", outbox.findFutureTime().orElse(null))
+            .addField("key_gaps", KeyGaps.describeGaps(replica.getDatabase()))
+            .addField(
+                "warnings",
+                FileWarnings.listWarnings(
+                    replica.getDatabase(),
+                    replica.getSchema().getCatalog(),
+                    site.getClock().getEpochMillis()))
+            .addField("unreplicated_tables", status.unreplicatedTables())
+            .addField(
+                "schema_drift",
+                new ReplicaRepair(replica)
+                    .findObstacles().stream().map(StatusReport::describeObstacle).toList())
+            .addField(
+                "restampings",
+                outbox.listRestampings().stream().map(StatusReport::describeRestamping).toList());
+    return MergeWriterReport.addFields(report, WriterChoice.findLatest(replica.getDatabase()));
   }
 
   public static Report describeObstacle(Obstacle obstacle) {

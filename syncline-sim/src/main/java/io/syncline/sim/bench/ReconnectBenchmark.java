@@ -264,7 +264,7 @@ final class ReconnectBenchmark extends BenchmarkCommand {
                   .addField("over_baseline_without_fsync", seconds / unsyncedSeconds)
                   .addField("over_warm", seconds / warmSeconds);
           if (variant == Variant.COLD || variant == Variant.COLD_WRITER) {
-            addColdRatios(line, seconds);
+            addColdRatios(line, samples, seconds);
           }
           printLine(
               Latencies.of(samples, SyncSample::commitSeconds).addPercentiles(line, "commit"));
@@ -289,10 +289,9 @@ final class ReconnectBenchmark extends BenchmarkCommand {
   }
 
   /** The baseline ends when its rows can be queried, and the process after its checkpoint. */
-  private void addColdRatios(ResultLine line, double exitSeconds) {
+  private void addColdRatios(ResultLine line, List<SyncSample> samples, double exitSeconds) {
     double queryableSeconds =
-        ResultLine.computeMedian(
-            getSamples(Variant.COLD), sample -> sample.seconds() - sample.checkpointSeconds());
+        ResultLine.computeMedian(samples, sample -> sample.seconds() - sample.checkpointSeconds());
     double checkpointedSeconds =
         computeBaselineMedian(timing -> timing.getSeconds() + timing.checkpointSeconds());
     line.addField("over_checkpointed_baseline", exitSeconds / checkpointedSeconds)
