@@ -65,11 +65,13 @@ Alternately on four idle cores, contents checked. Each invocation has one warm-u
 |---|---|---|
 | Two cores | 4.13, 3.87 | 5.55, 4.09 |
 | Cold cache | 5.44 | 5.76 |
+| One batch per transaction; 533 MB, above the limit | 4.26, 4.68 | 3.79 |
+| Half scale, wide rows | 2.42, 2.24, 1.93 | 4.04 |
 | Half scale, new | 2.00, 1.35, 1.48 | 1.59 |
 | Half scale, aged by 40 million edits; 488 MB | 2.35, 1.51, 1.74 | 1.98 |
 | 2.5 million edits; 462 MB, contents unchecked | 18.2, of which 7.7 waiting for checkpoints | |
 
 At half scale, before the JVM options changed, single runs of a JVM's second sync gave 0.76x for wide rows, 1.6x for narrow
-ones, 1.6x for large transactions, 1.9x for a large drop, 2.0x for small batches and 1.04 s for hot rows. All miss their targets.
+ones, 1.6x for large transactions, 1.9x for a large drop, 2.0x for small batches and 1.04 s for hot rows. All missed their targets.
 A plan stays on the heap, which limits a commit to about 700,000 edits, so a long backlog rewrites and checkpoints the same
 pages many times. Not measured: 60 million edits, ten times the backlog, held edits, default JVM options and a real full-text index.
