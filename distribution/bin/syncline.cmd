@@ -14,13 +14,13 @@ if "%~1"=="sync" set ONE_SHOT_OPTIONS="@%SYNCLINE_HOME%\conf\one-shot.options"
 if "%~1"=="sync" for %%A in (%*) do if "%%~A"=="--watch" set ONE_SHOT_OPTIONS=
 
 rem Only the process that creates the cache directory fills it. The cache is optional.
-mkdir "%SYNCLINE_HOME%\cache" 2>nul && "%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "-Dsyncline.home=%SYNCLINE_HOME%" -cp "%SYNCLINE_HOME%\lib\*" io.syncline.distribution.StartupCache <nul >"%SYNCLINE_HOME%\cache\creation.log" 2>&1
+if not exist "%SYNCLINE_HOME%\cache" mkdir "%SYNCLINE_HOME%\cache" 2>nul && "%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "-Dsyncline.home=%SYNCLINE_HOME%" -cp "%SYNCLINE_HOME%\lib\*" io.syncline.distribution.StartupCache <nul >"%SYNCLINE_HOME%\cache\creation.log" 2>&1
 set CACHE_OPTIONS=
 rem A truncated or moved file would crash the JVM. StartupCache names a marker after each path and size.
 if exist "%SYNCLINE_HOME%\cache\files\jvm.options" set CACHE_OPTIONS="@%SYNCLINE_HOME%\cache\files\jvm.options"
 set "MARKER_PREFIX=%SYNCLINE_HOME:\=_%"
-set "MARKER_PREFIX=%SYNCLINE_HOME%\cache\%MARKER_PREFIX::=_%"
-for %%F in ("%SYNCLINE_HOME%\cache\files\*") do if not exist "%MARKER_PREFIX%%%~zF" set CACHE_OPTIONS=
+set "MARKER_PREFIX=%SYNCLINE_HOME%\cache\%MARKER_PREFIX:~0,1%_%MARKER_PREFIX:~2%"
+for /r "%SYNCLINE_HOME%\cache\files" %%F in (*) do if not exist "%MARKER_PREFIX%-%%~zF" set CACHE_OPTIONS=
 
 rem Java's launcher replaces the characters that the ANSI code page lacks; the environment keeps them.
 set SYNCLINE_ARGUMENTS= %*

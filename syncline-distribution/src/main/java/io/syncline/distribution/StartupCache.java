@@ -51,7 +51,8 @@ public final class StartupCache {
     if (PlatformDependent.isWindows()) {
       for (Path file : files) {
         Files.write(
-            directory.resolveSibling(home.toString().replaceAll("[:\\\\]", "_") + Files.size(file)),
+            directory.resolveSibling(
+                home.toString().replaceAll("[:\\\\]", "_") + "-" + Files.size(file)),
             new byte[0]);
       }
     }
