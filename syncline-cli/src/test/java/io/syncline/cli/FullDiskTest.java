@@ -70,7 +70,13 @@ class FullDiskTest {
   @Test
   void depotAcknowledgesOnlyWhatItStoredAndRecoversWithoutRestart() throws Exception {
     setDepotLimit("65536");
-    assertThat(fleet.tryCommand("sync", "ana").exitCode()).isNotEqualTo(ExitCode.DONE);
+    assertThat(
+            fleet
+                .tryCommand("sync", "ana")
+                .checkExitCode(ExitCode.NO_DEPOT_REACHABLE)
+                .standardError())
+        .contains("log.db", "free space")
+        .doesNotContain("check the network", "no depot is reachable");
     assertThat(fleet.readReport("status", "ana").required("pending_edit_count").asInt())
         .isEqualTo(ROW_COUNT);
 

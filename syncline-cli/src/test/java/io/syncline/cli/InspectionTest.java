@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.command.ExitCode;
+import io.syncline.core.Clock;
 import io.syncline.core.Text;
+import io.syncline.storage.log.StreamLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -49,6 +51,23 @@ class InspectionTest {
     assertThat(conflicts.findValuesAsText("winner_site")).containsExactly("ben", "ben");
     assertThat(fleet.tryCommand("history", "ana", "job", "007").standardError())
         .contains("run 'history' on a depot");
+  }
+
+  @Test
+  void historyWarnsOfWritesPastRetention() {
+    fleet.runCommand("sql", "ana", "UPDATE job SET state = 'open'");
+    settleFleet();
+    assertThat(fleet.runCommand("history", HEADQUARTERS, "job", "007").standardError()).isEmpty();
+    fleet.killNode(HEADQUARTERS);
+    Path logFile = fleet.getCluster().getDirectory(HEADQUARTERS).resolve("log.db");
+    try (StreamLog log = StreamLog.open(logFile, Clock.SYSTEM)) {
+      assertThat(log.getTruncator().truncateStreams(log.getHeads(), 0)).isPositive();
+    }
+
+    var result = fleet.runCommand("history", HEADQUARTERS, "job", "007", "--json");
+
+    assertThat(result.standardOutput()).contains("\"is_complete\":false", "\"write_count\":0");
+    assertThat(result.standardError()).contains("past the retention");
   }
 
   @Test
