@@ -33,6 +33,7 @@ class LargeMergeTest {
       CREATE TABLE call(id TEXT PRIMARY KEY NOT NULL, minutes INTEGER);
       CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL)""";
   private static final int TRANSACTION_COUNT = 100;
+  private static final long MAX_WAL_BYTES = 1L << 30;
 
   @TempDir Path directory;
   private ThreadedFleet fleet;
@@ -63,7 +64,8 @@ class LargeMergeTest {
 
     CompletableFuture<SyncResult> authorRound = fleet.startRound(author);
     CompletableFuture<SyncResult> laptopRound = fleet.startRound(laptop);
-    Set<Long> visibleCounts = useUntilComplete(depotApplication, "sample", rowCount);
+    Set<Long> visibleCounts =
+        useUntilComplete(fleet.getDepotSite(), depotApplication, "sample", rowCount);
 
     assertThat(visibleCounts).isSubsetOf(0L, (long) rowCount);
     assertThat(Futures.awaitResult(authorRound).pushedEditCount()).isEqualTo(rowCount);
@@ -98,7 +100,7 @@ class LargeMergeTest {
     Connection application = fleet.openApplication(laptop);
 
     CompletableFuture<SyncResult> round = fleet.startRound(laptop);
-    Set<Long> visibleCounts = useUntilComplete(application, "call", rowCount);
+    Set<Long> visibleCounts = useUntilComplete(laptop, application, "call", rowCount);
 
     assertThat(visibleCounts).allMatch(count -> count % rowsPerTransaction == 0);
     assertThat(Futures.awaitResult(round).quarantinedEditCount()).isZero();
@@ -106,12 +108,15 @@ class LargeMergeTest {
   }
 
   /** Commits and reads until {@code table} is complete. Returns the row counts that it read. */
-  private Set<Long> useUntilComplete(Connection application, String table, long rowCount)
+  private Set<Long> useUntilComplete(Site site, Connection application, String table, long rowCount)
       throws SQLException {
     Set<Long> visibleCounts = new HashSet<>();
     while (!visibleCounts.contains(rowCount)) {
       executeSql(application, "INSERT INTO job VALUES ('local " + ++jobCount + "')");
       visibleCounts.add(countRows(application, table));
+      assertThat(Path.of(site.getDatabaseFile() + "-wal").toFile().length())
+          .as("WAL bytes")
+          .isLessThan(MAX_WAL_BYTES);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
     }
     return visibleCounts;
