@@ -32,4 +32,7 @@ SQLite calls that handler with the checkpoint lock held. The same call moves the
 from checkpointing a merge, so there is no instant in which they can. An application's TRUNCATE checkpoint waits for that
 snapshot under the write lock, so it is released after 100 ms of waiting for the lock.
 
-Commits of applications through the JDBC driver are not guarded: an auto-commit statement would need a transaction around it.
+The JDBC driver wraps an auto-commit write in BEGIN IMMEDIATE, so that it can read the WAL's state under the write lock. Holding
+a read snapshot across the statement was rejected: it deadlocks with a TRUNCATE checkpoint while the statement waits for the lock.
+The driver does not verify checksums, because a save would then read a whole merge's frames. A deferred transaction, or a write
+that may go to a TEMP table, must not take the lock early, and stays unguarded.

@@ -23,7 +23,11 @@ final class StatementGuard {
 
   private final SynclineConnection connection;
 
-  StatementGuard(SynclineConnection connection) {
+  private final Runnable otherDatabaseListener;
+
+  /** Calls {@code otherDatabaseListener} before a statement uses TEMP or attaches a database. */
+  StatementGuard(SynclineConnection connection, Runnable otherDatabaseListener) {
+    this.otherDatabaseListener = otherDatabaseListener;
     this.connection = connection;
   }
 
@@ -80,6 +84,12 @@ final class StatementGuard {
 
   private CheckedSql checkStatement(SqlStatement statement) throws SQLException {
     String sql = statement.getSql();
+    if (statement.getTokens().get(0).matches("ATTACH")
+        || statement.containsSequence("CREATE", "TEMP")
+        || statement.containsSequence("CREATE", "TEMPORARY")
+        || statement.containsSequence("temp", ".")) {
+      otherDatabaseListener.run();
+    }
     boolean isExplain = statement.getTokens().get(0).matches("EXPLAIN");
     return switch (isExplain ? StatementKind.OTHER : statement.getKind()) {
       case QUERY -> new CheckedSql(sql, classifyQuery(SqlText.foldCase(sql)));

@@ -43,7 +43,7 @@ final class SynclineConnection extends JDBC4Connection {
         options.createSqliteProperties());
     this.site = site;
     transactions = new TransactionControl(this, site, openQueries);
-    guard = new StatementGuard(this);
+    guard = new StatementGuard(this, transactions::recordOtherDatabase);
     isInitialized = true;
     getDatabase()._exec(Database.ENABLE_FULL_FSYNC_SQL);
     SqlClock.installClock(this, site.getClock());
@@ -231,6 +231,7 @@ final class SynclineConnection extends JDBC4Connection {
     if (!isClosed()) {
       try {
         openQueries.closeBuffer();
+        transactions.closeWalGuard();
         super.close();
       } finally {
         site.release();

@@ -1,10 +1,14 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.SynclineException;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.wal.WalGuard;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -27,12 +31,15 @@ final class TransactionControl {
   private final SafeStmtPtr commitStatement;
   private final SharedSite site;
   private final OpenQueries openQueries;
+  private final SQLiteConnection connection;
+  private final WalGuard walGuard;
 
   /** Whether the application has started a transaction and has not ended it. */
   private boolean isTransactionExpected;
 
   private boolean isAutoCommit = true;
   private boolean isReadOnly;
+  private boolean hasOtherDatabase;
   private boolean isSerializable = true;
   private long reportedChangeCount;
 
@@ -43,6 +50,20 @@ final class TransactionControl {
     commitStatement = new JDBC4PreparedStatement(connection, "COMMIT").pointer;
     this.site = site;
     this.openQueries = openQueries;
+    this.connection = connection;
+    walGuard = new WalGuard(site.getDatabaseFile());
+  }
+
+  /** Call before the connection closes. */
+  void closeWalGuard() {
+    walGuard.close();
+  }
+
+  /**
+   * From now on an auto-commit write may not concern {@code data.db}, so it takes no lock early.
+   */
+  void recordOtherDatabase() {
+    hasOtherDatabase = true;
   }
 
   boolean isAutoCommit() {
@@ -110,7 +131,14 @@ final class TransactionControl {
     while (true) {
       try {
         prepareTransaction(access);
-        return statement.call();
+        if (access == Access.WRITE && !isTransactionExpected && !hasOtherDatabase) {
+          return callInOwnTransaction(statement);
+        }
+        T result = statement.call();
+        if (access == Access.BEGIN) {
+          avoidWalRestart();
+        }
+        return result;
       } catch (SQLiteException e) {
         if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
           throw removeProbeName(e);
@@ -152,9 +180,55 @@ final class TransactionControl {
     }
     if (!isAutoCommit) {
       database._exec("BEGIN IMMEDIATE");
+      avoidWalRestart();
       startWriteTransaction();
     } else if (access == Access.WRITE && site.claimCommitPoint()) {
-      database._exec(Outbox.RECORD_COMMIT_POINT_SQL);
+      callInOwnTransaction(() -> database._exec(Outbox.RECORD_COMMIT_POINT_SQL));
+    }
+  }
+
+  /** Like auto-commit, it also commits what a statement with OR FAIL wrote before it failed. */
+  private <T> T callInOwnTransaction(SqlCall<T> statement) throws SQLException {
+    database._exec("BEGIN IMMEDIATE");
+    avoidWalRestart();
+    try {
+      T result;
+      try {
+        result = statement.call();
+      } catch (SQLException e) {
+        tryStatement(commitStatement);
+        throw e;
+      }
+      database._exec("COMMIT");
+      return result;
+    } catch (SQLException | RuntimeException | Error e) {
+      rollbackTransaction();
+      throw e;
+    }
+  }
+
+  /**
+   * Call after BEGIN IMMEDIATE. Lets {@link WalGuard} make a restart of the WAL that this
+   * transaction would make, and begins again. If it throws, no transaction is open.
+   */
+  private void avoidWalRestart() throws SQLException {
+    long startNanos = System.nanoTime();
+    try {
+      for (int attemptCount = 0; walGuard.isRestartDue(); attemptCount++) {
+        database._exec("ROLLBACK");
+        if (attemptCount > 0
+            && System.nanoTime() - startNanos
+                > TimeUnit.MILLISECONDS.toNanos(connection.getBusyTimeout())) {
+          throw new SQLiteException(
+              "another connection's checkpoint has not ended", SQLiteErrorCode.SQLITE_BUSY);
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(attemptCount));
+        walGuard.tryRestartWal();
+        database._exec("BEGIN IMMEDIATE");
+      }
+    } catch (SynclineException e) {
+      rollbackTransaction();
+      throw new SQLException(e.getMessage(), e);
     }
   }
 

@@ -5,19 +5,26 @@ import static io.syncline.jdbc.TestFleet.queryColumn;
 import static io.syncline.jdbc.TestFleet.readColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.syncline.core.Clock;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.sqlite.BusyHandler;
 
 /** A write that the driver has acknowledged is committed, so another connection sees it. */
 class DurabilityTest extends FleetTestBase {
@@ -36,6 +43,47 @@ class DurabilityTest extends FleetTestBase {
   void closeConnections() throws SQLException {
     connection.close();
     other.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void doesNotRestartTheWalDuringAnotherConnectionsCheckpoint(boolean isAutoCommit)
+      throws SQLException {
+    executeSql(connection, createInsert("a"));
+    other.setAutoCommit(isAutoCommit);
+    String file = queryColumn(connection, "SELECT file FROM pragma_database_list").get(0);
+    List<Throwable> failures = new ArrayList<>();
+    executeSql(connection, "PRAGMA wal_checkpoint(PASSIVE)");
+    try (Database writer = Database.open(Path.of(file), Clock.SYSTEM);
+        Database checkpointer = Database.open(Path.of(file), Clock.SYSTEM)) {
+      writer.executeScript("BEGIN IMMEDIATE");
+      // A FULL checkpoint calls the busy handler while it holds the checkpoint lock.
+      BusyHandler.setHandler(
+          checkpointer.getConnection(),
+          new BusyHandler() {
+            @Override
+            protected int callback(int previousCallCount) {
+              writer.executeScript("ROLLBACK");
+              failures.add(catchThrowable(() -> executeSql(other, createInsert("b"))));
+              return 0;
+            }
+          });
+      checkpointer.executeScript("PRAGMA wal_checkpoint(FULL)");
+    }
+    executeSql(other, createInsert("c"));
+    other.setAutoCommit(true);
+
+    assertThat(failures).singleElement().asString().contains("checkpoint has not ended");
+    assertThat(queryColumn(connection, SELECT_CODES)).containsExactly("a", "c");
+  }
+
+  @Test
+  void writesTemporaryTableWhileAnotherConnectionHoldsTheLock() throws SQLException {
+    executeSql(connection, "BEGIN IMMEDIATE");
+
+    executeSql(other, "CREATE TEMP TABLE draft(code); INSERT INTO draft VALUES ('a')");
+
+    assertThat(queryColumn(other, "SELECT code FROM draft")).containsExactly("a");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.syncline.storage.wal;
 
+import io.syncline.core.Clock;
 import io.syncline.storage.page.file.WalInspector;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
@@ -51,6 +52,24 @@ public final class WalGuard implements AutoCloseable {
             new SQLiteException(
                 "another connection's checkpoint or read transaction prevents the WAL's restart",
                 SQLiteErrorCode.SQLITE_BUSY));
+      }
+    }
+  }
+
+  /** Returns whether the next write would restart the WAL. Stable only under the write lock. */
+  public boolean isRestartDue() {
+    return inspector.readPosition().isRestartable();
+  }
+
+  /**
+   * Makes a due restart on behalf of an application's connection, which holds no lock meanwhile.
+   * Does nothing if another connection holds the write lock or the checkpoint lock.
+   */
+  public void tryRestartWal() {
+    try (Database database = Database.openWithoutSchema(file, Clock.SYSTEM)) {
+      database.loadStubSchema();
+      if (WriteLocks.tryBeginTransaction(database, 0) && isRestartDue()) {
+        tryRestartWal(database, () -> {});
       }
     }
   }
