@@ -176,6 +176,37 @@ class ConflictTest {
     assertThat(queryRows(ben, "SELECT 1 FROM _syncline_seen")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UPDATE job SET state = 'open'", "REPLACE INTO job VALUES (1, 'open', 1)"})
+  void listsWriteThatLostToAnEditRestampedAfterTheMerge(String sql) {
+    Batch batch = fleet.commitBatch(ana, "UPDATE job SET state = 'done' WHERE id = 1");
+    ben.getOutbox().recordClockAccepted(0);
+    fleet.advanceClock(-3_600_000);
+    fleet.executeSql(ben, sql);
+    mergeBatches(ben, batch);
+    assertThat(queryRows(ben, "SELECT state FROM job WHERE id = 1")).containsExactly("'done'");
+    ben.getOutbox().recordClockRefusal(-3_600_000, true);
+    fleet.advanceClock(3_600_000);
+    ben.getOutbox().recordClockAccepted(0);
+    mergeBatches(ana, sealBatch(ben));
+
+    assertThat(queryRows(ana, "SELECT state FROM job WHERE id = 1")).containsExactly("'open'");
+    assertThat(listConflicts(ana)).containsExactly("1,'state','done','overwritten',3");
+  }
+
+  @Test
+  void listsLostEditWhoseRowALaterBatchOfTheSameSealInserts() {
+    fleet.executeSql(ana, "UPDATE job SET state = 'done' WHERE id = 1");
+    mergeBatches(ana, fleet.commitBatch(ben, "DELETE FROM job WHERE id = 1"));
+    fleet.publishMigration("ALTER TABLE job ADD COLUMN extra TEXT");
+    fleet.applyMigrations(ana);
+    fleet.executeSql(ana, "INSERT INTO job(id, state) VALUES (1, 'again')");
+
+    assertThat(ana.sealEdits()).hasSize(2);
+    assertThat(listConflicts(ana)).containsExactly("1,'state','done','deleted',3");
+  }
+
   @Test
   void listsUnsealedEditThatLostWhenItIsSealed() {
     fleet.executeSql(ana, "UPDATE job SET state = 'done' WHERE id = 1");

@@ -77,7 +77,8 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
         point.schemaVersion(),
         write.table().getId(),
         toChange(write, timestamp),
-        isCommitPoint);
+        isCommitPoint,
+        point.clock());
   }
 
   private long stampWrite(CapturedWrite write, long seenClock) {

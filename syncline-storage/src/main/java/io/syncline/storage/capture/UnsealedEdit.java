@@ -8,6 +8,12 @@ import io.syncline.core.row.RowState;
  * @param sequence increases in commit order, with gaps
  * @param schemaVersion the site's version when the edit was made
  * @param isCommitPoint whether the edit is known to be the last of its transaction
+ * @param seenClock the greatest clock that the site had received or sealed when the edit was made
  */
 public record UnsealedEdit(
-    long sequence, int schemaVersion, int tableId, RowState change, boolean isCommitPoint) {}
+    long sequence,
+    int schemaVersion,
+    int tableId,
+    RowState change,
+    boolean isCommitPoint,
+    long seenClock) {}

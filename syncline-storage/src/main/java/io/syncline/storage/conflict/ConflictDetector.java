@@ -82,13 +82,17 @@ public final class ConflictDetector {
 
   /** Examines this site's edits as they are sealed. Only those of a shadowed row can have lost. */
   public void examineSealedRow(
-      RowState change, @Nullable RowState clock, RowState merged, boolean isShadowed) {
+      RowState change,
+      List<RowState> unfoldedChanges,
+      @Nullable RowState clock,
+      RowState merged,
+      boolean isShadowed) {
     if (isShadowed) {
       SeenRows.putRow(
           writer, table, SeenRows.joinTimestamps(readSeenRow(change.key(), clock), change));
     }
     if (isShadowed || hasListedConflict(change.key())) {
-      updateConflicts(List.of(change), clock, merged, null, true);
+      updateConflicts(unfoldedChanges, clock, merged, null, true);
     }
   }
 

@@ -13,7 +13,11 @@ import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the edits of one seal their {@link ReplacedTime}s. It only reads the replica, in the
@@ -37,10 +41,37 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
 
   private long rememberedRowCount;
 
+  /** Has an entry for each edit at which the {@code seenClock} rises. */
+  private final NavigableMap<Long, Long> seenClocksByEditClock = new TreeMap<>();
+
   public ReplacedTimeAnnotator(Database database) {
     this.database = database;
     seenRows = new SeenRows(database);
     clocks = new RowClocks(database);
+  }
+
+  /** Call for each edit in commit order, with the greatest clock that the site had before it. */
+  public void recordEdit(long editClock, long seenClock) {
+    if (seenClock > getSeenClock(editClock)) {
+      seenClocksByEditClock.put(editClock, seenClock);
+    }
+  }
+
+  private long getSeenClock(long editClock) {
+    Map.Entry<Long, Long> entry = seenClocksByEditClock.floorEntry(editClock);
+    return entry == null ? 0 : entry.getValue();
+  }
+
+  /**
+   * A value that arrived after the edit and won against it is in the seen row, and a clock
+   * correction can then move the edit past it. The edit must not name that value as replaced.
+   */
+  private Timestamp limitReplacedTime(Timestamp replacedTime, @Nullable Timestamp editTime) {
+    if (editTime == null || replacedTime.siteId() == editTime.siteId()) {
+      return replacedTime;
+    }
+    long seenClock = getSeenClock(editTime.clock());
+    return replacedTime.clock() > seenClock ? new Timestamp(seenClock + 1, 0) : replacedTime;
   }
 
   @Override
@@ -75,8 +106,7 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     cursor.finish();
   }
 
-  private static RowState annotateRow(
-      Table table, RowState row, RowState seen, long[] insertClocks) {
+  private RowState annotateRow(Table table, RowState row, RowState seen, long[] insertClocks) {
     Timestamp deleteTime = row.deleteTime();
     // A row without a clock existed if its first edit is not an INSERT.
     boolean startsWithInsert = row.insertTime() != null && (deleteTime == null || !row.isVisible());
@@ -90,7 +120,10 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     cells.replaceAll(
         cell ->
             cell.withReplacedTime(
-                isNewRow ? ReplacedTime.NO_ROW : findShownTime(table, seen, cell.columnId())));
+                isNewRow
+                    ? ReplacedTime.NO_ROW
+                    : limitReplacedTime(
+                        findShownTime(table, seen, cell.columnId()), cell.timestamp())));
     // The time of a DELETE that the author had received shows that earlier writes may have been
     // seen.
     Timestamp replacedRowTime =
@@ -99,11 +132,16 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
         deleteTime == null
             ? DeletedRow.UNKNOWN
             : new DeletedRow(
-                replacedRowTime,
-                listColumnTimes(table, seen, rowTime),
+                limitReplacedTime(replacedRowTime, deleteTime),
+                listColumnTimes(table, seen, rowTime, deleteTime),
                 !isNewRow && hasNearbyInsert(deleteTime, insertClocks));
     return new RowState(
-        row.key(), row.insertTime(), deleteTime, cells, replacedRowTime, deletedRow);
+        row.key(),
+        row.insertTime(),
+        deleteTime,
+        cells,
+        limitReplacedTime(replacedRowTime, row.insertTime()),
+        deletedRow);
   }
 
   private static Timestamp findShownTime(Table table, RowState seen, int columnId) {
@@ -121,10 +159,14 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     return time;
   }
 
-  private static List<ColumnTime> listColumnTimes(Table table, RowState seen, Timestamp rowTime) {
+  private List<ColumnTime> listColumnTimes(
+      Table table, RowState seen, Timestamp rowTime, Timestamp deleteTime) {
     return seen.cells().stream()
         .map(cell -> new ColumnTime(cell.columnId(), findShownTime(table, seen, cell.columnId())))
         .filter(column -> column.time().clock() != 0 && !column.time().equals(rowTime))
+        .map(
+            column ->
+                new ColumnTime(column.columnId(), limitReplacedTime(column.time(), deleteTime)))
         .toList();
   }
 

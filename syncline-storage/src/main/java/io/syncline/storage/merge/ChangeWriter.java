@@ -51,7 +51,7 @@ final class ChangeWriter implements AutoCloseable {
   }
 
   void writeSealedRows(TableChanges changes) {
-    writeChanges(changes, tableMerger -> changes.rows().forEach(tableMerger::mergeSealedRow));
+    writeChanges(changes, tableMerger -> changes.forEachRow(tableMerger::mergeSealedRow));
   }
 
   /**

@@ -102,6 +102,7 @@ final class EncodedEdits implements AutoCloseable {
           builder = new BatchBuilder(catalog, edit.schemaVersion(), spool::appendBytes);
           builder.setAnnotator(annotator);
         }
+        annotator.recordEdit(edit.change().getMaxClock(), edit.seenClock());
         builder.addEdit(edit.tableId(), edit.change());
         editCount++;
         lastSequence = edit.sequence();

@@ -101,11 +101,12 @@ final class TableMerger implements AutoCloseable {
   }
 
   /** Records the site's own edits, which the table already shows, as they are sealed. */
-  void mergeSealedRow(RowState change) {
+  void mergeSealedRow(RowState change, List<RowState> unfoldedChanges) {
     RowState clock = clocks.findClock(change.key());
     RowResolver.Resolution resolution =
         resolver.resolveSealedRow(change, clock, hadShadowedRows && isShadowed(change.key()));
-    conflicts.examineSealedRow(change, clock, resolution.clock(), resolution.isShadowed());
+    conflicts.examineSealedRow(
+        change, unfoldedChanges, clock, resolution.clock(), resolution.isShadowed());
     writeResolution(change, resolution);
   }
 
