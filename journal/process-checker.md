@@ -54,7 +54,7 @@ now uses an array per author and column, and checks reads in parallel: 64 s with
 ## Large backlogs and a revoked depot
 
 Two small transactions a second reach no long merge, partial pull or rebuild, so `--bulk-rows` and `--revoke-depot`
-were added. Every run since is listed here or in the [manual](../docs/testing-processes.md#results), except a passing
+were added. Every run since is listed here or in the [results](fault-results-0.1.0.md), except a passing
 40 s rehearsal for the run on 13 machines.
 
 | Seed | Result | Cause and change |

@@ -41,7 +41,14 @@ final class DepotDriver implements SiteDriver {
     String listenAddress = listenHost + address.substring(address.lastIndexOf(':'));
     server =
         new SupervisedProcess(
-            site, "serve", site.directory(), "--listen", listenAddress, "--advertise", address);
+            site,
+            isRevoked,
+            "serve",
+            site.directory(),
+            "--listen",
+            listenAddress,
+            "--advertise",
+            address);
     faults =
         new FaultSchedule(
             site,
@@ -89,7 +96,7 @@ final class DepotDriver implements SiteDriver {
     site.recordAudit(isRevoked ? AuditStage.REVOKED : AuditStage.FINAL);
   }
 
-  /** A revoked depot cannot converge. It is read, and keeps serving, until the load ends. */
+  /** A revoked depot cannot converge. It is read until the load ends. */
   private boolean checkCompletion() throws IOException, SQLException {
     return (site.checkConvergence() && site.hasIntactReferenceRow())
         || (isRevoked && site.timeline().hasReached(1));

@@ -51,7 +51,7 @@ final class DeviceDriver implements SiteDriver {
     this.site = site;
     this.deviceIndex = deviceIndex;
     writer = new TransactionWriter(site, deviceIndex);
-    watcher = new SupervisedProcess(site, "sync", site.directory(), "--watch");
+    watcher = new SupervisedProcess(site, false, "sync", site.directory(), "--watch");
     random = site.createRandom("rounds");
     FaultKind firstKind =
         CheckPlan.hasClockFaults(deviceIndex) && !isRevoked()
@@ -234,8 +234,19 @@ final class DeviceDriver implements SiteDriver {
     }
   }
 
+  /** Returns whether the round succeeded, or failed only because the pin prevents a rebuild. */
+  private boolean runPinnedRound() throws IOException, InterruptedException {
+    String warning = "cannot rebuild its replica: snapshots have schemaVersion=";
+    long warningCount = site.runner().countOutputLines(warning);
+    int exitCode = runRound(Duration.ZERO);
+    return exitCode == 0
+        || (exitCode == HistoryVerifier.EXIT_FAILED
+            && site.plan().revokesDepot()
+            && site.runner().countOutputLines(warning) > warningCount);
+  }
+
   private boolean tryPinnedAudit() throws IOException, InterruptedException, SQLException {
-    if (runRound(Duration.ZERO) != 0 || queryLatestVersion() < Workload.LAST_VERSION) {
+    if (!runPinnedRound() || queryLatestVersion() < Workload.LAST_VERSION) {
       return false;
     }
     RecordedSite.Quarantine quarantine = site.readQuarantine();
