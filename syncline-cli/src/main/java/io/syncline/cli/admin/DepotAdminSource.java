@@ -3,8 +3,10 @@ package io.syncline.cli.admin;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.cli.report.QuarantineReports;
+import io.syncline.cli.report.SiteNames;
 import io.syncline.core.Clock;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.capture.Violations;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.site.Site;
@@ -52,6 +54,8 @@ public final class DepotAdminSource implements AdminSource {
           statsSupplier.get(),
           replica.getStatus(),
           new QuarantineReports(site, replica).listGroupsWithoutRowData(),
+          new UnverifiedBatches(replica.getDatabase())
+              .listAuthorIds().stream().map(new SiteNames(site)::getName).toList(),
           FleetMember.readMembers(site),
           violationMonitor.pollResult());
     }

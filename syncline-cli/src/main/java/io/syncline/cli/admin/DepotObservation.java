@@ -22,6 +22,7 @@ record DepotObservation(
     DepotStats stats,
     ReplicaStatus replica,
     List<Report> quarantineGroups,
+    List<String> unverifiedAuthors,
     List<FleetMember> members,
     ViolationMonitor.@Nullable Result violations) {
   private static final Duration STALE_AGE = Duration.ofDays(1);

@@ -89,6 +89,11 @@ final class FleetHealth {
                             .stream())
                 .toList()),
         new Check(
+            "unreleased_edits",
+            "Sites with edits that only a revoked depot had",
+            "At headquarters, review them with 'syncline quarantine', and apply them with --release.",
+            observation.unverifiedAuthors()),
+        new Check(
             "refused_clocks",
             "Sites refused for a wrong clock",
             "Set the clock there, then sync again. Their edits are saved.",

@@ -53,6 +53,7 @@ final class GeneratedFleet implements AdminSource {
             List.of(
                 createGroup("predecessor", 14, "laptop-0912", 37),
                 createGroup("dropped", 13, "laptop-2207", 212)),
+            List.of(),
             members,
             new ViolationMonitor.Result(
                 Instant.ofEpochMilli(NOW_MILLIS - 8000),

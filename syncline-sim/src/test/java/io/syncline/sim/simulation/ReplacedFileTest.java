@@ -83,6 +83,27 @@ class ReplacedFileTest extends SimulatedFleetTestBase {
     assertThat(readJobIds(headquarters)).containsExactly("a", "b", "c", "d");
   }
 
+  @Test
+  void publishesAgainWhatOnlyTheReplicaOfHeadquartersHas() throws IOException {
+    Path file = headquarters.getDirectory().resolve("control.db");
+    fleet.stopSite(headquarters);
+    Path copy = Files.copy(file, directory.resolve("control.copy"));
+    fleet.startSite(headquarters);
+    syncDevice(laptop);
+    fleet.getScheduler().runFor(30_000);
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
+    fleet.getScheduler().runFor(5_000);
+    fleet.stopSite(headquarters);
+    DatabaseFiles.deleteDatabase(file);
+    Files.copy(copy, file);
+    fleet.startSite(headquarters);
+    commitSql(headquarters, "INSERT INTO job VALUES ('a', 'new', 'noted')");
+
+    settleFleet();
+
+    assertThat(queryStrings(laptop, "SELECT note FROM job")).containsExactly("noted");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"data.db", "log.db"})
   void refusesFileOfAnotherFleet(String fileName) throws IOException {

@@ -37,6 +37,11 @@ public final class UnverifiedBatches {
           header BLOB NOT NULL, body_id INTEGER NOT NULL)""");
   }
 
+  public List<Integer> listAuthorIds() {
+    return database.queryList(
+        "SELECT DISTINCT site_id FROM _syncline_unverified ORDER BY 1", row -> row.getInt(0));
+  }
+
   /** Returns each author's batches in chain order. */
   public List<Batch> listBatches() {
     return database.queryList(

@@ -50,6 +50,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final GapFiller gapFiller;
   private final Readiness readiness;
   private final Retention retention;
+  private final PublicationRecovery publicationRecovery;
   private final DepotComparisons comparisons;
   private final DepotStatistics statistics;
   private final StatusSchedule statusSchedule;
@@ -78,6 +79,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     gapFiller = new GapFiller(services, gossip, this::handleRaisedFloor);
     readiness = new Readiness(this, services, clockMonitor, gossip, gapFiller);
     retention = new Retention(services, gossip, this::handleRaisedFloor);
+    publicationRecovery = new PublicationRecovery(services);
     statistics = new DepotStatistics(services);
     comparisons = new DepotComparisons(this, services);
     statusSchedule = new StatusSchedule(services, this::completeStatus);
@@ -254,6 +256,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     List.copyOf(links).forEach(link -> link.runHeartbeat(MAX_SILENT_TICK_COUNT));
     gossip.runHeartbeat();
     gapFiller.runHeartbeat();
+    publicationRecovery.runHeartbeat();
     localWriter.pushAllBatches();
     services.getApplier().requestStep();
     statistics.measureLog(statsPublisher::requestRun);
