@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ final class ClockMonitor {
   private boolean isVerified;
   private boolean isOnlyDepot;
   private boolean hasDeviceWitness;
+  private boolean isEveryDepotWitness;
   private boolean hasJumpedInProcess;
   private @Nullable Disagreement majority;
 
@@ -71,12 +73,14 @@ final class ClockMonitor {
    * @param leadsByDepot for each connected depot, its time minus this depot's
    * @param isComplete whether the first attempts to reach the neighbours have ended
    * @param hasFailure whether a neighbour cannot be reached
+   * @param otherDepotIds all other depots, connected or not
    */
   record Neighbours(
       boolean isOnlyDepot,
       Map<Integer, Long> leadsByDepot,
       boolean isComplete,
-      boolean hasFailure) {}
+      boolean hasFailure,
+      Set<Integer> otherDepotIds) {}
 
   ClockMonitor(Clock clock, StoredState stored) {
     this.clock = clock;
@@ -144,6 +148,9 @@ final class ClockMonitor {
 
   void updateVerdict(Neighbours neighbours) {
     isOnlyDepot = neighbours.isOnlyDepot();
+    isEveryDepotWitness =
+        !neighbours.otherDepotIds().isEmpty()
+            && weightsByWitness.keySet().containsAll(neighbours.otherDepotIds());
     List<Disagreement> group = findLargestGroup(disagreements.values());
     Optional<Disagreement> verifiedPeer =
         group.stream().filter(Disagreement::isPeerVerified).findFirst();
@@ -199,9 +206,13 @@ final class ClockMonitor {
     return ClockComparison.classifyContinuity(reference, clock);
   }
 
-  /** Returns whether the clock is verified, or has enough witnesses for new batches. */
+  /**
+   * Returns whether the clock is verified, or has enough witnesses for new batches. A depot that
+   * waits for a snapshot is a witness, but cannot connect to verify the clock.
+   */
   boolean isPlausible() {
-    return isVerified() || (majority == null && isSupported());
+    return isVerified()
+        || (majority == null && (isSupported() || (isEveryDepotWitness && isStepUnopposed())));
   }
 
   /** Returns whether another site has checked the clock, so the depot may seal its own edits. */

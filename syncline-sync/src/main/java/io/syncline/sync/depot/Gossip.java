@@ -175,7 +175,8 @@ final class Gossip implements NeighbourDialer.Network {
     boolean hasFailure =
         dialer.isNeighbourMissing()
             || leadsByDepot.size() < Math.min(peerAddresses.size(), REQUIRED_COPY_COUNT - 1);
-    return new ClockMonitor.Neighbours(isOnlyDepot(), leadsByDepot, !isConnecting(), hasFailure);
+    return new ClockMonitor.Neighbours(
+        isOnlyDepot(), leadsByDepot, !isConnecting(), hasFailure, peerAddresses.keySet());
   }
 
   /** Returns the highest offset of a stream that this depot or a neighbour has. */

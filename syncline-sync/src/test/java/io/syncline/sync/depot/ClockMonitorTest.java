@@ -9,6 +9,7 @@ import io.syncline.core.Clock;
 import io.syncline.sync.security.Role;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,12 +137,28 @@ class ClockMonitorTest {
     assertThat(monitor.isVerified()).isTrue();
   }
 
+  @Test
+  void acceptsStepThatEveryDepotSharesAlthoughNoneIsConnected() {
+    wallMillis += HOUR_MILLIS;
+    monitor.resetIfStepped();
+    monitor.recordWitness(20, Role.DEVICE, STEPPED);
+
+    monitor.recordWitness(10, Role.DEPOT, STEPPED);
+    updateVerdict(false, 0, true);
+    assertThat(monitor.isChecked()).isFalse();
+    monitor.recordWitness(11, Role.DEPOT, UNMEASURED);
+    updateVerdict(false, 0, true);
+    assertThat(monitor.isChecked()).isTrue();
+    assertThat(monitor.isVerified()).isFalse();
+  }
+
   private void updateVerdict(boolean isOnlyDepot, int agreeingCount, boolean isComplete) {
     Map<Integer, Long> leadsByDepot = new TreeMap<>();
     for (int depotId = 10; depotId < 10 + agreeingCount; depotId++) {
       monitor.recordWitness(depotId, Role.DEPOT, UNMEASURED);
       leadsByDepot.put(depotId, 0L);
     }
-    monitor.updateVerdict(new ClockMonitor.Neighbours(isOnlyDepot, leadsByDepot, isComplete, true));
+    monitor.updateVerdict(
+        new ClockMonitor.Neighbours(isOnlyDepot, leadsByDepot, isComplete, true, Set.of(10, 11)));
   }
 }
