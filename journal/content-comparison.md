@@ -67,3 +67,11 @@ In the second run the slowest of 516 commits on the site took 151 ms. The time u
   The comparison then corrects the row.
 - The hidden columns of a migration are compared only through the values that they produce.
 - Rebuilding a damaged index holds the write lock for as long as `REINDEX` takes.
+
+## Found by later simulator runs
+
+Seed 714732 listed a false difference. A device had deleted an own batch that enough depots had logged and that its depot had
+not applied yet. A batch now also stays until the device's applied vector covers it.
+
+Seed 714808 is not solved. A bit flips at headquarters, both other depots are revoked, and every device then loads its
+snapshot. All sites agree on the wrong value. Detecting that needs a checksum per row, or a check of the tables against the log.

@@ -36,3 +36,4 @@ The JDBC driver wraps an auto-commit write in BEGIN IMMEDIATE, so that it can re
 a read snapshot across the statement was rejected: it deadlocks with a TRUNCATE checkpoint while the statement waits for the lock.
 The driver does not verify checksums, because a save would then read a whole merge's frames. A deferred transaction, or a write
 that may go to a TEMP table, must not take the lock early, and stays unguarded.
+In one run each of `bench local --scale 0.01`, a driver commit took 1.38 times plain SQLite, against 1.24 for 0.1.0.

@@ -107,7 +107,9 @@ class FailoverTest extends SimulatedFleetTestBase {
     if (isWatching) {
       watchDepots();
     } else {
-      assertThat(syncDevice(device, depot, headquarters).isIsolated()).isFalse();
+      SyncResult result = syncDevice(device, depot, headquarters);
+      assertThat(result.isIsolated()).isFalse();
+      assertThat(result.pushedEditCount()).as("one edit to each depot").isEqualTo(2);
     }
 
     fleet.getScheduler().runFor(10_000);

@@ -24,6 +24,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private final long initialMergedEditCount;
   private final long initialEntryCount;
   private @Nullable DepotSession session;
+  private @Nullable DepotSession countedSession;
   private @Nullable SchemaState initialSchema;
   private long pushedEditCount;
   private long pushedByteCount;
@@ -169,7 +170,8 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   }
 
   private void collectCounts() {
-    if (session != null) {
+    if (session != null && !session.equals(countedSession)) {
+      countedSession = session;
       pushedEditCount += session.getPushSender().getConfirmedEditCount();
       pushedByteCount += session.getPushSender().getConfirmedByteCount();
       sentByteCount += session.getLink().getConnection().getSentByteCount();

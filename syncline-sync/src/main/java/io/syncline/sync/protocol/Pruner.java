@@ -66,10 +66,14 @@ public final class Pruner {
         .getDatabase()
         .runWithoutFsync(
             () -> {
+              // A content comparison needs the batches that the applied vector does not cover.
               replica
                   .getSealedBatches()
                   .deleteReplicated(
-                      replicated.getOffsets(), nowMillis - settings.ownBatchRetentionMillis());
+                      replicated
+                          .intersectWith(new VersionVector(replica.getAppliedVector()))
+                          .getOffsets(),
+                      nowMillis - settings.ownBatchRetentionMillis());
               if (!services.getSite().getIdentity().role().isDepot()) {
                 replica
                     .getQuarantine()
