@@ -208,6 +208,28 @@ class ConflictTest {
   }
 
   @Test
+  void keepsConflictWhenItsAuthorInsertsAndDeletesTheRowAgain() {
+    fleet.commitBatch(ana, "UPDATE job SET state = 'done' WHERE id = 1");
+    fleet.executeSql(ana, "UPDATE job SET note = 'unsealed' WHERE id = 1");
+    mergeBatches(ana, fleet.commitBatch(ben, "DELETE FROM job WHERE id = 1"));
+    fleet.commitBatch(ana, "INSERT INTO job(id) VALUES (1); DELETE FROM job WHERE id = 1");
+
+    assertThat(listConflicts(ana)).containsExactly("1,'state','done','deleted',3");
+  }
+
+  @Test
+  void keepsConflictThatWasDetectedUnderASlowClock() {
+    fleet.commitBatch(ana, "UPDATE topic SET reply_count = 5");
+    long writeMillis = fleet.getEpochMillis();
+    Batch batch = fleet.commitBatch(ben, "UPDATE topic SET reply_count = 6");
+    fleet.advanceClock(-writeMillis);
+    mergeBatches(ana, batch);
+
+    new Conflicts(ana.getDatabase()).purgeConflicts(writeMillis);
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'overwritten',3");
+  }
+
+  @Test
   void listsUnsealedEditThatLostWhenItIsSealed() {
     fleet.executeSql(ana, "UPDATE job SET state = 'done' WHERE id = 1");
     mergeBatches(ana, fleet.commitBatch(ben, "UPDATE job SET state = 'open' WHERE id = 1"));

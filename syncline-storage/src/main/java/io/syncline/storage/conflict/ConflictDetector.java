@@ -211,13 +211,12 @@ public final class ConflictDetector {
           write.loss() != null
               ? conflicts.readValue(table, key, cell)
               : findValue(key, cell.columnId(), cell, Value.NULL);
+      // A conflict dated by a slow clock would be purged as soon as the clock is corrected.
+      long detectionMillis =
+          Math.max(
+              context.clock.getEpochMillis(), Timestamp.toEpochMillis(cell.timestamp().clock()));
       conflicts.putConflict(
-          writer,
-          table,
-          readKeyValues(merged),
-          cell.withValue(value),
-          loss,
-          context.clock.getEpochMillis());
+          writer, table, readKeyValues(merged), cell.withValue(value), loss, detectionMillis);
     }
   }
 

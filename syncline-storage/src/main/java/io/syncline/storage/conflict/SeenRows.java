@@ -48,10 +48,14 @@ final class SeenRows {
       Table table, RowState seen, RowState merged, RowState unsealedEdits) {
     RowState shown = joinTimestamps(merged, unsealedEdits);
     if (!shown.isVisible()) {
-      // Earlier unsealed edits still replaced the cells that were visible.
+      // Earlier unsealed edits still replaced the cells that were visible. Later ones see none.
+      List<Cell> replacedCells =
+          seen.cells().stream()
+              .filter(cell -> writesColumn(table, unsealedEdits, cell.columnId()))
+              .toList();
       return unsealedEdits.deleteTime() != null
           ? seen
-          : new RowState(seen.key(), null, merged.deleteTime(), seen.cells());
+          : new RowState(seen.key(), null, merged.deleteTime(), replacedCells);
     }
     List<Cell> shownCells =
         merged.cells().stream()
@@ -101,6 +105,11 @@ final class SeenRows {
 
   static void deleteRow(InternalRowWriter writer, Table table, RowKey key) {
     writer.deleteRow(TABLE, table.getId(), key.getBytes());
+  }
+
+  private static boolean writesColumn(Table table, RowState edits, int columnId) {
+    return edits.cells().stream()
+        .anyMatch(cell -> ConflictRules.isSameColumn(table, cell.columnId(), columnId));
   }
 
   private static RowState clearValues(RowState row) {
