@@ -8,6 +8,7 @@ import io.syncline.sync.protocol.ClockSkewException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -265,6 +266,27 @@ class DeviceClockTest extends SimulatedFleetTestBase {
     fleet.skipTime(Duration.ofHours(hours));
     settleFleet();
     assertThat(readJobs(tablet)).containsExactly("pump=late", "valve=late", "vent=late");
+  }
+
+  @Test
+  void clockThatJumpsDuringARoundPurgesNoConflict() {
+    commitSql(tablet, "UPDATE job SET state = 'early'");
+    commitLaterEditOnLaptop();
+    syncDevice(tablet);
+
+    boolean isAfterRound = false;
+    for (int delayMillis = 0; !isAfterRound; delayMillis += 3) {
+      CompletableFuture<?> round = tablet.sync();
+      fleet.getScheduler().runFor(delayMillis);
+      isAfterRound = round.isDone();
+      setClockOffset(tablet, Duration.ofDays(365));
+      fleet.waitUntil("the round ends", round::isDone);
+      setClockOffset(tablet, Duration.ZERO);
+    }
+
+    assertThat(
+            tablet.getReplica().getDatabase().queryLong("SELECT count(*) FROM syncline_conflicts"))
+        .isEqualTo(1);
   }
 
   private void watchOffline() {

@@ -89,7 +89,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             agreement.clockSteps(),
             this);
     relaySender = new RangeSender(link, services, this::recordRelayStep);
-    reporter = new StatusReporter(services, link);
+    reporter = new StatusReporter(services, link, agreement.clockSteps());
     speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
     distrustedDepotCount = services.getControl().getView().countDistrustedDepots();

@@ -3,6 +3,7 @@ package io.syncline.sync.device;
 import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.protocol.ClockStepDetector;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.ProtocolException;
@@ -38,14 +39,16 @@ final class StatusReporter {
 
   private final NodeServices services;
   private final Link link;
+  private final ClockStepDetector clockSteps;
   private final StatusSchedule schedule;
   private final Deque<CompletableFuture<ReportReply>> pendingReplies = new ArrayDeque<>();
   private long durationMillis;
   private boolean isSnapshotUnusable;
 
-  StatusReporter(NodeServices services, Link link) {
+  StatusReporter(NodeServices services, Link link, ClockStepDetector clockSteps) {
     this.services = services;
     this.link = link;
+    this.clockSteps = clockSteps;
     schedule = new StatusSchedule(services, UnaryOperator.identity());
   }
 
@@ -130,6 +133,9 @@ final class StatusReporter {
   private CompletableFuture<Boolean> deleteReplicatedData(VersionVector replicated) {
     if (services.getSite().getIdentity().role().isDepot()) {
       return CompletableFuture.completedFuture(false); // Its server applies a depot's retention.
+    }
+    if (clockSteps.hasStepped()) {
+      return CompletableFuture.completedFuture(false); // A fast clock would make everything old.
     }
     Pruner pruner = new Pruner(services);
     return pruner
