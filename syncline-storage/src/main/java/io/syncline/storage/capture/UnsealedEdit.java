@@ -8,7 +8,8 @@ import io.syncline.core.row.RowState;
  * @param sequence increases in commit order, with gaps
  * @param schemaVersion the site's version when the edit was made
  * @param isCommitPoint whether the edit is known to be the last of its transaction
- * @param seenClock the greatest clock that the site had received or sealed when the edit was made
+ * @param seenClock the greatest clock of what the site had received when the edit was made, and of
+ *     its earlier edits that are sealed
  */
 public record UnsealedEdit(
     long sequence,
