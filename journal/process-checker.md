@@ -115,3 +115,64 @@ default settings:
 The first run of this plan had 17,104 transactions and printed `FAILED` with 1,626 unlisted dropped values, all on one
 pinned device and all from the snapshot of its rebuild. The plan ran once more after the recorder was corrected, on the same
 product code and with the same kinds and numbers of machine faults, though not at the same times. It passed.
+
+## Release 0.2.0
+
+The process checker ran on ten virtual machines in two regions 40 ms apart: six depots, 24 devices and
+`--bulk-rows 60000`. Processes, TCP, TLS and files were real. Each run had five to seven power losses that
+discarded unsynced writes, partitions of the regions and paused machines. Wrong clocks were offsets inside a process.
+
+| Seed | Code | Writer | Transactions | Reads | Result |
+|---|---|---|---|---|---|
+| 101, `--revoke-depot` | `e34886c` | `page` | 6,289 | 8,034 | **Failed**: two unlisted conflicts, and 68 `PROGRESS` violations from two outdated expectations. Stopped before the drain timeout |
+| 102 | `681229c` | `page` | 8,596 | 10,433 | **Failed**: three unlisted conflicts. Not repeated |
+| 101, `--revoke-depot` | `1e25a00` with `b22f499` and `588e075` | `page` | 6,266 | 8,197 | Passed |
+| 103, `--revoke-depot` | `1bf3c90` | default | 6,172 | 7,856 | **Void**: the records were moved during the drain, which ended eight devices' recorders. No other violation |
+| 103, `--revoke-depot` | `1bf3c90` | default | 6,156 | 7,918 | **Failed**: one of 3,755 conflicts is unlisted. No other violation |
+
+That last conflict is **not fixed**. A concurrent DELETE and an INSERT of an older schema version removed the value.
+The probable cause is that `SeenRows.addShownState` keeps such a cell, so that a later edit of its author names it as replaced.
+
+The checker expected a revoked depot to keep serving, and exit code 0 from a pinned device that cannot rebuild.
+Both now exit with 1, as the manual says. Since `588e075` the checker accepts each exit only with its message.
+
+| Simulator at | Default writer: failed of all seeds | `page`: failed of all seeds |
+|---|---|---|
+| `e34886c` | 7 of 1,800 | 21 of 1,800 |
+| `681229c`, which adds flipped bits and restores of single files | 13 of 900 | |
+| `1e25a00` with `b22f499` | 11 of 1,600 | 5 of 800 |
+| The same with `ed6375b` and `97cc160` | 6 of 1,200 | |
+| `1bf3c90`: 400 seeds from each of 742000, 743000, 744000 and 745000; 300 from 740000 and 741000 | 6 of 1,600 | 1 of 600 |
+
+No failure was traced to the page writer. Its higher rate in the first row is unexplained: most of those seeds
+reported an unlisted conflict and were not examined singly.
+
+| Product bug | Found by | Fix |
+|---|---|---|
+| A restamped edit named as seen a value that arrived after it, so that value's conflict was not listed | Seed 714015 | `b22f499` |
+| A seal of two batches examined only their join, and missed an edit that had lost to a DELETE | Runs 101 and 102 | `b22f499` |
+| Inserting and deleting a row again retracted its conflicts | Run 102 | `97cc160` |
+| A conflict detected under a slow clock was purged after the correction | Seed 720156 | `97cc160` |
+| A clock that jumped ahead during a round purged conflicts, dropped values and replicated own batches | Seed 725374 | `946a2b2` |
+| After a common clock step, headquarters and a depot without `data.db` waited for each other | Seed 713782 | `ed6375b` |
+| A restored `control.db` lacked a migration that `data.db` had | Seed 713715 | `ec2c433` |
+| A comparison listed a difference after a device had deleted an own batch | Seed 714732 | `8ee1c00` |
+
+These seeds are **not fixed**. Only the causes marked as confirmed were checked by instrumenting the code.
+
+| Promise | Seeds | Cause |
+|---|---|---|
+| P9 | 745290 | An UPDATE that lost to a DELETE is not listed. A device had shown it before the DELETE, and inserted the row again |
+| P9 | 722036, 725338, 734027 | A write that lost to its own site's clone is not listed. In two, both wrote in one millisecond |
+| P9 | 722066, 733225, 735101, 742253, 742285 | A knowingly replaced write is listed as `deleted` or `duplicate_key`, probably after a snapshot |
+| P7 | 722300, 732000, 742149 | A comparison lists and repairs a row that neither site shows, without a fault. The two examined seeds have transforms |
+| P7 | 714808, 724016, 734033 | Headquarters keeps a flipped bit. In the first two, both other depots are stolen |
+| P3 | 713715, 724059 | A round ends before the lost migration is published again |
+| P5 | 710470, 744389 | Edits made under a right clock are moved by 69 minutes forward or eight hours back, on devices with other clock errors and pauses of eight hours. 710470 ran only at `e34886c` |
+| P5 | 720173, 721336, 740004 | Edits made under a clock that reads 1970 are dated a day, 4.4 s and 2.3 s early; the limit is 2 s |
+| P5 | 715658 | The checker measures the run from its first read, which here follows a pause of a day |
+| P1 | 745280 | Simulator, confirmed: `SimulatedDisk` does not see an application's fsync, and attributes its frame to the next empty unsynced transaction |
+| P3, P4 | 734118 | Simulator, confirmed: every site starts with an apparent clock step of one hour against its template, which a later error of minus one hour cancels |
+
+The process checker's record does not cover transforms, assigned keys, constraints, files of release 0.1.0, restored
+devices, forged messages, full disks or replicas of 2 GB. For P9 it covers the conflict list and dropped values only.
