@@ -14,8 +14,10 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.ResidualEffects;
 import io.syncline.core.schema.ResidualEffects.TableUse;
+import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.WriteHistory;
+import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.schema.MigrationPlanner;
 import java.nio.file.Path;
 import java.util.List;
@@ -74,6 +76,30 @@ class LateEditTest {
         "ALTER TABLE job DROP euros",
         "UPDATE job SET note = id || ':' || note || ':' || cents");
     assertRows("SELECT cents, note FROM job", "9999,'1:1:9999'", "200,'2:2:200'", "525,'3:3:525'");
+  }
+
+  @Test
+  void overriddenValueOfDeletedRowComparesEqualInAnyArrivalOrder() {
+    fixture.publishMigration(
+        "ALTER TABLE job ADD cents INTEGER; UPDATE job SET cents = euros * 100; ALTER TABLE job DROP euros");
+    Replica deletingSite = fixture.createReplica();
+    Replica updatingSite = fixture.createReplica();
+    Batch insert = fixture.commitBatch(laptop, "INSERT INTO job(id) VALUES (3)");
+    mergeBatches(updatingSite, insert);
+    mergeBatches(deletingSite, insert);
+    Batch delete = fixture.commitBatch(deletingSite, "DELETE FROM job WHERE id = 3");
+    Batch targetWrite = fixture.commitBatch(updatingSite, "UPDATE job SET cents = 1 WHERE id = 3");
+    Batch sourceWrite = fixture.commitBatch(laptop, "UPDATE job SET euros = 7 WHERE id = 3");
+
+    List.of(sourceWrite, delete).forEach(batch -> mergeBatches(updatingSite, batch));
+    List.of(targetWrite, sourceWrite).forEach(batch -> mergeBatches(deletingSite, batch));
+    assertThat(computeRowHash(updatingSite, 3)).isEqualTo(computeRowHash(deletingSite, 3));
+  }
+
+  private static long computeRowHash(Replica replica, long id) {
+    Table table = replica.getSchema().getCatalog().getTable(1);
+    RowKey key = RowKey.of(table, List.of(Value.ofInteger(id)));
+    return RowVersion.readVersion(replica.getDatabase(), table, key).toContents(0).computeHash();
   }
 
   @Test

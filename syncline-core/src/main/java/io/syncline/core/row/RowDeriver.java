@@ -101,13 +101,21 @@ public final class RowDeriver {
     } else if (cell.timestamp().clock() == 0) {
       return hasSourceWrite(column, row) ? null : cell;
     }
+    return isOverridden(lineage, row, cell) ? null : cell;
+  }
+
+  /**
+   * Returns whether a source that {@code cell} replaces has a later write in {@code row}. No further
+   * edit can then reveal the value of {@code cell}, and a site need not have kept it.
+   */
+  public static boolean isOverridden(ColumnLineage lineage, RowState row, Cell cell) {
     for (Cell other : row.cells()) {
-      if (lineage.replaces(column.id(), other.columnId())
+      if (lineage.replaces(cell.columnId(), other.columnId())
           && other.timestamp().isAfter(cell.timestamp())) {
-        return null;
+        return true;
       }
     }
-    return cell;
+    return false;
   }
 
   private boolean hasSourceWrite(Column column, RowState row) {

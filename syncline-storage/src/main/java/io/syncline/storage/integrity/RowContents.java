@@ -2,6 +2,7 @@ package io.syncline.storage.integrity;
 
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
@@ -105,13 +106,14 @@ public final class RowContents {
   }
 
   /**
-   * Returns the writes in {@code clock} that no site has collected; those of a visible row without
-   * values.
+   * Returns the writes in {@code clock} that no site has collected; overridden ones and those of a visible row without values.
    */
   static RowState selectUncollected(Table table, RowState clock, long collectedClock) {
     List<Cell> cells = selectCells(table, clock, collectedClock);
     if (clock.isVisible()) {
       cells.replaceAll(cell -> cell.value() == null ? cell : cell.withValue(null));
+    } else if (table.getLineage().hasDerivedColumns()) {
+      cells.replaceAll(cell -> RowDeriver.isOverridden(table.getLineage(), clock, cell) ? cell.withValue(null) : cell);
     }
     return new RowState(
         clock.key(),
