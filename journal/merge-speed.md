@@ -148,3 +148,18 @@ Transaction sizes, checkpoints and concurrent writers are in [merge-pacing.md](m
 - Twelve 30 MB blobs in one transaction exhausted the heap at every seal. Rows waiting for their clocks to
   be encoded were bounded by count and kept their values alive. Every queue is now bounded by bytes.
 - Snapshots made by `VACUUM INTO` have full pages and took 7.7 s against 3.0 s for a page copy.
+
+## Release 0.1.0 against the page writer
+
+Each row has three alternating invocations of `bench reconnect` for each commit, on an otherwise idle machine. Values are
+medians in seconds, then the median and the range of the ratio to the baseline.
+
+| Work | New commit | `3e3f69f` | New |
+|---|---|---|---|
+| Running process, `--repeats 2` | `f1f1072` | 3.38; 1.34 (1.23 to 1.35) | 2.14; 0.77 (0.69 to 0.97) |
+| Running process, `--repeats 1` | `f1f1072` | 3.49; 1.27 (1.26 to 2.02) | 2.66; 1.04 (0.81 to 1.47) |
+| Running process, `--repeats 1` | `9116535` | 3.24; 1.30 (1.22 to 1.62) | 2.43; 0.99 (0.82 to 1.78) |
+| Cold command until queryable | `f1f1072` | 4.60; 1.68 (1.66 to 2.46) | 3.57; 1.40 (1.31 to 1.93) |
+| Cold command until queryable | `9116535` | 4.62; 1.76 (1.71 to 1.86) | 3.88; 1.58 (1.30 to 1.76) |
+
+The first invocation, which also generates the fixture, had the slowest sync for both commits in every row. The cause was not measured.

@@ -157,6 +157,7 @@ reported an unlisted conflict and were not examined singly.
 | After a common clock step, headquarters and a depot without `data.db` waited for each other | Seed 713782 | `ed6375b` |
 | A restored `control.db` lacked a migration that `data.db` had | Seed 713715 | `ec2c433` |
 | A comparison listed a difference after a device had deleted an own batch | Seed 714732 | `8ee1c00` |
+| A comparison repaired a deleted row over a derived cell that a later source write had overridden | Seeds 722300, 732000 and 742149 | `RowContents` omits that value, which no edit can reveal |
 
 These seeds are **not fixed**. Only the causes marked as confirmed were checked by instrumenting the code.
 
@@ -165,7 +166,6 @@ These seeds are **not fixed**. Only the causes marked as confirmed were checked 
 | P9 | 745290 | An UPDATE that lost to a DELETE is not listed. A device had shown it before the DELETE, and inserted the row again |
 | P9 | 722036, 725338, 734027 | A write that lost to its own site's clone is not listed. In two, both wrote in one millisecond |
 | P9 | 722066, 733225, 735101, 742253, 742285 | A knowingly replaced write is listed as `deleted` or `duplicate_key`, probably after a snapshot |
-| P7 | 722300, 732000, 742149 | A comparison lists and repairs a row that neither site shows, without a fault. The two examined seeds have transforms |
 | P7 | 714808, 724016, 734033 | Headquarters keeps a flipped bit. In the first two, both other depots are stolen |
 | P3 | 713715, 724059 | A round ends before the lost migration is published again |
 | P5 | 710470, 744389 | Edits made under a right clock are moved by 69 minutes forward or eight hours back, on devices with other clock errors and pauses of eight hours. 710470 ran only at `e34886c` |

@@ -105,8 +105,8 @@ public final class RowDeriver {
   }
 
   /**
-   * Returns whether a source that {@code cell} replaces has a later write in {@code row}. No further
-   * edit can then reveal the value of {@code cell}, and a site need not have kept it.
+   * Returns whether a source that {@code cell} replaces has a later write in {@code row}. No
+   * further edit can then reveal the value of {@code cell}, and a site need not have kept it.
    */
   public static boolean isOverridden(ColumnLineage lineage, RowState row, Cell cell) {
     for (Cell other : row.cells()) {

@@ -106,14 +106,19 @@ public final class RowContents {
   }
 
   /**
-   * Returns the writes in {@code clock} that no site has collected; overridden ones and those of a visible row without values.
+   * Returns the writes in {@code clock} that no site has collected; overridden ones and those of a
+   * visible row without values.
    */
   static RowState selectUncollected(Table table, RowState clock, long collectedClock) {
     List<Cell> cells = selectCells(table, clock, collectedClock);
     if (clock.isVisible()) {
       cells.replaceAll(cell -> cell.value() == null ? cell : cell.withValue(null));
     } else if (table.getLineage().hasDerivedColumns()) {
-      cells.replaceAll(cell -> RowDeriver.isOverridden(table.getLineage(), clock, cell) ? cell.withValue(null) : cell);
+      cells.replaceAll(
+          cell ->
+              RowDeriver.isOverridden(table.getLineage(), clock, cell)
+                  ? cell.withValue(null)
+                  : cell);
     }
     return new RowState(
         clock.key(),
