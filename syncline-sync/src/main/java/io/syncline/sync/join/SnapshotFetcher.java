@@ -117,20 +117,27 @@ public final class SnapshotFetcher {
   }
 
   /** A depot cannot build a snapshot while an application holds its write lock. */
-  private CompletableFuture<Path> downloadFrom(Address address, Connection connection) {
+  private void startBuildTimer(Address address, Connection connection) {
+    buildTimer =
+        environment
+            .getEventLoop()
+            .schedule(buildTimeoutMillis, () -> handleBuildTimeout(address, connection));
+  }
+
+  /** The address of another depot can arrive at any time while {@code connection} is open. */
+  private void handleBuildTimeout(Address address, Connection connection) {
     if (store.getDepotAddresses().stream()
         .anyMatch(other -> !other.equals(address) && !failures.containsKey(other))) {
-      buildTimer =
-          environment
-              .getEventLoop()
-              .schedule(
-                  buildTimeoutMillis,
-                  () -> {
-                    buildTimeoutMillis *= 2;
-                    deferAddress(address);
-                    connection.close();
-                  });
+      buildTimeoutMillis *= 2;
+      deferAddress(address);
+      connection.close();
+    } else {
+      startBuildTimer(address, connection);
     }
+  }
+
+  private CompletableFuture<Path> downloadFrom(Address address, Connection connection) {
+    startBuildTimer(address, connection);
     return service
         .downloadSnapshot(connection, target, this::recordProgress)
         .whenComplete(
