@@ -109,7 +109,12 @@ public final class ConflictDetector {
     }
   }
 
-  RowState readSeenRow(RowKey key, @Nullable RowState clock) {
+  /** Records what the unsealed edits of a row saw, before a snapshot replaces {@code clock}. */
+  void recordEditedRow(RowKey key, @Nullable RowState clock) {
+    SeenRows.putRow(writer, table, readSeenRow(key, clock));
+  }
+
+  private RowState readSeenRow(RowKey key, @Nullable RowState clock) {
     RowState seen = seenRows.findRow(table, key);
     return seen != null ? seen : SeenRows.selectShownState(key, clock);
   }

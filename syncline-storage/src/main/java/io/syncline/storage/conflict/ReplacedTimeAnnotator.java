@@ -8,6 +8,7 @@ import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.capture.UnsealedEdit;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
@@ -48,6 +49,11 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     this.database = database;
     seenRows = new SeenRows(database);
     clocks = new RowClocks(database);
+  }
+
+  /** Call for each edit in commit order, before adding it to the {@link BatchBuilder}. */
+  public void recordEdit(UnsealedEdit edit) {
+    recordEdit(edit.change().getMaxClock(), edit.seenClock());
   }
 
   /** Call for each edit in commit order, with the greatest clock that the site had before it. */

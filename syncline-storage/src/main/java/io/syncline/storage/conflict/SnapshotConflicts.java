@@ -1,5 +1,6 @@
 package io.syncline.storage.conflict;
 
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowClocks;
@@ -24,16 +25,25 @@ public final class SnapshotConflicts {
       Table table,
       UnsealedRows unsealedRows,
       ConflictDetector.Context context) {
-    InternalRowWriter writer = new SqlInternalRowWriter(database);
+    examineTable(
+        database, snapshot, table, unsealedRows, context, new SqlInternalRowWriter(database));
+  }
+
+  /** Only reads {@code database}, which the load has not changed, and writes to {@code writer}. */
+  public static void examineTable(
+      Database database,
+      Database snapshot,
+      Table table,
+      UnsealedRows unsealedRows,
+      ConflictDetector.Context context,
+      InternalRowWriter writer) {
     RowClocks clocks = new RowClocks(database);
     RowClocks.Cursor snapshotClocks = new RowClocks(snapshot).openCursor(table);
     try (SqlTableWriter rows = new SqlTableWriter(database, table);
         TableRows snapshotRows = new TableRows(snapshot, table)) {
       ConflictDetector detector = new ConflictDetector(database, table, rows, writer, context);
       RowClocks.Cursor cursor = clocks.openCursor(table);
-      unsealedRows.forEachKey(
-          table,
-          key -> SeenRows.putRow(writer, table, detector.readSeenRow(key, cursor.findClock(key))));
+      unsealedRows.forEachKey(table, key -> detector.recordEditedRow(key, cursor.findClock(key)));
       clocks.forEachClockOfAuthor(
           table,
           context.siteId(),
@@ -54,6 +64,31 @@ public final class SnapshotConflicts {
                   false);
             }
           });
+    }
+  }
+
+  /**
+   * Amends {@link #examineTable} for the ascending {@code keys} that an application has edited
+   * since.
+   */
+  public static void examineEditedRows(
+      Database database,
+      Table table,
+      List<RowKey> keys,
+      UnsealedRows unsealedRows,
+      ConflictDetector.Context context,
+      InternalRowWriter writer) {
+    RowClocks.Cursor cursor = new RowClocks(database).openCursor(table);
+    try (SqlTableWriter rows = new SqlTableWriter(database, table)) {
+      ConflictDetector detector = new ConflictDetector(database, table, rows, writer, context);
+      for (RowKey key : keys) {
+        RowState clock = cursor.findClock(key);
+        RowState unsealedEdits = unsealedRows.findEdits(table, key);
+        detector.recordEditedRow(key, clock);
+        if (clock != null && unsealedEdits != null) {
+          detector.cancelConflicts(clock, unsealedEdits);
+        }
+      }
     }
   }
 }
