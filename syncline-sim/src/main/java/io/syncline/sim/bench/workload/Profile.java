@@ -28,7 +28,14 @@ public enum Profile {
   /**
    * The edits of {@link #CONVERSION} with none made before version 3, to show what late ones cost.
    */
-  CONVERSION_CONTROL;
+  CONVERSION_CONTROL,
+  /**
+   * The reference schema, with {@code invoice_line} rebuilt in version 3 to convert a column. Half
+   * of the writers are on an earlier version, and write that column under its old type.
+   */
+  TRANSFORM,
+  /** The edits of {@link #TRANSFORM} with none made before version 3. */
+  TRANSFORM_CONTROL;
 
   static final int CONVERSION_VERSION = 3;
 
@@ -44,6 +51,11 @@ public enum Profile {
       case CONVERSION, CONVERSION_CONTROL -> CONVERSION;
       default -> REFERENCE;
     };
+  }
+
+  /** Returns the earliest schema version of a backlog writer. */
+  int getMinWriterVersion() {
+    return this == CONVERSION_CONTROL || this == TRANSFORM_CONTROL ? CONVERSION_VERSION : 1;
   }
 
   /** Returns the columns that every update writes. */
@@ -108,6 +120,9 @@ public enum Profile {
     }
     if (name.equals(this == DROP_COLUMN ? "work_order" : "detail_01")) {
       columns.set(TITLE_INDEX, columns.get(TITLE_INDEX).withDrop(4));
+    }
+    if (name.equals("invoice_line") && (this == TRANSFORM || this == TRANSFORM_CONTROL)) {
+      columns.set(AMOUNT_INDEX, columns.get(AMOUNT_INDEX).withConversion(CONVERSION_VERSION));
     }
     tables.add(new TableSpec(tables.size(), name, keyKind, rowCount, columns, indexes));
   }

@@ -60,8 +60,7 @@ public record Workload(Profile profile, List<TableSpec> tables, long seed, long 
   }
 
   private int getWriterVersion(int writerIndex) {
-    int minVersion = profile == Profile.CONVERSION_CONTROL ? Profile.CONVERSION_VERSION : 1;
-    return Math.max(minVersion, 1 + writerIndex % LATEST_VERSION);
+    return Math.max(profile.getMinWriterVersion(), 1 + writerIndex % LATEST_VERSION);
   }
 
   /** Returns the site's edits in commit order. */
