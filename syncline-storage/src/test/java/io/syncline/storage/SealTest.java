@@ -59,6 +59,18 @@ class SealTest {
   }
 
   @Test
+  void sealsLargeTransactionInItsOwnBatch() {
+    insertRows(1, 2, "'done'");
+    fleet.executeSql(author, Outbox.RECORD_COMMIT_POINT_SQL);
+    insertRows(3, 3, "zeroblob(600000)");
+    fleet.executeSql(author, Outbox.RECORD_COMMIT_POINT_SQL);
+    insertRows(6, 1, "'done'");
+
+    assertThat(author.sealEdits()).extracting(BatchHeader::editCount).containsExactly(2L, 3L, 1L);
+    assertPeerConverges();
+  }
+
+  @Test
   void sealsRepairsWithTheirTransaction() {
     fleet.executeSql(
         author,

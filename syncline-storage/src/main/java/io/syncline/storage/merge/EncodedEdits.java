@@ -3,6 +3,7 @@ package io.syncline.storage.merge;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchBuilder;
 import io.syncline.core.batch.ChainHead;
+import io.syncline.core.row.Cell;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.BodySpool;
 import io.syncline.storage.batch.SealedBatches;
@@ -28,6 +29,12 @@ final class EncodedEdits implements AutoCloseable {
   /** A batch ends at the first commit point at or after this many edits. */
   private static final long TARGET_BATCH_EDIT_COUNT = 20_000;
 
+  /**
+   * A batch also ends at the first commit point after this many bytes of values, and before a
+   * transaction with as many, so that earlier edits do not wait for its upload.
+   */
+  private static final long TARGET_BATCH_BYTES = 1 << 20;
+
   /** A seal transaction ends with the first batch at or after this many edits. */
   private static final long TARGET_TRANSACTION_EDIT_COUNT = 100_000;
 
@@ -42,6 +49,7 @@ final class EncodedEdits implements AutoCloseable {
   private long lastSequence;
   private @Nullable BatchBuilder builder;
   private long bodyStart;
+  private long builderByteCount;
 
   /**
    * Starts at the oldest edit of the caller's transaction or snapshot.
@@ -88,31 +96,62 @@ final class EncodedEdits implements AutoCloseable {
     Catalog catalog = source.schema().getCatalog();
     ReplacedTimeAnnotator annotator = new ReplacedTimeAnnotator(source.database());
     long editCount = 0;
+    boolean isAtCommitPoint = true;
     try (EditCursor cursor =
         source
             .outbox()
             .readEdits(position, maxSequence, catalog)
             .setRowClocks(new RowClocks(source.database())::findClock)) {
       while (cursor.hasNext() && (builder != null || editCount < TARGET_TRANSACTION_EDIT_COUNT)) {
+        List<UnsealedEdit> edits = new ArrayList<>();
+        long byteCount = readTransaction(cursor, edits);
         if (isCancelled.getAsBoolean()) {
           throw new CancellationException();
         }
-        UnsealedEdit edit = cursor.next();
+        if (builder != null && isAtCommitPoint && byteCount >= TARGET_BATCH_BYTES) {
+          finishBatch(builder, source);
+        }
+        UnsealedEdit lastEdit = edits.get(edits.size() - 1);
         if (builder == null) {
-          builder = new BatchBuilder(catalog, edit.schemaVersion(), spool::appendBytes);
+          builder = new BatchBuilder(catalog, lastEdit.schemaVersion(), spool::appendBytes);
           builder.setAnnotator(annotator);
         }
-        annotator.recordEdit(edit.change().getMaxClock(), edit.seenClock());
-        builder.addEdit(edit.tableId(), edit.change());
-        editCount++;
-        lastSequence = edit.sequence();
-        if (!cursor.hasNextInVersion(edit.schemaVersion())
-            || (edit.isCommitPoint() && builder.getEditCount() >= TARGET_BATCH_EDIT_COUNT)) {
+        for (UnsealedEdit edit : edits) {
+          annotator.recordEdit(edit.change().getMaxClock(), edit.seenClock());
+          builder.addEdit(edit.tableId(), edit.change());
+        }
+        editCount += edits.size();
+        builderByteCount += byteCount;
+        lastSequence = lastEdit.sequence();
+        isAtCommitPoint = lastEdit.isCommitPoint();
+        boolean isFull =
+            builder.getEditCount() >= TARGET_BATCH_EDIT_COUNT
+                || builderByteCount >= TARGET_BATCH_BYTES;
+        if (!cursor.hasNextInVersion(lastEdit.schemaVersion()) || (isAtCommitPoint && isFull)) {
           finishBatch(builder, source);
         }
       }
       lastSequence = cursor.hasNext() ? lastSequence : maxSequence;
     }
+  }
+
+  /**
+   * Reads {@code edits} up to the next commit point or {@link #TARGET_BATCH_BYTES}, and returns the
+   * size of their values.
+   */
+  private static long readTransaction(EditCursor cursor, List<UnsealedEdit> edits) {
+    long byteCount = 0;
+    UnsealedEdit edit;
+    do {
+      edit = cursor.next();
+      edits.add(edit);
+      for (Cell cell : edit.change().cells()) {
+        byteCount += cell.requireValue().getByteCount();
+      }
+    } while (!edit.isCommitPoint()
+        && byteCount < TARGET_BATCH_BYTES
+        && edits.size() < TARGET_BATCH_EDIT_COUNT);
+    return byteCount;
   }
 
   private void finishBatch(BatchBuilder finished, Source source) {
@@ -123,6 +162,7 @@ final class EncodedEdits implements AutoCloseable {
     head = batch.toChainHead();
     bodyStart = spool.getSize();
     builder = null;
+    builderByteCount = 0;
   }
 
   /** Releases the bodies of the batches. */
