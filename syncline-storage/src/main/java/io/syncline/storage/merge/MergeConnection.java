@@ -6,7 +6,6 @@ import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
-import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -26,14 +25,13 @@ final class MergeConnection implements AutoCloseable {
   private final Database database;
   private final TriggerFilter triggerFilter;
 
-  MergeConnection(Path file, Clock clock, WriteScheduler scheduler) {
+  MergeConnection(Path file, Clock clock) {
     database = Database.openWithoutSchema(file, clock);
     triggerFilter = new TriggerFilter(database);
     triggerFilter.refreshSchema();
     database.executeScript(
         "PRAGMA ignore_check_constraints = ON; PRAGMA cache_size = -" + CACHE_KIBIBYTES);
     UnsealedRows.createTemporaryTable(database);
-    scheduler.registerConnection(database);
   }
 
   /** Call before reading outside a transaction. See {@link TriggerFilter#refreshSchema}. */

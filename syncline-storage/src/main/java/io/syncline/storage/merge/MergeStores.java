@@ -13,7 +13,10 @@ import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.wal.WriteScheduler;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a replica that a merge, a seal or a snapshot join uses, on the merge connection. */
 final class MergeStores {
@@ -31,20 +34,49 @@ final class MergeStores {
   final DroppedValues dropped;
   final MissedEdits missed;
   final Metadata metadata;
+  final WriteScheduler scheduler;
+  final StorageExecutors executors;
+  final WriterMode writerMode;
+  private final Settings settings;
 
-  MergeStores(MergeConnection connection, int siteId, Clock clock) {
-    this.siteId = siteId;
-    this.clock = clock;
-    this.connection = connection;
+  /** What all connections of one replica share. */
+  record Settings(
+      int siteId,
+      Clock clock,
+      WriteScheduler scheduler,
+      StorageExecutors executors,
+      WriterMode writerMode) {}
+
+  MergeStores(Path file, Settings settings) {
+    this(file, settings, null);
+    scheduler.registerConnection(database);
+  }
+
+  private MergeStores(Path file, Settings settings, @Nullable UnsealedRows liveUnsealedRows) {
+    this.settings = settings;
+    scheduler = settings.scheduler();
+    executors = settings.executors();
+    writerMode = settings.writerMode();
+    siteId = settings.siteId();
+    clock = settings.clock();
+    connection = new MergeConnection(file, clock);
     database = connection.getDatabase();
     schema = new ReplicaSchema(database, siteId, clock);
     outbox = new Outbox(database, siteId, clock);
-    unsealedRows = new UnsealedRows(database, outbox);
+    unsealedRows = liveUnsealedRows != null ? liveUnsealedRows : new UnsealedRows(database, outbox);
     applied = new AppliedBatches(database);
     held = new HeldBatches(database);
     dropped = new DroppedValues(database);
     missed = new MissedEdits(database, siteId, clock);
     metadata = new Metadata(database);
+  }
+
+  /**
+   * Opens {@code file}, which no application uses, with this replica's unsealed edits. The caller
+   * closes the result's connection.
+   */
+  MergeStores openStagedCopy(Path file) {
+    return new MergeStores(file, settings, unsealedRows);
   }
 
   /**

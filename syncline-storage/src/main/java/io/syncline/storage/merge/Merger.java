@@ -80,7 +80,8 @@ public final class Merger implements AutoCloseable {
       WriteScheduler scheduler,
       StorageExecutors executors,
       WriterMode mode) {
-    stores = new MergeStores(new MergeConnection(file, clock, scheduler), siteId, clock);
+    stores =
+        new MergeStores(file, new MergeStores.Settings(siteId, clock, scheduler, executors, mode));
     this.scheduler = scheduler;
     this.executors = executors;
     selector = new WriterSelector(stores, mode);
