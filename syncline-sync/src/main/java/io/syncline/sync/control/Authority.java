@@ -5,6 +5,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Publication;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.RecordBody;
@@ -87,9 +88,13 @@ public final class Authority {
   }
 
   static void setMigration(ChainEntry.Builder entry, Migration migration) {
+    setPublication(entry, new Publication(List.of(migration)));
+  }
+
+  static void setPublication(ChainEntry.Builder entry, Publication publication) {
     entry
-        .setSchemaVersion(migration.getVersion())
-        .setMigration(ByteString.copyFrom(migration.encode()));
+        .setSchemaVersion(publication.getLastMigration().getVersion())
+        .setMigration(ByteString.copyFrom(publication.encode()));
   }
 
   /**

@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Publication;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.control.ControlProto.Records;
@@ -144,8 +145,10 @@ public final class ControlStore implements AutoCloseable {
   public synchronized List<Migration> listMigrations(int afterVersion) {
     List<Migration> migrations = new ArrayList<>();
     for (ControlRecord record : callWithRepair(() -> table.readMigrations(afterVersion))) {
-      migrations.add(Migration.decode(record.body().getChainEntry().getMigration().toByteArray()));
+      migrations.addAll(
+          Publication.decodeMigrations(record.body().getChainEntry().getMigration().toByteArray()));
     }
+    migrations.removeIf(migration -> migration.getVersion() <= afterVersion);
     return migrations;
   }
 
