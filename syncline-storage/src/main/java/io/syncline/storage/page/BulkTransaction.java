@@ -36,7 +36,7 @@ public final class BulkTransaction implements AutoCloseable {
   public void copyTables(List<TableCopy> copies) {
     commitWork(
         () -> {
-          store.reservePagesForClients();
+          store.reservePagesForClients(1);
           for (TableCopy copy : copies) {
             try (TableBuilder builder =
                 new TableBuilder(

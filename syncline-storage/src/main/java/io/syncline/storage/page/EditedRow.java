@@ -2,8 +2,8 @@ package io.syncline.storage.page;
 
 import io.syncline.core.Text;
 import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.NullValue;
-import io.syncline.core.row.Value.StorageClass;
+import io.syncline.core.schema.Affinity;
+import io.syncline.storage.page.btree.FieldValues;
 import io.syncline.storage.page.btree.RecordBuilder;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.BitSet;
@@ -12,89 +12,126 @@ import org.jspecify.annotations.Nullable;
 /** One row at a time: new values over those of the stored row. Not thread-safe. */
 final class EditedRow extends RowImage {
   private final StoredRow storedRow;
-  private final @Nullable Value[] values;
+  private final FieldValues values;
   private final @Nullable Value[] defaultValues;
-  private final BitSet changedColumns = new BitSet();
+  private final int[] changedColumns;
+  private int changedCount;
 
   EditedRow(TableLayout layout, StoredRow storedRow) {
     super(layout);
     this.storedRow = storedRow;
-    values = new Value[layout.columns.length];
+    values = new FieldValues(layout.columns.length);
     defaultValues = new Value[layout.columns.length];
+    changedColumns = new int[layout.columns.length];
   }
 
   void clearValues(long newRowid) {
     startRow(newRowid);
-    for (int index = changedColumns.length() - 1; index >= 0; index--) {
-      values[index] = null;
+    while (changedCount > 0) {
+      values.unsetValue(changedColumns[--changedCount]);
     }
-    changedColumns.clear();
   }
 
   boolean hasChanges() {
-    return !changedColumns.isEmpty();
+    return changedCount > 0;
   }
 
   boolean isChanged(int slot) {
-    return slot < values.length && values[slot] != null;
+    return slot < changedColumns.length && values.isSet(slot);
   }
 
   boolean isAnyChanged(BitSet columnIndexes) {
-    return changedColumns.intersects(columnIndexes);
+    for (int index = 0; index < changedCount; index++) {
+      if (columnIndexes.get(changedColumns[index])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void setValue(int columnIndex, Value value) {
-    values[columnIndex] = layout.convertValue(columnIndex, value);
-    changedColumns.set(columnIndex);
+    markChanged(columnIndex);
+    values.setValue(columnIndex, layout.convertValue(columnIndex, value));
+  }
+
+  void setInteger(int columnIndex, long value) {
+    if (layout.columns[columnIndex].affinity() == Affinity.INTEGER) {
+      markChanged(columnIndex);
+      values.setInteger(columnIndex, value);
+    } else {
+      setValue(columnIndex, Value.ofInteger(value));
+    }
+  }
+
+  void setBytes(int columnIndex, boolean isText, byte[] source, int offset, int size) {
+    markChanged(columnIndex);
+    values.setBytes(columnIndex, isText, source, offset, size);
+    if (isText && layout.columns[columnIndex].affinity() != Affinity.TEXT) {
+      setValue(columnIndex, values.getValue(columnIndex));
+    }
   }
 
   /** Adds the defaults of an inserted row and the generated columns, and checks the new values. */
   void completeRow(boolean isInsert) {
     ColumnLayout[] columns = layout.columns;
-    for (int index = 0; isInsert && index < columns.length; index++) {
-      if (values[index] == null && !columns[index].isGenerated()) {
+    for (int index = 0;
+        isInsert && changedCount < columns.length && index < columns.length;
+        index++) {
+      if (!values.isSet(index) && !columns[index].isGenerated()) {
         setValue(index, getDefaultValue(index));
       }
     }
-    boolean isGenerating = isInsert || isAnyChanged(layout.expressions.getGeneratorColumns());
-    for (int index = 0; index < columns.length; index++) {
-      if (isGenerating && columns[index].isGenerated()) {
-        setValue(index, getComputedValues()[index]);
+    if (layout.generatedColumns.length > 0
+        && (isInsert || isAnyChanged(layout.expressions.getGeneratorColumns()))) {
+      for (int columnIndex : layout.generatedColumns) {
+        setValue(columnIndex, getComputedValues()[columnIndex]);
       }
-      Value value = values[index];
-      if (value != null && !isAccepted(columns[index], value)) {
-        throw new PageWriteAbortedException(
-            Text.format(
-                "column %s of table %s does not accept a %s value",
-                columns[index].name(), layout.name, value.getStorageClass()));
-      }
+    }
+    for (int index = 0; index < changedCount; index++) {
+      checkType(columns[changedColumns[index]], values.getStorageClass(changedColumns[index]));
     }
   }
 
   byte[] buildRecord(RecordBuilder builder) {
-    for (int columnIndex : layout.fieldColumns) {
-      if (columnIndex == layout.rowidSlot) {
-        builder.addValue(Value.NULL);
-      } else {
-        addStoredColumn(columnIndex, builder);
+    int[] fieldColumns = layout.fieldColumns;
+    int unchangedStart = 0;
+    for (int field = 0; field < fieldColumns.length; field++) {
+      int columnIndex = fieldColumns[field];
+      if (values.isSet(columnIndex)) {
+        if (unchangedStart < field) {
+          storedRow.addFields(unchangedStart, field, builder);
+        }
+        unchangedStart = field + 1;
+        if (columnIndex == layout.rowidSlot) {
+          builder.addValue(Value.NULL);
+        } else {
+          builder.addField(values, columnIndex);
+        }
       }
     }
+    storedRow.addFields(unchangedStart, fieldColumns.length, builder);
     return builder.buildRecord();
   }
 
   @Override
   Value getColumnValue(int columnIndex) {
-    Value value = values[columnIndex];
-    return value != null ? value : storedRow.getColumnValue(columnIndex);
+    return values.isSet(columnIndex)
+        ? values.getValue(columnIndex)
+        : storedRow.getColumnValue(columnIndex);
   }
 
   @Override
   void addStoredColumn(int columnIndex, RecordBuilder builder) {
-    Value value = values[columnIndex];
-    if (value != null) {
-      builder.addValue(value);
+    if (values.isSet(columnIndex)) {
+      builder.addField(values, columnIndex);
     } else {
       storedRow.addStoredColumn(columnIndex, builder);
+    }
+  }
+
+  private void markChanged(int columnIndex) {
+    if (!values.isSet(columnIndex)) {
+      changedColumns[changedCount++] = columnIndex;
     }
   }
 
@@ -107,13 +144,17 @@ final class EditedRow extends RowImage {
     return value;
   }
 
-  private static boolean isAccepted(ColumnLayout column, Value value) {
-    if (value instanceof NullValue) {
-      return !column.isNotNull();
+  private void checkType(ColumnLayout column, Value.StorageClass type) {
+    Value.StorageClass strictClass = column.strictClass();
+    if (type == Value.StorageClass.NULL
+        ? column.isNotNull()
+        : strictClass != null
+            && strictClass != type
+            && !(strictClass == Value.StorageClass.REAL && type == Value.StorageClass.INTEGER)) {
+      throw new PageWriteAbortedException(
+          Text.format(
+              "column %s of table %s does not accept a %s value",
+              column.name(), layout.name, type));
     }
-    StorageClass strictClass = column.strictClass();
-    return strictClass == null
-        || strictClass == value.getStorageClass()
-        || (strictClass == StorageClass.REAL && value.getStorageClass() == StorageClass.INTEGER);
   }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexPlan implements EditResolver<IndexEdit> {
   final IndexLayout layout;
   private final Tree tree;
-  private final TreePlan<IndexEdit> plan;
+  final TreePlan<IndexEdit> plan;
   private boolean needsUniquenessCheck;
 
   IndexPlan(IndexLayout layout, PageStore store, PageOwners owners, TaskPool tasks) {
@@ -98,7 +98,7 @@ final class IndexPlan implements EditResolver<IndexEdit> {
       reader.parseRecord(entry, 0, entry.length);
       boolean hasNull = false;
       for (int field = 0; field < layout.uniqueFieldCount(); field++) {
-        builder.copyField(reader, field);
+        builder.copyFields(reader, field, field + 1);
         hasNull |= reader.getValue(field) instanceof NullValue;
       }
       TreeKey key = new TreeKey(layout.keyOrder(), builder.buildRecord());

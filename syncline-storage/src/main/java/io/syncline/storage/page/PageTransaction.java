@@ -6,13 +6,12 @@ import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.file.PageCommit;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalTransaction;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Row operations on any tables that become one commit. It fires no trigger and ignores CHECK and
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * was committed; after any exception the transaction can only be closed.
  */
 public final class PageTransaction implements AutoCloseable {
+  /** A table with this many rows is worth the free pages that keep clients from taking its own. */
+  private static final int MIN_RESERVING_ROW_COUNT = 10_000;
+
   private final WalTransaction store;
   private final SchemaLayouts layouts;
   private final TransactionScope scope;
@@ -31,54 +33,8 @@ public final class PageTransaction implements AutoCloseable {
   /** During a rebase, planning waits until the caller has replaced the rows that became stale. */
   private volatile boolean isRebasing;
 
-  /** Plans one table's changes, in the order of their arrival and in one task at a time. */
-  private final class TableWorker {
-    private final List<RowChanges> queuedChanges = new ArrayList<>();
-    private boolean isScheduled;
-    private boolean needsPlanning;
-    private @Nullable TablePlan plan;
-
-    synchronized void addChanges(List<RowChanges> changes) {
-      queuedChanges.addAll(changes);
-      needsPlanning = true;
-    }
-
-    void schedulePlanning() {
-      synchronized (this) {
-        if (isScheduled || !needsPlanning) {
-          return;
-        }
-        isScheduled = true;
-      }
-      tasks.submitTask(this::planQueuedChanges);
-    }
-
-    private synchronized @Nullable List<RowChanges> takeChanges() {
-      List<RowChanges> changes = needsPlanning ? List.copyOf(queuedChanges) : null;
-      queuedChanges.clear();
-      isScheduled = needsPlanning;
-      needsPlanning = false;
-      return changes;
-    }
-
-    private void planQueuedChanges() {
-      for (List<RowChanges> batch = takeChanges(); batch != null; batch = takeChanges()) {
-        for (RowChanges changes : batch) {
-          TableLayout layout =
-              layouts.getLayout(changes.getTableName(), changes.getKeyColumnNames());
-          if (plan == null) {
-            plan = new TablePlan(layout, store, owners, tasks);
-          } else if (plan.layout != layout) {
-            throw new IllegalArgumentException("the key columns differ for table " + layout.name);
-          }
-          plan.addRows(changes);
-        }
-        if (plan != null) {
-          plan.planRows();
-        }
-      }
-    }
-  }
+  private final TableWorker.Budget budget = new TableWorker.Budget();
+  private final AtomicBoolean hasReservedPages = new AtomicBoolean();
 
   PageTransaction(TransactionScope scope) {
     this.scope = scope;
@@ -94,10 +50,31 @@ public final class PageTransaction implements AutoCloseable {
    * the stored row. Thread-safe.
    */
   public void putRows(RowChanges changes) {
+    addChanges(changes, /* isLast= */ false);
+  }
+
+  /**
+   * Like {@link #putRows}, for the last changes that are expected for a table. Its plan may then be
+   * released from the heap, after which further changes make the whole table be planned again.
+   */
+  public void putLastRows(RowChanges changes) {
+    if (changes.getRowCount() >= MIN_RESERVING_ROW_COUNT && !hasReservedPages.getAndSet(true)) {
+      store.reservePagesForClients(0.25);
+    }
+    addChanges(changes, /* isLast= */ true);
+  }
+
+  /** Sets the number of rows above which {@link #putLastRows} releases plans. */
+  public void setMaxRetainedRowCount(long rowCount) {
+    budget.setMaxRowCount(rowCount);
+  }
+
+  private void addChanges(RowChanges changes, boolean isLast) {
     TableWorker worker =
         workers.computeIfAbsent(
-            SqlText.foldCase(changes.getTableName()), unused -> new TableWorker());
-    worker.addChanges(List.of(changes));
+            SqlText.foldCase(changes.getTableName()),
+            unused -> new TableWorker(scope, owners, budget));
+    worker.addChanges(changes, isLast);
     if (!isRebasing) {
       worker.schedulePlanning();
     }
@@ -160,38 +137,23 @@ public final class PageTransaction implements AutoCloseable {
       return;
     }
     owners.discardOwners(changedPages);
-    for (TableWorker worker : workers.values()) {
-      TablePlan plan = worker.plan;
-      if (plan != null) {
-        tasks.submitTask(() -> plan.validatePlan(changedPages));
-        worker.addChanges(List.of());
-      }
-    }
+    workers.values().forEach(worker -> worker.scheduleValidation(changedPages));
     scope.awaitTasks();
   }
 
   private void completePlans() {
     awaitRows();
-    for (TableWorker worker : workers.values()) {
-      if (worker.plan != null) {
-        tasks.submitTask(worker.plan::checkUniqueness);
-      }
-    }
+    workers.values().forEach(TableWorker::scheduleUniquenessCheck);
     scope.awaitTasks();
     putSequenceRows();
   }
 
   private void putSequenceRows() {
     Map<String, Long> maxRowidsByTable = new TreeMap<>();
-    for (TableWorker worker : workers.values()) {
-      TablePlan plan = worker.plan;
-      if (plan != null && plan.layout.isAutoincrement) {
-        plan.findMaxInsertedRowid()
-            .ifPresent(rowid -> maxRowidsByTable.put(plan.layout.name, rowid));
-      } else if (plan != null && plan.layout.name.equals(SequenceCounters.TABLE_NAME)) {
-        plan.cancelRows();
-        worker.addChanges(List.of());
-      }
+    workers.values().forEach(worker -> maxRowidsByTable.putAll(worker.getSequenceCounter()));
+    TableWorker counters = workers.get(SequenceCounters.TABLE_NAME);
+    if (counters != null) {
+      counters.cancelRows();
     }
     if (!maxRowidsByTable.isEmpty()) {
       putRows(SequenceCounters.createChanges(layouts.getConnection(), maxRowidsByTable));

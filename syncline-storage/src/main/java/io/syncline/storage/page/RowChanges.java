@@ -1,6 +1,7 @@
 package io.syncline.storage.page;
 
 import io.syncline.core.row.Value;
+import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.List;
 
 /**
@@ -26,9 +27,24 @@ public interface RowChanges {
   /** Returns the values of the key columns. */
   List<Value> getKey(int rowIndex);
 
+  /** Replaces {@link #getKey} if the key is the rowid. An override saves the allocations. */
+  default long getIntegerKey(int rowIndex) {
+    List<Value> key = getKey(rowIndex);
+    if (key.size() == 1 && key.get(0) instanceof Value.IntegerValue rowid) {
+      return rowid.value();
+    }
+    throw new PageWriteAbortedException("invalid key=" + key + " for table " + getTableName());
+  }
+
   /**
    * Chooses the operation for one row. Rows are resolved in any order, and a row is resolved again
    * whenever its page is planned again. Only the last call counts, so it must be repeatable.
    */
   void resolveRow(int rowIndex, RowEditor row);
+
+  /**
+   * Called once, on a planning thread, when the rows have first been resolved. Rows that it puts
+   * are planned before the table's plan can be released.
+   */
+  default void finishPlanning() {}
 }

@@ -87,6 +87,12 @@ final class RowEditResolver implements EditResolver<RowEdit>, RowEditor {
     if (isStored && !isKeySet) {
       return;
     }
+    if (!isKeySet && layout.keyIndex == null) {
+      if (layout.rowidSlot < layout.columns.length) {
+        editedRow.setInteger(layout.rowidSlot, edit.getRowid());
+      }
+      return;
+    }
     List<Value> key = edit.getKeyValues();
     for (int index = 0; !isStored && index < key.size(); index++) {
       int slot = layout.keySlots[index];
@@ -130,6 +136,16 @@ final class RowEditResolver implements EditResolver<RowEdit>, RowEditor {
   @Override
   public void setValue(int columnIndex, Value value) {
     editedRow.setValue(columnIndexes[columnIndex], value);
+  }
+
+  @Override
+  public void setInteger(int columnIndex, long value) {
+    editedRow.setInteger(columnIndexes[columnIndex], value);
+  }
+
+  @Override
+  public void setBytes(int columnIndex, boolean isText, byte[] source, int offset, int size) {
+    editedRow.setBytes(columnIndexes[columnIndex], isText, source, offset, size);
   }
 
   @Override

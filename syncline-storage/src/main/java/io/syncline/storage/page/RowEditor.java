@@ -15,6 +15,12 @@ public interface RowEditor {
   /** Updates a column. For a row that is not stored, it takes effect with {@link #insertRow}. */
   void setValue(int columnIndex, Value value);
 
+  /** Like {@link #setValue}, without an allocation. */
+  void setInteger(int columnIndex, long value);
+
+  /** Sets text or a blob. The bytes must stay unchanged until the thread resolves another row. */
+  void setBytes(int columnIndex, boolean isText, byte[] source, int offset, int size);
+
   /** Inserts the row unless it is stored. Columns that are not set get the key or their default. */
   void insertRow();
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RowidLocator {
   private final TableLayout layout;
   private final IndexLayout index;
-  private final Tree indexTree;
+  final Tree indexTree;
   private final TreePlan<RowEdit> tablePlan;
   private final TaskPool tasks;
   private final RecordBuilder builder = new RecordBuilder();

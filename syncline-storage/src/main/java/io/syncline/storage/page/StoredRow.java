@@ -23,6 +23,18 @@ final class StoredRow extends RowImage {
     record.parseRecord(source, offset, size);
   }
 
+  /** Adds the record's fields from {@code start} to {@code end}, including those that it omits. */
+  void addFields(int start, int end, RecordBuilder builder) {
+    int storedEnd = Math.min(end, record.getFieldCount());
+    if (start < storedEnd) {
+      builder.copyFields(record, start, storedEnd);
+    }
+    for (int field = Math.max(start, storedEnd); field < end; field++) {
+      int columnIndex = layout.fieldColumns[field];
+      builder.addValue(columnIndex == layout.rowidSlot ? Value.NULL : getColumnValue(columnIndex));
+    }
+  }
+
   /** Returns what a query reads. */
   Value getVisibleValue(int columnIndex) {
     Value value = getColumnValue(columnIndex);
@@ -52,7 +64,7 @@ final class StoredRow extends RowImage {
   void addStoredColumn(int columnIndex, RecordBuilder builder) {
     int field = layout.slotFields[columnIndex];
     if (field < record.getFieldCount()) {
-      builder.copyField(record, field);
+      builder.copyFields(record, field, field + 1);
     } else {
       builder.addValue(getColumnValue(columnIndex));
     }

@@ -24,6 +24,7 @@ final class TableLayout {
   final String name;
   final int rootPageNumber;
   final ColumnLayout[] columns;
+  final int[] generatedColumns;
   final TableExpressions expressions;
   final boolean isAutoincrement;
 
@@ -68,6 +69,8 @@ final class TableLayout {
     name = table.name();
     rootPageNumber = table.rootPageNumber();
     columns = table.columns().toArray(ColumnLayout[]::new);
+    generatedColumns =
+        IntStream.range(0, columns.length).filter(index -> columns[index].isGenerated()).toArray();
     expressions = table.expressions();
     isAutoincrement = table.isAutoincrement();
     rowidSlot = table.rowidSlot();

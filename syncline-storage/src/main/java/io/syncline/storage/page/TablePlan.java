@@ -2,14 +2,16 @@ package io.syncline.storage.page;
 
 import io.syncline.storage.page.btree.PageOwners;
 import io.syncline.storage.page.btree.RecordBuilder;
+import io.syncline.storage.page.btree.ReleasedPlan;
 import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.btree.Tree;
 import io.syncline.storage.page.btree.TreeKey;
 import io.syncline.storage.page.btree.TreePlan;
 import io.syncline.storage.page.file.PageStore;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The planned changes of one table and its indexes. Used by one thread at a time. */
@@ -49,7 +51,10 @@ final class TablePlan {
     RecordBuilder builder = new RecordBuilder();
     int rowCount = changes.getRowCount();
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      TreeKey key = layout.encodeKey(changes.getKey(rowIndex), builder);
+      TreeKey key =
+          layout.keyIndex == null
+              ? new TreeKey(changes.getIntegerKey(rowIndex))
+              : layout.encodeKey(changes.getKey(rowIndex), builder);
       rowPlan.addEdit(new RowEdit(key, source, rowIndex, false));
     }
   }
@@ -86,14 +91,27 @@ final class TablePlan {
     }
   }
 
-  OptionalLong findMaxInsertedRowid() {
+  /** Returns the greatest inserted rowid by table name, if the table has AUTOINCREMENT. */
+  Map<String, Long> findSequenceCounter() {
     List<RowEdit> edits = rowPlan.getEdits();
-    for (int index = edits.size() - 1; index >= 0; index--) {
+    for (int index = edits.size() - 1; layout.isAutoincrement && index >= 0; index--) {
       if (edits.get(index).isInserted) {
-        return OptionalLong.of(edits.get(index).getRowid());
+        return Map.of(layout.name, edits.get(index).getRowid());
       }
     }
-    return OptionalLong.empty();
+    return Map.of();
+  }
+
+  /** Ends the use of this object, whose pages stay planned. */
+  ReleasedPlan releasePlan(PageOwners owners) {
+    List<TreePlan<?>> plans = new ArrayList<>(List.of(rowPlan));
+    indexPlans.forEach(index -> plans.add(index.plan));
+    List<Tree> trees = new ArrayList<>();
+    plans.forEach(plan -> trees.add(plan.getTree()));
+    if (locator != null) {
+      trees.add(locator.indexTree);
+    }
+    return new ReleasedPlan(owners, plans, trees);
   }
 
   private void removeReplacedRow(RowEdit edit) {

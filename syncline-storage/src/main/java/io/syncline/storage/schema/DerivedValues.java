@@ -181,7 +181,7 @@ final class DerivedValues implements AutoCloseable {
     String value = formatValue(column);
     return Text.format(
         ", %s COLLATE %s AS %s",
-        storedNames.containsKey(column.id()) ? value : formatIntermediate(value, column.affinity()),
+        storedNames.containsKey(column.id()) ? value : formatIntermediate(value, column),
         source.collation(),
         quoteIdentifier(source.name()));
   }
@@ -190,10 +190,11 @@ final class DerivedValues implements AutoCloseable {
    * CAST gives {@code value} the affinity of a column, but converts differently. A value that needs
    * converting therefore raises an integer overflow, after which the results are staged.
    */
-  private static String formatIntermediate(String value, Affinity affinity) {
+  private static String formatIntermediate(String value, Column column) {
+    Affinity affinity = column.affinity();
     return Text.format(
         "CAST((SELECT iif(typeof(v) IN (%s), v%s, abs(%d)) FROM (SELECT %s AS v)) AS %s)",
-        formatTypes(affinity::isKeptByCast),
+        formatTypes(type -> affinity.isKeptByCast(type) && column.canStore(type)),
         affinity == Affinity.REAL ? " + 0.0" : "", // A REAL column stores -0.0 as 0.0.
         Long.MIN_VALUE,
         value,

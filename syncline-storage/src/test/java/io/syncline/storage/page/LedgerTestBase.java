@@ -43,6 +43,10 @@ abstract class LedgerTestBase {
     return writers.get(writers.size() - 1);
   }
 
+  LedgerMerge createMerge() {
+    return new LedgerMerge();
+  }
+
   void saveReceipt() {
     client.runScript(Ledger.SAVE);
     saveCount++;

@@ -63,6 +63,7 @@ final class MergeFuzzer implements AutoCloseable {
     Map<RandomTable, Map<Integer, Operation>> operations = new HashMap<>();
     String outcome;
     try (PageTransaction transaction = chooseElement(random, writers).beginTransaction(() -> {})) {
+      transaction.setMaxRetainedRowCount(chooseSize(random, 2000));
       checkReader(transaction);
       allowClientActions(chooseSize(random, 12));
       do {
@@ -76,10 +77,11 @@ final class MergeFuzzer implements AutoCloseable {
       outcome = commit.protocol() + (commit.rebaseCount() > 0 ? " rebased" : "");
     } catch (PageWriteAbortedException e) {
       // SQLite before 3.50.2 commits invalid checksums after it rolls back a savepoint.
-      if (!e.getMessage().matches("a client (changed the schema|.* invalid checksum)")) {
+      if (!(e instanceof PlanTooLargeException)
+          && !e.getMessage().matches("a client (changed the schema|.* invalid checksum)")) {
         throw e;
       }
-      outcome = e.getMessage();
+      outcome = e.getMessage().replaceAll(":.*", "");
       operations.clear();
       file.database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
       copyToOracle();
@@ -136,7 +138,11 @@ final class MergeFuzzer implements AutoCloseable {
       changes = table.createEmptyOperations();
       changes.operations.addAll(added.values());
     }
-    transaction.putRows(changes);
+    if (chooseBoolean(4)) {
+      transaction.putLastRows(changes);
+    } else {
+      transaction.putRows(changes);
+    }
   }
 
   private void rebaseOracle(

@@ -18,7 +18,7 @@ final class MergeProcess implements AutoCloseable {
 
   private final Process process;
 
-  MergeProcess(Path file) throws IOException {
+  MergeProcess(Path file, LedgerMerge merge) throws IOException {
     process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -29,7 +29,8 @@ final class MergeProcess implements AutoCloseable {
                 "-cp",
                 System.getProperty("java.class.path"),
                 MergeProcess.class.getName(),
-                file.toString())
+                file.toString(),
+                merge.getClass().getName())
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
   }
@@ -48,7 +49,7 @@ final class MergeProcess implements AutoCloseable {
     process.onExit().join();
   }
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
     Database.createInMemory().close();
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     Protocol protocol = Protocol.valueOf(input.readLine());
@@ -62,7 +63,11 @@ final class MergeProcess implements AutoCloseable {
           }
         };
     try (PageWriter writer = Ledger.createWriter(Path.of(arguments[0]), protocol, observer)) {
-      Ledger.mergeGeneration(writer, generation);
+      Class.forName(arguments[1])
+          .asSubclass(LedgerMerge.class)
+          .getDeclaredConstructor()
+          .newInstance()
+          .mergeGeneration(writer, Path.of(arguments[0]), generation, true);
       System.out.println(COMMITTED);
     } catch (PageWriteAbortedException e) {
       System.out.println(e.getMessage());

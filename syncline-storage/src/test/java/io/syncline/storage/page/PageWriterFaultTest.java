@@ -39,7 +39,7 @@ class PageWriterFaultTest extends LedgerTestBase {
         EnumSet.complementOf(EnumSet.of(Step.READ)),
         2,
         stepIndex -> {
-          try (MergeProcess process = new MergeProcess(file.path)) {
+          try (MergeProcess process = new MergeProcess(file.path, createMerge())) {
             assertThat(process.mergeGeneration(protocol, 1, stepIndex))
                 .isEqualTo(MergeProcess.PAUSED);
             return Outcome.UNKNOWN;
@@ -98,7 +98,7 @@ class PageWriterFaultTest extends LedgerTestBase {
           }
         };
     try (PageWriter writer = openWriter(protocol, observer)) {
-      Ledger.mergeGeneration(writer, 1);
+      createMerge().mergeGeneration(writer, file.path, 1, true);
       return Outcome.COMMITTED;
     } catch (PageWriteAbortedException e) {
       return Outcome.ABORTED;
@@ -113,7 +113,8 @@ class PageWriterFaultTest extends LedgerTestBase {
     resetLedger();
     try (PageWriter writer =
         openWriter(protocol, (step, position) -> stepCount[0] += steps.contains(step) ? 1 : 0)) {
-      assertThat(Ledger.mergeGeneration(writer, 1).protocol()).isEqualTo(protocol);
+      assertThat(createMerge().mergeGeneration(writer, file.path, 1, true).protocol())
+          .isEqualTo(protocol);
     }
     int faultCount = 0;
     for (int distance = 1; distance <= stepCount[0]; distance++, faultCount++) {
@@ -153,7 +154,7 @@ class PageWriterFaultTest extends LedgerTestBase {
           });
     }
     try (PageWriter writer = openWriter(protocol)) {
-      Ledger.mergeGeneration(writer, 2);
+      createMerge().mergeGeneration(writer, file.path, 2, true);
     }
     assertGeneration(2);
   }

@@ -30,7 +30,7 @@ class PageWriterHazardTest extends LedgerTestBase {
     try (PageTransaction first = Ledger.planGeneration(openWriter(STAGED), 1)) {
       assertThatThrownBy(() -> Ledger.mergeGeneration(openWriter(STAGED), 2))
           .hasMessage("another page writer is active");
-      try (MergeProcess second = new MergeProcess(file.path)) {
+      try (MergeProcess second = new MergeProcess(file.path, createMerge())) {
         assertThat(second.mergeGeneration(STAGED, 2, -1))
             .isEqualTo("another page writer is active");
       }

@@ -49,14 +49,9 @@ class PageWriterPowerLossTest extends LedgerTestBase {
     walVersions.add(file.readWal());
     for (long generation = 1; imageCount < minImageCount; generation++) {
       Protocol protocol = chooseElement(random, List.of(Protocol.values()));
-      try (PageWriter writer = openWriter(protocol, (step, position) -> observeStep(step));
-          PageTransaction transaction = writer.beginTransaction(() -> {})) {
+      try (PageWriter writer = openWriter(protocol, (step, position) -> observeStep(step))) {
         boolean isDurable = random.nextBoolean();
-        if (!isDurable) {
-          transaction.skipFinalSync();
-        }
-        Ledger.createChanges(generation).forEach(transaction::putRows);
-        transaction.commit(() -> {});
+        createMerge().mergeGeneration(writer, file.path, generation, isDurable);
         acknowledgedGeneration = isDurable ? generation : acknowledgedGeneration;
       } catch (SynclineException e) {
         assertThat(e).hasMessageContaining("injected");

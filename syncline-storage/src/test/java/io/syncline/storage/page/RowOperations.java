@@ -76,7 +76,20 @@ final class RowOperations implements RowChanges {
       row.setValue(0, row.getValue(1));
       row.setValue(1, row.getValue(0));
     }
-    operation.values().forEach((name, value) -> row.setValue(columnNames.indexOf(name), value));
+    operation.values().forEach((name, value) -> setValue(row, columnNames.indexOf(name), value));
+  }
+
+  private static void setValue(RowEditor row, int columnIndex, Value value) {
+    if (value instanceof Value.IntegerValue integer) {
+      row.setInteger(columnIndex, integer.value());
+    } else if (value instanceof Value.BytesValue content) {
+      int size = content.getBytes().length;
+      byte[] source = new byte[size + 2];
+      System.arraycopy(content.getBytes(), 0, source, 1, size);
+      row.setBytes(columnIndex, value instanceof Value.TextValue, source, 1, size);
+    } else {
+      row.setValue(columnIndex, value);
+    }
   }
 
   /** Applies {@code operation} with SQL. An inserted row also gets {@code insertedValues}. */

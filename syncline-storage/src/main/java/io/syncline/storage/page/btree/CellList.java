@@ -2,7 +2,9 @@ package io.syncline.storage.page.btree;
 
 import io.syncline.storage.page.btree.Rewrite.Divider;
 import io.syncline.storage.page.file.BigEndian;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,8 @@ final class CellList {
   int rightChild;
 
   private final TreeFormat format;
-  private byte[][] sources = new byte[64][];
+  private final List<byte[]> sources = new ArrayList<>();
+  private int[] sourceIndexes = new int[64];
   private int[] offsets = new int[64];
   private int[] sizes = new int[64];
   private int[] pageNumbers = new int[64];
@@ -53,13 +56,14 @@ final class CellList {
   }
 
   void clearCells() {
+    sources.clear();
     count = 0;
     totalSpace = 0;
   }
 
   void addCell(byte[] source, int offset, int size, int pageNumber) {
     ensureCapacity(1);
-    sources[count] = source;
+    sourceIndexes[count] = addSource(source);
     offsets[count] = offset;
     sizes[count] = size;
     pageNumbers[count++] = pageNumber;
@@ -82,15 +86,21 @@ final class CellList {
   }
 
   void addLeafCells(TreePage page, int start, int end) {
-    for (int cellIndex = start; cellIndex < end; cellIndex++) {
-      addStoredCell(page, page.getCellOffset(cellIndex), 0);
-    }
+    ensureCapacity(end - start);
+    int newCount = count + end - start;
+    totalSpace += page.locateLeafCells(start, end, offsets, sizes, count);
+    Arrays.fill(sourceIndexes, count, newCount, addSource(page.bytes));
+    Arrays.fill(pageNumbers, count, newCount, 0);
+    count = newCount;
   }
 
   void addAll(CellList other) {
     for (int index = 0; index < other.count; index++) {
       addCell(
-          other.sources[index], other.offsets[index], other.sizes[index], other.pageNumbers[index]);
+          other.getSource(index),
+          other.offsets[index],
+          other.sizes[index],
+          other.pageNumbers[index]);
     }
     rightChild = other.rightChild;
   }
@@ -100,47 +110,85 @@ final class CellList {
   }
 
   Divider getPackedLeaf(int index) {
-    return new Divider(pageNumbers[index], sources[index]);
+    return new Divider(pageNumbers[index], getSource(index));
   }
 
   /** Returns cell {@code index} as the parent level stores it. */
   byte[] createSeparator(int index) {
     if (format.movesSeparators(isLeaf)) {
-      return Arrays.copyOfRange(sources[index], offsets[index], offsets[index] + sizes[index]);
+      return Arrays.copyOfRange(getSource(index), offsets[index], offsets[index] + sizes[index]);
     }
-    int rowidOffset = Varints.skipValue(sources[index], offsets[index]);
+    int rowidOffset = Varints.skipValue(getSource(index), offsets[index]);
     return Arrays.copyOfRange(
-        sources[index], rowidOffset, Varints.skipValue(sources[index], rowidOffset));
+        getSource(index), rowidOffset, Varints.skipValue(getSource(index), rowidOffset));
   }
 
   /** Fills {@code page}, except its reserved bytes, with the cells from start to end. */
   void formatPage(int start, int end, byte[] page) {
-    int pointerOffset = TreeFormat.getHeaderSize(isLeaf);
+    int contentOffset =
+        isLeaf ? writeLeafCells(start, end, page) : writeInteriorCells(start, end, page);
+    format.writeHeader(page, isLeaf, end - start, contentOffset);
+  }
+
+  /** Returns the content's offset. Cells that are adjacent in their source are copied together. */
+  private int writeLeafCells(int start, int end, byte[] page) {
+    int pointerOffset = TreeFormat.getHeaderSize(true);
+    int contentOffset = format.usableSize;
+    int pendingSize = 0;
+    for (int index = start; index < end; index++) {
+      int size = sizes[index];
+      if (size < TreeFormat.MIN_CELL_SIZE) {
+        BigEndian.writeInt(page, contentOffset - TreeFormat.MIN_CELL_SIZE, 0);
+        contentOffset -= TreeFormat.MIN_CELL_SIZE - size;
+      }
+      contentOffset -= size;
+      pendingSize += size;
+      BigEndian.writeShort(page, pointerOffset, contentOffset);
+      pointerOffset += TreeFormat.CELL_POINTER_SIZE;
+      int next = index + 1;
+      if (next == end
+          || offsets[next] + sizes[next] != offsets[index]
+          || sourceIndexes[next] != sourceIndexes[index]
+          || sizes[next] < TreeFormat.MIN_CELL_SIZE) {
+        System.arraycopy(getSource(index), offsets[index], page, contentOffset, pendingSize);
+        pendingSize = 0;
+      }
+    }
+    return contentOffset;
+  }
+
+  private int writeInteriorCells(int start, int end, byte[] page) {
+    int pointerOffset = TreeFormat.getHeaderSize(false);
     int contentOffset = format.usableSize;
     for (int index = start; index < end; index++) {
-      contentOffset -= getSpace(index) - TreeFormat.CELL_POINTER_SIZE;
-      int cellOffset = contentOffset;
-      if (!isLeaf) {
-        BigEndian.writeInt(page, contentOffset, pageNumbers[index]);
-        cellOffset += TreeFormat.PAGE_NUMBER_SIZE;
-      } else if (sizes[index] < TreeFormat.MIN_CELL_SIZE) {
-        BigEndian.writeInt(page, contentOffset, 0);
-      }
-      System.arraycopy(sources[index], offsets[index], page, cellOffset, sizes[index]);
+      contentOffset -= sizes[index];
+      System.arraycopy(getSource(index), offsets[index], page, contentOffset, sizes[index]);
+      contentOffset -= TreeFormat.PAGE_NUMBER_SIZE;
+      BigEndian.writeInt(page, contentOffset, pageNumbers[index]);
       BigEndian.writeShort(page, pointerOffset, contentOffset);
       pointerOffset += TreeFormat.CELL_POINTER_SIZE;
     }
-    format.writeHeader(page, isLeaf, end - start, contentOffset);
-    if (!isLeaf) {
-      BigEndian.writeInt(
-          page, TreeFormat.RIGHT_CHILD_OFFSET, end < count ? pageNumbers[end] : rightChild);
+    BigEndian.writeInt(
+        page, TreeFormat.RIGHT_CHILD_OFFSET, end < count ? pageNumbers[end] : rightChild);
+    return contentOffset;
+  }
+
+  private byte[] getSource(int index) {
+    return sources.get(sourceIndexes[index]);
+  }
+
+  /** Returns the index of {@code source}. The cells of a page share one reference. */
+  private int addSource(byte[] source) {
+    if (sources.isEmpty() || sources.get(sources.size() - 1) != source) {
+      sources.add(source);
     }
+    return sources.size() - 1;
   }
 
   private void ensureCapacity(int addedCount) {
     if (count + addedCount > sizes.length) {
       int capacity = 2 * (count + addedCount);
-      sources = Arrays.copyOf(sources, capacity);
+      sourceIndexes = Arrays.copyOf(sourceIndexes, capacity);
       offsets = Arrays.copyOf(offsets, capacity);
       sizes = Arrays.copyOf(sizes, capacity);
       pageNumbers = Arrays.copyOf(pageNumbers, capacity);

@@ -1,9 +1,11 @@
 package io.syncline.storage.page.btree;
 
+import io.syncline.storage.page.file.IntList;
 import io.syncline.storage.page.file.PageStore;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,22 @@ public final class PageOwners {
     for (Rewrite next = rewrite; next != null && tryReleasePages(next); next = next.parent) {
       next.discardListener.run();
     }
+  }
+
+  /**
+   * Gives {@code successor} the pages of all rewrites that have one of {@code discardListeners}.
+   */
+  void transferPages(List<Runnable> discardListeners, Rewrite successor) {
+    IntList pages = new IntList();
+    int pageCount = blocks.length * BLOCK_SIZE;
+    for (int pageNumber = 0; pageNumber < pageCount; pageNumber++) {
+      Rewrite owner = findOwner(pageNumber);
+      if (owner != null && discardListeners.contains(owner.discardListener)) {
+        pages.addValue(pageNumber);
+        getOwners(pageNumber).setRelease(pageNumber % BLOCK_SIZE, successor);
+      }
+    }
+    successor.setOwnedPages(pages);
   }
 
   private synchronized boolean tryReleasePages(Rewrite rewrite) {

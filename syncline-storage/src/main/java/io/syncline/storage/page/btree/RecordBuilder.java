@@ -1,96 +1,110 @@
 package io.syncline.storage.page.btree;
 
 import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.BytesValue;
-import io.syncline.core.row.Value.IntegerValue;
-import io.syncline.core.row.Value.RealValue;
-import io.syncline.core.row.Value.TextValue;
-import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.Arrays;
 
-/** Encodes one record at a time. Field contents are copied only once. Not thread-safe. */
+/** Encodes one record at a time. Not thread-safe. */
 public final class RecordBuilder {
-  /** SQLite's default SQLITE_MAX_LENGTH. */
-  private static final int MAX_RECORD_SIZE = 1_000_000_000;
-
-  private static final byte[] NUMBER_SOURCE = new byte[0];
-
-  private int[] types = new int[16];
-  private byte[][] sources = new byte[16][];
-
-  /** The offset of each field in its source, or the bits of a number. */
-  private long[] operands = new long[16];
-
-  private int fieldCount;
+  private final FieldValues singleValue = new FieldValues(1);
+  private byte[] types = new byte[64];
+  private byte[] body = new byte[256];
+  private byte[] reusedRecord = new byte[0];
   private int typesSize;
-  private long bodySize;
+  private int bodySize;
 
   public void addValue(Value value) {
-    if (value instanceof IntegerValue integer) {
-      addInteger(integer.value());
-    } else if (value instanceof BytesValue content) {
-      int emptyType = value instanceof TextValue ? SerialTypes.EMPTY_TEXT : SerialTypes.EMPTY_BLOB;
-      checkSize(content.getBytes().length);
-      addField(emptyType + 2 * content.getBytes().length, content.getBytes(), 0);
-    } else if (value instanceof RealValue real) {
-      addField(SerialTypes.REAL, NUMBER_SOURCE, Double.doubleToRawLongBits(real.value()));
-    } else {
-      addField(SerialTypes.NULL, NUMBER_SOURCE, 0);
-    }
+    singleValue.setValue(0, value);
+    addField(singleValue, 0);
   }
 
   public void addInteger(long value) {
-    addField(SerialTypes.selectIntegerType(value), NUMBER_SOURCE, value);
+    addNumber(SerialTypes.selectIntegerType(value), value);
   }
 
-  /** Adds a field of {@code record}, whose bytes must stay unchanged until {@link #buildRecord}. */
-  public void copyField(RecordReader record, int fieldIndex) {
-    addField(record.types[fieldIndex], record.bytes, record.offsets[fieldIndex]);
+  public void addField(FieldValues values, int index) {
+    int type = values.types[index];
+    if (type < SerialTypes.EMPTY_BLOB) {
+      addNumber(type, values.operands[index]);
+      return;
+    }
+    int size = SerialTypes.getSize(type);
+    ensureCapacity(Varints.MAX_SIZE, size);
+    typesSize = Varints.writeValue(types, typesSize, type);
+    System.arraycopy(values.sources[index], (int) values.operands[index], body, bodySize, size);
+    bodySize += size;
+  }
+
+  /** Adds the fields of {@code record} from {@code start} to {@code end}, exclusive. */
+  public void copyFields(RecordReader record, int start, int end) {
+    int typeOffset = record.typeOffsets[start];
+    int addedTypesSize = record.typeOffsets[end] - typeOffset;
+    int size = record.offsets[end] - record.offsets[start];
+    ensureCapacity(addedTypesSize, size);
+    System.arraycopy(record.bytes, typeOffset, types, typesSize, addedTypesSize);
+    System.arraycopy(record.bytes, record.offsets[start], body, bodySize, size);
+    typesSize += addedTypesSize;
+    bodySize += size;
   }
 
   /** Returns the record and starts a new one. */
   public byte[] buildRecord() {
-    int headerSize = typesSize + Varints.getSize(typesSize + Varints.getSize(typesSize));
-    checkSize(headerSize + bodySize);
-    byte[] record = new byte[headerSize + (int) bodySize];
-    int typeOffset = Varints.writeValue(record, 0, headerSize);
-    int bodyOffset = headerSize;
-    for (int index = 0; index < fieldCount; index++) {
-      typeOffset = Varints.writeValue(record, typeOffset, types[index]);
-      int size = SerialTypes.getSize(types[index]);
-      long operand = operands[index];
-      if (sources[index] == NUMBER_SOURCE) {
-        for (int offset = bodyOffset + size - 1; offset >= bodyOffset; offset--) {
-          record[offset] = (byte) operand;
-          operand >>= 8;
-        }
-      } else {
-        System.arraycopy(sources[index], (int) operand, record, bodyOffset, size);
-      }
-      bodyOffset += size;
-    }
-    fieldCount = 0;
-    typesSize = 0;
-    bodySize = 0;
+    int headerSize = getHeaderSize();
+    byte[] record = new byte[headerSize + bodySize];
+    moveRecord(headerSize, record);
     return record;
   }
 
-  private void addField(int type, byte[] source, long operand) {
-    if (fieldCount == types.length) {
-      types = Arrays.copyOf(types, 2 * fieldCount);
-      sources = Arrays.copyOf(sources, 2 * fieldCount);
-      operands = Arrays.copyOf(operands, 2 * fieldCount);
+  /** Moves the record to the start of {@link #getBuffer}, returns its size and starts a new one. */
+  public int buildRecordInBuffer() {
+    int headerSize = getHeaderSize();
+    int size = headerSize + bodySize;
+    if (size > reusedRecord.length) {
+      reusedRecord = new byte[size + size / 4];
     }
-    types[fieldCount] = type;
-    sources[fieldCount] = source;
-    operands[fieldCount++] = operand;
-    typesSize += type < 0x80 ? 1 : Varints.getSize(type);
-    bodySize += SerialTypes.getSize(type);
+    moveRecord(headerSize, reusedRecord);
+    return size;
   }
 
-  private static void checkSize(long size) {
-    if (size > MAX_RECORD_SIZE) {
-      throw new PageWriteAbortedException("a row exceeds maxRecordSize=" + MAX_RECORD_SIZE);
+  public byte[] getBuffer() {
+    return reusedRecord;
+  }
+
+  private int getHeaderSize() {
+    return typesSize
+        + (typesSize < Byte.MAX_VALUE
+            ? 1
+            : Varints.getSize(typesSize + Varints.getSize(typesSize)));
+  }
+
+  private void moveRecord(int headerSize, byte[] target) {
+    System.arraycopy(types, 0, target, Varints.writeValue(target, 0, headerSize), typesSize);
+    System.arraycopy(body, 0, target, headerSize, bodySize);
+    typesSize = 0;
+    bodySize = 0;
+  }
+
+  private void addNumber(int type, long bits) {
+    ensureCapacity(1, Long.BYTES);
+    types[typesSize++] = (byte) type;
+    int start = bodySize;
+    bodySize += SerialTypes.getSize(type);
+    long remainingBits = bits;
+    for (int offset = bodySize - 1; offset >= start; offset--) {
+      body[offset] = (byte) remainingBits;
+      remainingBits >>= 8;
     }
+  }
+
+  private void ensureCapacity(int addedTypesSize, int addedBodySize) {
+    if (addedTypesSize > types.length - typesSize || addedBodySize > body.length - bodySize) {
+      growBuffers(addedTypesSize, addedBodySize);
+    }
+  }
+
+  private void growBuffers(int addedTypesSize, int addedBodySize) {
+    SerialTypes.checkSize((long) bodySize + addedBodySize);
+    types = Arrays.copyOf(types, Math.max(types.length, 2 * (typesSize + addedTypesSize)));
+    int size = bodySize + addedBodySize;
+    body = Arrays.copyOf(body, Math.max(body.length, size + size / 4));
   }
 }

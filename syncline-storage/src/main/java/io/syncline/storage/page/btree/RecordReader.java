@@ -2,19 +2,20 @@ package io.syncline.storage.page.btree;
 
 import io.syncline.core.row.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
-import java.util.Arrays;
 import java.util.Objects;
 
 /** Locates the fields of one record at a time, without copying it. Not thread-safe. */
 public final class RecordReader {
-  final int[] types;
+  /** The offsets of each field's type and content, followed by those of their ends. */
+  final int[] typeOffsets;
+
   final int[] offsets;
   byte[] bytes = new byte[0];
   private int fieldCount;
 
   public RecordReader(int maxFieldCount) {
-    types = new int[maxFieldCount];
-    offsets = new int[maxFieldCount];
+    typeOffsets = new int[maxFieldCount + 1];
+    offsets = new int[maxFieldCount + 1];
   }
 
   public void parseRecord(byte[] source, int offset, int size) {
@@ -23,13 +24,14 @@ public final class RecordReader {
     long bodyOffset = headerEnd;
     int typeOffset = Varints.skipValue(source, offset);
     int count = 0;
-    for (; typeOffset < headerEnd && count < types.length; count++) {
-      int type = SerialTypes.readType(source, typeOffset);
-      types[count] = type;
+    for (; typeOffset < headerEnd && count < offsets.length - 1; count++) {
+      typeOffsets[count] = typeOffset;
       offsets[count] = (int) bodyOffset;
-      bodyOffset += SerialTypes.getSize(type);
+      bodyOffset += SerialTypes.getSize(SerialTypes.readType(source, typeOffset));
       typeOffset = Varints.skipValue(source, typeOffset);
     }
+    typeOffsets[count] = typeOffset;
+    offsets[count] = (int) bodyOffset;
     fieldCount = count;
     if (typeOffset != headerEnd || bodyOffset - offset != size) {
       throw new PageWriteAbortedException(
@@ -43,17 +45,7 @@ public final class RecordReader {
   }
 
   public Value getValue(int fieldIndex) {
-    int type = types[Objects.checkIndex(fieldIndex, fieldCount)];
-    int offset = offsets[fieldIndex];
-    if (type == SerialTypes.NULL) {
-      return Value.NULL;
-    } else if (type == SerialTypes.REAL) {
-      double real = Double.longBitsToDouble(SerialTypes.readNumber(type, bytes, offset));
-      return Double.isNaN(real) ? Value.NULL : Value.ofReal(real);
-    } else if (type < SerialTypes.EMPTY_BLOB) {
-      return Value.ofInteger(SerialTypes.readNumber(type, bytes, offset));
-    }
-    byte[] content = Arrays.copyOfRange(bytes, offset, offset + SerialTypes.getSize(type));
-    return SerialTypes.isText(type) ? Value.ofText(content) : Value.ofBlob(content);
+    int type = SerialTypes.readType(bytes, typeOffsets[Objects.checkIndex(fieldIndex, fieldCount)]);
+    return SerialTypes.readValue(type, bytes, offsets[fieldIndex]);
   }
 }

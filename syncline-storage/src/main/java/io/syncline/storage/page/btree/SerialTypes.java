@@ -1,6 +1,8 @@
 package io.syncline.storage.page.btree;
 
+import io.syncline.core.row.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import java.util.Arrays;
 
 /**
  * The type codes in a record's header. 1 to 6 are integers of 1, 2, 3, 4, 6 and 8 bytes. From 12
@@ -16,11 +18,20 @@ final class SerialTypes {
 
   private static final int[] NUMBER_SIZES = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0};
 
+  /** SQLite's default SQLITE_MAX_LENGTH. */
+  private static final int MAX_RECORD_SIZE = 1_000_000_000;
+
   private SerialTypes() {}
 
+  /** The reserved types 10 and 11 fail in {@link #getSize}. */
   static int readType(byte[] bytes, int offset) {
-    long type = bytes[offset] >= 0 ? bytes[offset] : Varints.readValue(bytes, offset);
-    if (type < 0 || type > Integer.MAX_VALUE || (type > ONE && type < EMPTY_BLOB)) {
+    int first = bytes[offset];
+    return first >= 0 ? first : readLongType(bytes, offset);
+  }
+
+  private static int readLongType(byte[] bytes, int offset) {
+    long type = Varints.readValue(bytes, offset);
+    if (type < 0 || type > Integer.MAX_VALUE) {
       throw new PageWriteAbortedException("corrupt record: serialType=" + type);
     }
     return (int) type;
@@ -52,5 +63,33 @@ final class SerialTypes {
       value = (value << 8) | (bytes[offset + index] & 0xFF);
     }
     return value;
+  }
+
+  static int selectBytesType(boolean isText, int size) {
+    checkSize(size);
+    return (isText ? EMPTY_TEXT : EMPTY_BLOB) + 2 * size;
+  }
+
+  static void checkSize(long size) {
+    if (size > MAX_RECORD_SIZE) {
+      throw new PageWriteAbortedException("a row exceeds maxRecordSize=" + MAX_RECORD_SIZE);
+    }
+  }
+
+  static Value readValue(int type, byte[] bytes, int offset) {
+    int size = getSize(type);
+    if (type < EMPTY_BLOB) {
+      return decodeNumber(type, type == NULL ? 0 : readNumber(type, bytes, offset));
+    }
+    byte[] content = Arrays.copyOfRange(bytes, offset, offset + size);
+    return isText(type) ? Value.ofText(content) : Value.ofBlob(content);
+  }
+
+  static Value decodeNumber(int type, long bits) {
+    if (type == REAL) {
+      double real = Double.longBitsToDouble(bits);
+      return Double.isNaN(real) ? Value.NULL : Value.ofReal(real);
+    }
+    return type == NULL ? Value.NULL : Value.ofInteger(bits);
   }
 }

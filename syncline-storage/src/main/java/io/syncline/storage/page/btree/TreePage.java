@@ -95,6 +95,32 @@ final class TreePage {
     return end - cellOffset;
   }
 
+  /**
+   * Stores the offsets and sizes of a leaf's cells from {@code start} to {@code end}, and returns
+   * the space that they take. Most index entries need no call here.
+   */
+  int locateLeafCells(int start, int end, int[] offsets, int[] sizes, int targetStart) {
+    int maxShortSize = format.isTable ? 0 : format.maxLocalSize;
+    int usableSize = format.usableSize;
+    int space = (end - start) * TreeFormat.CELL_POINTER_SIZE;
+    for (int index = start, target = targetStart; index < end; index++, target++) {
+      int offset =
+          BigEndian.readUnsignedShort(bytes, pointersOffset + index * TreeFormat.CELL_POINTER_SIZE);
+      int size = bytes[offset] + 1;
+      if (size < TreeFormat.MIN_CELL_SIZE
+          || size > maxShortSize
+          || offset < minCellOffset
+          || offset + size > usableSize) {
+        size = getCellSize(getCellOffset(index));
+        space += Math.max(0, TreeFormat.MIN_CELL_SIZE - size);
+      }
+      offsets[target] = offset;
+      sizes[target] = size;
+      space += size;
+    }
+    return space;
+  }
+
   int getPayloadSize(int cellOffset) {
     long size = Varints.readValue(bytes, cellOffset);
     if (size < 0 || size > Integer.MAX_VALUE) {

@@ -28,7 +28,7 @@ public final class TreePlan<E extends TreeEdit> {
   private volatile boolean hasUnplannedEdits;
 
   @SuppressWarnings("UnnecessaryLambda") // Its identity tells this tree's rewrites from others.
-  private final Runnable discardListener = () -> hasUnplannedEdits = true;
+  final Runnable discardListener = () -> hasUnplannedEdits = true;
 
   public TreePlan(
       Tree tree, PageOwners owners, TaskPool tasks, Supplier<EditResolver<E>> resolverFactory) {

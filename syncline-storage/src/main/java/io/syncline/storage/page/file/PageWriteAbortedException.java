@@ -4,7 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 
 /** The page writer committed nothing, so the caller can write the same rows with SQL. */
-public final class PageWriteAbortedException extends SynclineException {
+public class PageWriteAbortedException extends SynclineException {
   private static final long serialVersionUID = 1;
 
   public PageWriteAbortedException(String reason) {

@@ -1,7 +1,6 @@
 package io.syncline.storage.page.file;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
@@ -9,8 +8,11 @@ import java.nio.ByteOrder;
  * so threads can checksum frames from a seed of zero and chain them when their order is known.
  */
 final class WalChecksum {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  /**
+   * The quick compiler copies a page in a fraction of the time that a VarHandle takes to read it.
+   */
+  private static final ThreadLocal<long[]> PAGE_WORDS =
+      ThreadLocal.withInitial(() -> new long[(1 << 16) / Long.BYTES]);
 
   /** The columns of the matrix by which one page multiplies the seed. */
   private final long firstColumn;
@@ -23,12 +25,18 @@ final class WalChecksum {
     secondColumn = addBytes(packWords(0, 1), zeros, 0, pageSize);
   }
 
-  /** Continues {@code seed} over {@code length} bytes, a multiple of 8. */
+  /** Continues {@code seed} over {@code length} bytes: a multiple of 8, and at most one page. */
   static long addBytes(long seed, byte[] bytes, int offset, int length) {
     int first = (int) seed;
     int second = (int) (seed >>> 32);
-    for (int index = offset; index < offset + length; index += Long.BYTES) {
-      long word = (long) WORDS.get(bytes, index);
+    long[] words = PAGE_WORDS.get();
+    int wordCount = length / Long.BYTES;
+    ByteBuffer.wrap(bytes, offset, length)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(words, 0, wordCount);
+    for (int index = 0; index < wordCount; index++) {
+      long word = words[index];
       first = first + (int) word + second;
       second = second + (int) (word >>> 32) + first;
     }

@@ -26,6 +26,7 @@ public final class WalTransaction implements PageStore, AutoCloseable {
   /** Pages whose last frame must be superseded. */
   private final BitSet revertedPages = new BitSet();
 
+  private BitSet clientPages = new BitSet();
   private WalState snapshot;
   private DatabaseHeader header;
   private FrameWriter frames;
@@ -156,10 +157,11 @@ public final class WalTransaction implements PageStore, AutoCloseable {
   }
 
   /**
-   * Lets clients allocate as many pages as the gap has frames, without taking one of the plan's.
+   * Lets clients allocate one page for each frame in {@code gapFraction} of the gap, without taking
+   * one that the plan allocates from now on.
    */
-  public void reservePagesForClients() {
-    allocator.reservePagesForClients(Math.min(gapFrameCount, getPageCount()));
+  public void reservePagesForClients(double gapFraction) {
+    allocator.reservePagesForClients(Math.min((int) (gapFraction * gapFrameCount), getPageCount()));
   }
 
   /** Returns whether the plan has written, allocated or freed any of {@code pages}. */
@@ -171,6 +173,11 @@ public final class WalTransaction implements PageStore, AutoCloseable {
     revertedPages.or(writtenPages);
     writtenPages.clear();
     allocator.revertAllPages();
+  }
+
+  /** Returns the pages of the present rebase, without those that only have to be staged again. */
+  public BitSet getClientPages() {
+    return clientPages;
   }
 
   public int getVerifiedFrameCount() {
@@ -201,6 +208,7 @@ public final class WalTransaction implements PageStore, AutoCloseable {
         BitSet changedPages = acquireLockAfterVerification();
         rebaseDeadlineNanos = clock.getMonotonicNanos() + timeoutNanos;
         advanceSnapshot(changedPages);
+        clientPages = (BitSet) changedPages.clone();
         restageIfOverwritten(changedPages);
         hasRebaseDeadline = gapFrameCount > 0;
         plan.rebasePlan(changedPages);
@@ -284,7 +292,8 @@ public final class WalTransaction implements PageStore, AutoCloseable {
     }
   }
 
-  private void releaseLockAfterDeadline() {
+  /** Releases the write lock if a rebase has exceeded its timeout. */
+  public void releaseLockAfterDeadline() {
     if (hasRebaseDeadline && clock.getMonotonicNanos() - rebaseDeadlineNanos > 0) {
       hasRebaseDeadline = false;
       lock.releaseLock();

@@ -1,0 +1,35 @@
+package io.syncline.storage.page.btree;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The pages of complete {@link TreePlan}s, which stay planned or are reverted as a whole. */
+public final class ReleasedPlan {
+  private final PageOwners owners;
+  private final List<Tree> readTrees;
+  private final Rewrite rewrite = new Rewrite(() -> {});
+
+  /** Takes over the pages of {@code plans}. {@code readTrees} are all that their planning read. */
+  public ReleasedPlan(PageOwners owners, List<TreePlan<?>> plans, List<Tree> readTrees) {
+    this.owners = owners;
+    this.readTrees = readTrees;
+    List<Runnable> listeners = new ArrayList<>();
+    plans.forEach(plan -> listeners.add(plan.discardListener));
+    owners.transferPages(listeners, rewrite);
+  }
+
+  /** Returns false, after reverting the pages, if they depend on {@code changedPages}. */
+  public boolean validatePages(BitSet changedPages) {
+    for (Tree tree : readTrees) {
+      if (tree.hasReadAny(changedPages)) {
+        revertPages();
+      }
+    }
+    return !rewrite.isDiscarded;
+  }
+
+  public void revertPages() {
+    owners.discardRewrite(rewrite);
+  }
+}
