@@ -3,6 +3,7 @@ package io.syncline.storage;
 import io.syncline.core.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.StateViews;
 import io.syncline.storage.conflict.Conflicts;
@@ -15,8 +16,9 @@ import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 
-/** Converts a replica or snapshot of format version 1 to the current format, in one transaction. */
+/** Converts a replica or snapshot of an earlier format to the current one, in one transaction. */
 final class ReplicaUpgrade {
+
   private ReplicaUpgrade() {}
 
   /** Does nothing if {@code database} is current. */
@@ -25,8 +27,11 @@ final class ReplicaUpgrade {
       database.runInTransaction(
           () -> {
             if (!isCurrent(database)) { // Another process may have upgraded it meanwhile.
-              ReplicaFormat.recordFormat(database);
-              runSteps(database, (int) new Metadata(database).getLong(Replica.SITE_ID), clock);
+              if (ReplicaFormat.readVersion(database) == 1) {
+                ReplicaFormat.recordFormat(database);
+                upgradeVersion1(database);
+              }
+              extendVersion2(database, clock);
             }
           });
     }
@@ -44,8 +49,7 @@ final class ReplicaUpgrade {
     }
   }
 
-  /** Tables come first, because the triggers and views refer to them. */
-  private static void runSteps(Database database, int siteId, Clock clock) {
+  private static void upgradeVersion1(Database database) {
     Outbox.upgradeClockTables(database);
     DroppedValues.upgradeTables(database);
     StagedEdits.upgradeTables(database);
@@ -53,7 +57,14 @@ final class ReplicaUpgrade {
     Differences.createTables(database);
     AppliedBatches.upgradeTables(database);
     Conflicts.createTables(database);
+  }
+
+  /** Each step is idempotent. Tables come first, because the triggers and views refer to them. */
+  private static void extendVersion2(Database database, Clock clock) {
+    ReplicaFormat.recordFormat(database);
+    HeldBatches.extendTable(database);
     StateViews.createViews(database);
+    int siteId = (int) new Metadata(database).getLong(Replica.SITE_ID);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();
@@ -61,6 +72,7 @@ final class ReplicaUpgrade {
   }
 
   private static boolean isCurrent(Database database) {
-    return ReplicaFormat.readVersion(database) == ReplicaFormat.VERSION;
+    return ReplicaFormat.readVersion(database) == ReplicaFormat.VERSION
+        && ReplicaFormat.hasCurrentRevision(database);
   }
 }

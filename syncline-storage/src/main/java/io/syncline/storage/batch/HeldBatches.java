@@ -1,8 +1,10 @@
 package io.syncline.storage.batch;
 
+import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
@@ -12,15 +14,33 @@ import java.util.List;
  *
  * <p>{@code is_blocked} means that the predecessor is not applied. Only format version 1 sets
  * {@code is_early}, and nothing reads it. An {@code error} stands until the database's schema
- * changes or an operator retries it.
+ * changes or an operator retries it. {@code history_state} is 1 while the collected clocks of the
+ * batch's rows are being restored, and 2 once they are.
  */
 public final class HeldBatches {
+  private static final String NEEDS_HISTORY_SQL =
+      "((min_clock < "
+          + Horizon.CLOCK_SQL
+          + " OR schema_version < "
+          + Horizon.VERSION_SQL
+          + ") AND edit_count > 0 AND history_state < 2)";
+
+  /** A SQL expression for {@link #getEditCount}. */
+  public static final String EDIT_COUNT_SQL =
+      "(coalesce((SELECT value FROM _syncline_meta WHERE name = 'held_edit_count'), 0)"
+          + " + (SELECT coalesce(sum(edit_count), 0) FROM _syncline_unverified)"
+          + " + (SELECT count(*)"
+          + PendingUpdates.LISTED_SQL
+          + "))";
+
   /** Takes the schema version as ?1 and the schema cookie as ?2. */
   static final String REASON_SQL =
       """
       CASE WHEN error NOT NULL AND error_cookie = ?2 THEN 'apply_error'
         WHEN required_version > ?1 THEN 'schema_version'
-        WHEN is_blocked THEN 'predecessor' ELSE 'ready' END""";
+        WHEN is_blocked THEN 'predecessor' WHEN"""
+          + NEEDS_HISTORY_SQL
+          + " THEN 'history' ELSE 'ready' END";
 
   /** An error is listed until the retry, because a view cannot read the schema cookie. */
   static final String LISTED_REASON_SQL = REASON_SQL.replace("?2", "error_cookie");
@@ -60,6 +80,27 @@ public final class HeldBatches {
           is_early INTEGER NOT NULL, error TEXT, error_cookie INTEGER);
         CREATE INDEX _syncline_held_successor ON _syncline_held(predecessor);
         CREATE INDEX _syncline_held_unblocked ON _syncline_held(max_clock) WHERE NOT is_blocked""");
+    extendTable(database);
+  }
+
+  /** Adds the columns that collection needs, unless they exist. */
+  public static void extendTable(Database database) {
+    if (database.queryLong(
+            "SELECT 1 FROM pragma_table_info('_syncline_held') WHERE name = 'min_clock'")
+        != 0) {
+      return;
+    }
+    database.executeScript(
+        """
+        ALTER TABLE _syncline_held ADD min_clock INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE _syncline_held ADD history_state INTEGER NOT NULL DEFAULT 0;
+        CREATE INDEX _syncline_held_history ON _syncline_held(history_state) WHERE history_state""");
+    for (Batch batch : new HeldBatches(database).listBatches()) {
+      database.execute(
+          "UPDATE _syncline_held SET min_clock = ? WHERE hash = ?",
+          batch.header().minClock(),
+          batch.hash());
+    }
   }
 
   /** Returns the query of the groups without parameters, for a view. */
@@ -71,8 +112,9 @@ public final class HeldBatches {
     return database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_held)") == 0;
   }
 
+  /** Returns the number of edits that the quarantine lists, under any reason. */
   public long getEditCount() {
-    return new Metadata(database).getLong("held_edit_count");
+    return database.queryLong("SELECT " + EDIT_COUNT_SQL);
   }
 
   public boolean contains(Hash hash) {
@@ -87,7 +129,7 @@ public final class HeldBatches {
     BatchHeader header = batch.header();
     BodyStore.Reference stored = bodies.copyBatch(batch);
     database.execute(
-        "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, NULL, NULL)",
+        "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, NULL, NULL, ?, 0)",
         batch.hash(),
         header.siteId(),
         header.predecessor(),
@@ -98,7 +140,8 @@ public final class HeldBatches {
         stored.header(),
         stored.bodyId(),
         batch.body().getSize(),
-        isBlocked);
+        isBlocked,
+        header.minClock());
     new Metadata(database).addToCounter("held_edit_count", header.editCount());
     return true;
   }
@@ -143,7 +186,8 @@ public final class HeldBatches {
   public List<Batch> listSuccessors(Batch predecessor, int schemaVersion) {
     return database.queryList(
         SELECT
-            + "WHERE predecessor = ?2 AND site_id = ?3 AND is_blocked AND required_version <= ?1",
+            + "WHERE predecessor = ?2 AND site_id = ?3 AND is_blocked AND required_version <= ?1 AND NOT "
+            + NEEDS_HISTORY_SQL,
         bodies::mapBatch,
         schemaVersion,
         predecessor.hash(),
@@ -152,5 +196,55 @@ public final class HeldBatches {
 
   public List<Batch> listBatches() {
     return database.queryList(SELECT + "ORDER BY site_id, max_clock", bodies::mapBatch);
+  }
+
+  /** Returns whether the batch is held, and the site has the row clocks that merging it needs. */
+  public boolean isHeldWithHistory(Hash hash) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_held WHERE hash = ? AND NOT " + NEEDS_HISTORY_SQL, hash)
+        != 0;
+  }
+
+  /** Returns the batches that only collected clocks keep from applying, predecessors first. */
+  public List<Batch> listBatchesAwaitingHistory(int schemaVersion, int limit) {
+    return database.queryList(
+        Text.format(
+            """
+            WITH RECURSIVE chain(id, head, author) AS (
+              SELECT rowid, hash, site_id FROM _syncline_held WHERE NOT is_blocked AND %s = 'history'
+              UNION ALL SELECT _syncline_held.rowid, hash, site_id FROM chain JOIN _syncline_held
+                ON predecessor = head AND site_id = author WHERE is_blocked AND required_version <= ?1
+              LIMIT ?3)
+            SELECT header, hash FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id WHERE %s""",
+            REASON_SQL, NEEDS_HISTORY_SQL),
+        bodies::mapBatch,
+        schemaVersion,
+        database.readSchemaCookie(),
+        limit);
+  }
+
+  /** Returns the batches whose predecessor is not held. */
+  public List<Batch> listFirstBatches() {
+    return database.queryList(
+        SELECT + "WHERE predecessor NOT IN (SELECT hash FROM _syncline_held)", bodies::mapBatch);
+  }
+
+  /** Suspends collection until the batch is applied, which it can be if {@code isComplete}. */
+  public void recordRestoration(Hash hash, boolean isComplete) {
+    database.execute(
+        "UPDATE _syncline_held SET history_state = max(history_state, ?) WHERE hash = ?",
+        isComplete ? 2 : 1,
+        hash);
+  }
+
+  /** Undoes every {@link #recordRestoration}. */
+  public void clearRestorations() {
+    database.execute("UPDATE _syncline_held SET history_state = 0 WHERE history_state");
+  }
+
+  /** Holds the batch until the site has {@code schemaVersion}. */
+  public void setRequiredVersion(Hash hash, int schemaVersion) {
+    database.execute(
+        "UPDATE _syncline_held SET required_version = ? WHERE hash = ?", schemaVersion, hash);
   }
 }

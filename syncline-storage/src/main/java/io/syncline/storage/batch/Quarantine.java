@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
- * {@code predecessor}, {@code apply_error}, {@code revoked_depot}, {@code ready} (awaiting replay),
- * {@code missing_row}, {@code dropped} and {@code missed_migration}.
+ * {@code predecessor}, {@code history} (awaiting collected row clocks), {@code apply_error}, {@code
+ * revoked_depot}, {@code ready} (awaiting replay), {@code missing_row}, {@code dropped} and {@code
+ * missed_migration}.
  */
 public final class Quarantine {
 

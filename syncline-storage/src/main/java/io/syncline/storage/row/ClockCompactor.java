@@ -3,6 +3,7 @@ package io.syncline.storage.row;
 import io.syncline.core.row.RowKey;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,18 @@ final class ClockCompactor {
   private final TableRuns table;
   private final List<ClockRun> runs;
 
+  private final Predicate<ClockBlock.Reader> isCollected;
+
   ClockCompactor(TableRuns table) {
+    this(table, entry -> false);
+  }
+
+  /**
+   * A merge that includes the oldest run omits the entries for which {@code isCollected} is true.
+   */
+  ClockCompactor(TableRuns table, Predicate<ClockBlock.Reader> isCollected) {
     this.table = table;
+    this.isCollected = isCollected;
     runs = table.getRuns();
   }
 
@@ -30,7 +41,16 @@ final class ClockCompactor {
   }
 
   boolean isCompactionDue() {
-    return countDueRuns(Long.MAX_VALUE) > 0 || runs.stream().anyMatch(ClockRun::isUnfinished);
+    return countDueRuns(Long.MAX_VALUE) > 0 || hasUnfinishedRun();
+  }
+
+  boolean hasUnfinishedRun() {
+    return runs.stream().anyMatch(ClockRun::isUnfinished);
+  }
+
+  /** Starts to merge all runs, none of which is unfinished. Returns the size of the blocks read. */
+  long startFullCompaction(long maxByteCount) {
+    return mergeRuns(0, runs.size(), maxByteCount);
   }
 
   /** Continues or starts a compaction that is due, and returns the size of the blocks read. */
@@ -101,7 +121,7 @@ final class ClockCompactor {
   }
 
   /** Returns the key after which {@code isLimitReached} stopped the copy, or null at the end. */
-  private static @Nullable RowKey copyEntries(
+  private @Nullable RowKey copyEntries(
       ClockScanner scanner,
       ClockRunWriter writer,
       boolean hasOlderRun,
@@ -109,7 +129,7 @@ final class ClockCompactor {
     for (ClockBlock.Reader entry = scanner.readEntry();
         entry != null;
         entry = scanner.readEntry()) {
-      if (hasOlderRun || !entry.isRecordEmpty()) {
+      if (hasOlderRun || !(entry.isRecordEmpty() || isCollected.test(entry))) {
         entry.copyEntry(writer);
       }
       if (isLimitReached.getAsBoolean()) {

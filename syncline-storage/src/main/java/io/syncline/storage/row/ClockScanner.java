@@ -4,6 +4,7 @@ import io.syncline.core.row.RowKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the newest entry of each key in several runs, in ascending key order. */
@@ -51,10 +52,13 @@ final class ClockScanner {
     return least.getEntry();
   }
 
-  /** Appends the remaining clocks to {@code writer}, without the entries that remove one. */
-  void copyClocks(ClockRunWriter writer) {
+  /**
+   * Appends the remaining entries, except empty ones and those for which {@code isCollected} is
+   * true.
+   */
+  void copyClocks(ClockRunWriter writer, Predicate<ClockBlock.Reader> isCollected) {
     for (ClockBlock.Reader entry = readEntry(); entry != null; entry = readEntry()) {
-      if (!entry.isRecordEmpty()) {
+      if (!entry.isRecordEmpty() && !isCollected.test(entry)) {
         entry.copyEntry(writer);
       }
     }

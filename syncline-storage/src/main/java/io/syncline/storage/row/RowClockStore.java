@@ -1,9 +1,12 @@
 package io.syncline.storage.row;
 
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.JulianDay;
+import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -14,10 +17,13 @@ import java.util.function.BiConsumer;
  */
 public final class RowClockStore {
   /** A step that reads this much holds the write lock for about 20 ms. */
-  private static final long STEP_BYTES = 2 << 20;
+  private static final long STEP_BYTES = 1 << 20;
 
   /** Deleting a block costs a fraction of merging it. */
   private static final int DELETED_SUBTREES_PER_STEP = 8;
+
+  /** The tables from this id on have not been compacted since the horizon moved. */
+  static final String SWEEP_TABLE_ID = "sweep_table_id";
 
   private final Database database;
 
@@ -52,13 +58,17 @@ public final class RowClockStore {
     database.executeScript("DROP TABLE _syncline_clock");
   }
 
-  /** Returns a value that differs after any clock was written or compacted. */
+  /**
+   * Returns a value that differs after any clock was written or compacted, or the horizon moved.
+   */
   public String readChangeToken() {
     return database
-        .queryFirst(
-            "SELECT group_concat(root_block_id || '/' || byte_count) FROM _syncline_clock_run",
-            row -> row.getString(0))
-        .orElseThrow();
+            .queryFirst(
+                "SELECT group_concat(root_block_id || '/' || byte_count) FROM _syncline_clock_run",
+                row -> row.getString(0))
+            .orElseThrow()
+        + " "
+        + Horizon.readHorizon(database).clock();
   }
 
   /** Returns the size of the table's clocks, including superseded ones. */
@@ -67,7 +77,10 @@ public final class RowClockStore {
         "SELECT sum(byte_count) FROM _syncline_clock_run WHERE table_id = ?", table.getId());
   }
 
-  /** Replaces the clocks of {@code tables} with those of a snapshot, which has no shadowed rows. */
+  /**
+   * Replaces the clocks of {@code tables} with those of a snapshot, which has no shadowed rows.
+   * Omits the clocks before this site's horizon.
+   */
   public void copyClocks(List<Table> tables, Database source) {
     for (Table table : tables) {
       database.execute("DELETE FROM main._syncline_shadowed WHERE table_id = ?", table.getId());
@@ -79,7 +92,10 @@ public final class RowClockStore {
           table.getId(),
           (runs, writer) ->
               new ClockScanner(sourceRuns.getRuns(), RowKey.MINIMUM, sourceRuns::readBlock)
-                  .copyClocks(writer));
+                  .copyClocks(
+                      writer,
+                      CollectionFilter.createFilter(
+                          database, table, Horizon.readHorizon(database))));
     }
   }
 
@@ -89,46 +105,81 @@ public final class RowClockStore {
         table.getId(),
         (runs, writer) ->
             new ClockScanner(runs.getRuns(), RowKey.MINIMUM, runs::readBlockOrEmpty)
-                .copyClocks(writer));
+                .copyClocks(writer, entry -> false));
   }
 
   /** Returns whether {@link #runCompactionStep} has work. It needs no write lock. */
   public boolean isCompactionDue(Catalog catalog) {
-    RowClocks clocks = new RowClocks(database);
-    return catalog.getTables().stream().anyMatch(table -> isCompactionDue(table, clocks));
+    return catalog.getTables().stream().anyMatch(new CompactionStep()::isCompactionDue);
   }
 
   /**
-   * Does a bounded part of merging runs and of deleting the clocks of dropped tables. Returns false
-   * if nothing was due.
+   * Does a bounded part of merging runs, and of deleting the clocks of dropped tables and those
+   * before the horizon. Returns false if nothing was due.
    */
   public boolean runCompactionStep(Catalog catalog) {
     return runCompactionStep(catalog, STEP_BYTES);
   }
 
   boolean runCompactionStep(Catalog catalog, long maxByteCount) {
-    RowClocks clocks = new RowClocks(database);
+    CompactionStep step = new CompactionStep();
     long remainingByteCount = maxByteCount;
     for (Table table : catalog.getTables()) {
-      if (remainingByteCount > 0 && isCompactionDue(table, clocks)) {
-        TableRuns runs = clocks.getRuns(table.getId(), database);
-        if (table.isDropped()) {
-          deleteFirstClocks(runs);
-          remainingByteCount = 0;
-        } else {
-          remainingByteCount -= new ClockCompactor(runs).runStep(remainingByteCount);
-        }
+      while (remainingByteCount > 0 && step.isCompactionDue(table)) {
+        remainingByteCount -= step.compactTable(table, remainingByteCount);
       }
     }
-    clocks.flushBlocks();
+    step.clocks.flushBlocks();
     return remainingByteCount < maxByteCount;
   }
 
-  private boolean isCompactionDue(Table table, RowClocks clocks) {
-    TableRuns runs = clocks.getRuns(table.getId(), database);
-    return table.isDropped()
-        ? !runs.getRuns().isEmpty()
-        : new ClockCompactor(runs).isCompactionDue();
+  /** One transaction's compaction. It takes the tables in ascending id order. */
+  private final class CompactionStep {
+    private final RowClocks clocks = new RowClocks(database);
+    private final Horizon horizon = readEffectiveHorizon();
+    private long sweepTableId =
+        horizon.clock() == 0 ? Long.MAX_VALUE : new Metadata(database).getLong(SWEEP_TABLE_ID);
+
+    boolean isCompactionDue(Table table) {
+      TableRuns runs = clocks.getRuns(table.getId(), database);
+      return !runs.getRuns().isEmpty()
+          && (table.isDropped()
+              || table.getId() >= sweepTableId
+              || new ClockCompactor(runs).isCompactionDue());
+    }
+
+    /** Returns the part of {@code maxByteCount} that it has used. */
+    long compactTable(Table table, long maxByteCount) {
+      TableRuns runs = clocks.getRuns(table.getId(), database);
+      if (table.isDropped()) {
+        deleteFirstClocks(runs);
+        return maxByteCount;
+      }
+      ClockCompactor compactor =
+          new ClockCompactor(runs, CollectionFilter.createFilter(database, table, horizon));
+      if (table.getId() < sweepTableId || compactor.hasUnfinishedRun()) {
+        return compactor.runStep(maxByteCount);
+      }
+      sweepTableId = table.getId() + 1L;
+      new Metadata(database).setValue(SWEEP_TABLE_ID, sweepTableId);
+      return compactor.startFullCompaction(maxByteCount);
+    }
+  }
+
+  /**
+   * Nothing is collected while a held batch needs restored clocks, or while the wall clock is
+   * before the horizon, because new local edits can then precede it.
+   */
+  private Horizon readEffectiveHorizon() {
+    Horizon horizon = Horizon.readHorizon(database);
+    return horizon.clock() == 0
+            || database.queryLong(
+                    "SELECT EXISTS (SELECT 1 FROM _syncline_held WHERE history_state) OR ? > "
+                        + JulianDay.toEpochMillisSql("julianday()"),
+                    Timestamp.toEpochMillis(horizon.clock()))
+                != 0
+        ? Horizon.NONE
+        : horizon;
   }
 
   /** Deletes the newest run, or the first subtrees of a large one. */

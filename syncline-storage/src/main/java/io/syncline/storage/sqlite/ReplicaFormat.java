@@ -7,10 +7,18 @@ import io.syncline.core.Text;
 public final class ReplicaFormat {
   public static final int VERSION = 2;
 
+  /** Counts the additions to {@link #VERSION}. */
+  private static final int REVISION = 1;
+
   private ReplicaFormat() {}
 
   public static void recordFormat(Database database) {
     new Metadata(database).setValue("format_version", VERSION);
+    new Metadata(database).setValue("format_revision", REVISION);
+  }
+
+  public static boolean hasCurrentRevision(Database database) {
+    return new Metadata(database).getLong("format_revision") >= REVISION;
   }
 
   /** Fails unless the file has the current version. */

@@ -18,6 +18,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,7 @@ class RowClockStoreTest {
   @BeforeEach
   void createTables() {
     RowClockStore.createTables(database);
+    Metadata.createTables(database);
   }
 
   @AfterEach

@@ -1,0 +1,145 @@
+package io.syncline.storage.collection;
+
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.DeletedRow;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.row.Horizon;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a row's clock before collection, from its state here and on a source that has merged
+ * every edit whose clock this site has collected. The result changes no visible value.
+ *
+ * <p>A write of the source is <em>pending</em> if this site has not merged it. It is not taken,
+ * because its transaction must show whole. It hides the timestamp that it replaced, which gets a
+ * lower bound with site id 0 instead. The pending write beats that bound when it arrives.
+ */
+final class ClockRestorer {
+  private final Horizon horizon;
+  private final Map<Integer, Long> appliedClocks;
+  private final Set<Delete> heldDeletes;
+
+  /** One DELETE of one row. */
+  record Delete(int tableId, RowKey key, Timestamp time) {}
+
+  /**
+   * Takes the greatest applied clock of each site.
+   *
+   * @param heldDeletes those of the batches that await the clocks
+   */
+  ClockRestorer(Horizon horizon, Map<Integer, Long> appliedClocks, Set<Delete> heldDeletes) {
+    this.horizon = horizon;
+    this.appliedClocks = appliedClocks;
+    this.heldDeletes = heldDeletes;
+  }
+
+  /** The cells of {@code local} have values. Those of {@code source} can have digests instead. */
+  RowState restoreClock(Table table, RowState local, RowState source) {
+    RowState times = restoreRowTimes(table, local, source);
+    Map<Integer, Cell> cells = new TreeMap<>();
+    local.cells().forEach(cell -> cells.put(cell.columnId(), cell));
+    for (Cell sourceCell : source.cells()) {
+      Cell localCell = cells.get(sourceCell.columnId());
+      Cell restored =
+          restoreCell(table.getColumn(sourceCell.columnId()), localCell, sourceCell, times);
+      if (restored != null
+          && (localCell == null || restored.timestamp().isAfter(localCell.timestamp()))) {
+        cells.put(restored.columnId(), restored);
+      }
+    }
+    return times.withCells(
+        cells.values().stream()
+            .filter(cell -> cell.timestamp().isAfter(times.deleteTime()))
+            .toList());
+  }
+
+  /** Returns the INSERT and the DELETE. */
+  private RowState restoreRowTimes(Table table, RowState local, RowState source) {
+    RowState times = local.withCells(List.of());
+    RowState joined =
+        times.join(
+            new RowState(
+                local.key(),
+                local.isVisible() && isApplied(source.insertTime()) ? source.insertTime() : null,
+                isApplied(source.deleteTime()) ? source.deleteTime() : null,
+                List.of(),
+                source.insertReplacedTime(),
+                source.deletedRow()));
+    Timestamp deleteTime = joined.deleteTime();
+    if (!local.isVisible() || deleteTime == null) {
+      return joined;
+    } else if (heldDeletes.contains(new Delete(table.getId(), local.key(), deleteTime))) {
+      // A DELETE that the clock already has would not reset the columns that it precedes.
+      return new RowState(
+          local.key(),
+          joined.insertTime(),
+          null,
+          List.of(),
+          joined.insertReplacedTime(),
+          DeletedRow.UNKNOWN);
+    } else if (joined.isVisible()) {
+      return joined;
+    }
+    Timestamp pendingTime = source.insertTime();
+    return pendingTime == null || !source.isVisible()
+        ? times
+        : joined.withInsertTime(Collections.min(List.of(pendingTime, getSuccessor(deleteTime))));
+  }
+
+  private @Nullable Cell restoreCell(
+      Column column, @Nullable Cell local, Cell source, RowState times) {
+    boolean isShown = times.isVisible() && !column.isDropped();
+    if (isApplied(source.timestamp())
+        && source.value() != null
+        && (!isShown || hasSameValue(local, source))) {
+      return isShown && local != null ? source.withValue(local.value()) : source;
+    } else if (!times.isVisible() || (isShown && local == null)) {
+      return null;
+    }
+    // An expression needs some value for a hidden column, and the pending one is the best known.
+    return new Cell(
+        column.id(),
+        chooseLowerBound(times, source.timestamp()),
+        (local != null ? local : source).value());
+  }
+
+  /** A restored site can reuse clocks below its greatest, so true is only probable. */
+  private boolean isApplied(@Nullable Timestamp time) {
+    return time != null
+        && time.clock() < horizon.clock()
+        && time.clock() <= appliedClocks.getOrDefault(time.siteId(), -1L);
+  }
+
+  private static boolean hasSameValue(@Nullable Cell local, Cell source) {
+    return local != null
+        && local.value() != null
+        && HistoryQuery.digestValue(local.requireValue())
+            .equals(HistoryQuery.digestValue(source.requireValue()));
+  }
+
+  private static Timestamp chooseLowerBound(RowState times, Timestamp pendingTime) {
+    Timestamp insertTime = Objects.requireNonNull(times.insertTime());
+    return Stream.concat(
+            Stream.of(new Timestamp(insertTime.clock(), 0)),
+            Stream.ofNullable(times.deleteTime()).map(ClockRestorer::getSuccessor))
+        .filter(pendingTime::isAfter)
+        .max(Comparator.naturalOrder())
+        .orElse(Timestamp.ZERO);
+  }
+
+  private static Timestamp getSuccessor(Timestamp time) {
+    return new Timestamp(time.clock() + 1, 0);
+  }
+}

@@ -1,0 +1,156 @@
+package io.syncline.storage.collection;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tracks the site's <em>cut</em>: an applied vector that covers every applied batch that its {@link
+ * Horizon} excludes. Only a replica that has applied the cut can supply what the site has
+ * collected.
+ *
+ * <p>The applied vector itself would do, but few snapshots cover it. So each advance of the horizon
+ * also starts to track the cut of the present, which a later horizon takes over.
+ */
+public final class CollectionCuts {
+  private static final String CHECKPOINTS = "collection_checkpoints";
+  private static final String MIN_APPLIED_CLOCK = "min_applied_clock";
+  private static final String MIN_APPLIED_VERSION = "min_applied_version";
+  private static final String GENERATION = "collection_generation";
+
+  private final Database database;
+  private final Metadata metadata;
+
+  private record Checkpoint(Horizon horizon, VersionVector cut) {}
+
+  public CollectionCuts(Database database) {
+    this.database = database;
+    metadata = new Metadata(database);
+  }
+
+  /** Call in the transaction that merges {@code batches}. It seldom writes. */
+  public void recordApplied(List<Batch> batches) {
+    recordApplied(Horizon.ofBatches(batches));
+  }
+
+  /** Records that edits as old as {@code oldest} were merged. */
+  void recordApplied(Horizon oldest) {
+    Horizon minApplied = readMinApplied();
+    if (minApplied.exceedsHorizon(oldest)) {
+      storeMinApplied(minApplied.limitTo(oldest));
+    }
+    if (Horizon.readHorizon(database).exceedsHorizon(oldest)) {
+      metadata.addToCounter(GENERATION, 1);
+    }
+  }
+
+  /**
+   * Returns a number that changes with the horizon, and with the applied edits that it excludes.
+   */
+  long readGeneration() {
+    return metadata.getLong(GENERATION);
+  }
+
+  VersionVector readCut() {
+    Horizon horizon = Horizon.readHorizon(database);
+    return horizon.clock() == 0
+        ? new VersionVector()
+        : readCheckpoints().stream()
+            .filter(checkpoint -> !horizon.exceedsHorizon(checkpoint.horizon))
+            .map(Checkpoint::cut)
+            .findFirst()
+            .orElseGet(this::readAppliedVector);
+  }
+
+  /** Fixes the cut after a merge of excluded batches. Until then it follows the applied vector. */
+  void settleCut() {
+    if (Horizon.readHorizon(database).exceedsHorizon(readMinApplied())) {
+      database.runInTransaction(() -> storeCheckpoints(readCheckpoints()));
+    }
+  }
+
+  /**
+   * Stores {@code horizon}, inside the caller's transaction.
+   *
+   * @param limit at least {@code horizon}; the applied vector covers the local edits that it
+   *     excludes
+   */
+  void moveHorizon(Horizon horizon, Horizon limit) {
+    List<Checkpoint> checkpoints = readCheckpoints();
+    checkpoints.removeIf(
+        checkpoint ->
+            horizon.exceedsHorizon(checkpoint.horizon) || checkpoint.horizon.exceedsHorizon(limit));
+    if (checkpoints.stream().allMatch(checkpoint -> limit.exceedsHorizon(checkpoint.horizon))) {
+      checkpoints.add(new Checkpoint(limit, readAppliedVector()));
+    }
+    storeCheckpoints(checkpoints);
+    if (!horizon.equals(Horizon.readHorizon(database))) {
+      horizon.storeHorizon(database);
+    }
+    metadata.addToCounter(GENERATION, 1);
+    new HeldBatches(database).clearRestorations();
+  }
+
+  /** Call before the applied vector is lowered. */
+  void clearCheckpoints() {
+    storeCheckpoints(List.of());
+  }
+
+  private List<Checkpoint> readCheckpoints() {
+    ByteReader reader =
+        new ByteReader(
+            database
+                .queryFirst(
+                    "SELECT value FROM _syncline_meta WHERE name = ?",
+                    row -> row.getBytes(0),
+                    CHECKPOINTS)
+                .orElseGet(() -> new byte[0]));
+    Horizon minApplied = readMinApplied();
+    VersionVector applied = readAppliedVector();
+    List<Checkpoint> checkpoints = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      Checkpoint checkpoint =
+          new Checkpoint(HistoryCodec.readHorizon(reader), HistoryCodec.readVector(reader));
+      if (checkpoint.horizon.exceedsHorizon(minApplied)) {
+        checkpoint.cut.advanceTo(applied);
+      }
+      checkpoints.add(checkpoint);
+    }
+    return checkpoints;
+  }
+
+  private void storeCheckpoints(List<Checkpoint> checkpoints) {
+    ByteWriter writer = new ByteWriter();
+    for (Checkpoint checkpoint : checkpoints) {
+      HistoryCodec.writeHorizon(checkpoint.horizon, writer);
+      HistoryCodec.writeVector(checkpoint.cut, writer);
+    }
+    metadata.setValue(CHECKPOINTS, writer.toByteArray());
+    storeMinApplied(Horizon.MAXIMUM);
+  }
+
+  /**
+   * Returns the greatest horizon that excludes nothing merged since the checkpoints were stored.
+   */
+  private Horizon readMinApplied() {
+    return new Horizon(
+        metadata.getLong(MIN_APPLIED_CLOCK), (int) metadata.getLong(MIN_APPLIED_VERSION));
+  }
+
+  private void storeMinApplied(Horizon minApplied) {
+    metadata.setValue(MIN_APPLIED_CLOCK, minApplied.clock());
+    metadata.setValue(MIN_APPLIED_VERSION, minApplied.schemaVersion());
+  }
+
+  private VersionVector readAppliedVector() {
+    return new VersionVector(new AppliedBatches(database).getVector());
+  }
+}

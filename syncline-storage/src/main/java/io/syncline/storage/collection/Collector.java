@@ -1,0 +1,207 @@
+package io.syncline.storage.collection;
+
+import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import java.util.List;
+
+/**
+ * Moves a site's {@link Horizon}. The compaction of row clocks then deletes what precedes it. No
+ * other site has to agree, and the age of the horizon affects only cost.
+ */
+public final class Collector {
+  /** A SQL expression for what has stopped the horizon, or NULL. */
+  public static final String OBSTACLE_SQL =
+      "(SELECT nullif(value, '') FROM _syncline_meta WHERE name = 'collection_obstacle')";
+
+  /** Each advance rewrites all row clocks. */
+  private static final int ADVANCES_PER_HISTORY = 10;
+
+  private static final String ADVANCE_MILLIS = "collection_millis";
+  private static final String HISTORY_MILLIS = "history_millis";
+
+  private final Database database;
+  private final ReplicaSchema schema;
+  private final Outbox outbox;
+  private final Clock clock;
+  private final Metadata metadata;
+  private final CollectionCuts cuts;
+
+  /** How a site can load a snapshot, given what each of them has collected. */
+  public enum SnapshotMode {
+    /** A join in either direction. */
+    JOIN,
+    /** A join that copies no table, because the site has the longer history. */
+    MERGE_ONLY,
+    /** One has collected the clocks of edits that the other may lack. */
+    REPLACE
+  }
+
+  public Collector(Database database, ReplicaSchema schema, Outbox outbox, Clock clock) {
+    this.database = database;
+    this.schema = schema;
+    this.outbox = outbox;
+    this.clock = clock;
+    metadata = new Metadata(database);
+    cuts = new CollectionCuts(database);
+  }
+
+  /**
+   * Moves the horizon to {@code historyMillis} before {@code nowMillis}, if that is due. Call it
+   * outside a transaction, with the reading of a checked clock.
+   */
+  public void advanceIfDue(long nowMillis, long historyMillis) {
+    cuts.settleCut();
+    long periodMillis = historyMillis / ADVANCES_PER_HISTORY;
+    long nextClock = Horizon.readHorizon(database).clock() + Timestamp.toClock(periodMillis);
+    if (Math.abs(nowMillis - metadata.getLong(ADVANCE_MILLIS)) >= periodMillis
+        || historyMillis != metadata.getLong(HISTORY_MILLIS)
+        || (nowMillis - historyMillis >= Timestamp.toEpochMillis(nextClock)
+            && computeTarget(nowMillis, historyMillis).clock() >= nextClock
+            && schema.getVersion() == schema.getLatestVersion()
+            && database.callInSnapshot(() -> findLimit(database)).clock() >= nextClock)) {
+      database.runInTransaction(
+          () -> {
+            metadata.setValue(ADVANCE_MILLIS, nowMillis);
+            metadata.setValue(HISTORY_MILLIS, historyMillis);
+            advanceHorizon(computeTarget(nowMillis, historyMillis));
+          });
+    }
+  }
+
+  /**
+   * Moves the horizon as near to {@code target} as the site allows, in the caller's transaction.
+   */
+  public void advanceHorizon(Horizon target) {
+    Horizon current = Horizon.readHorizon(database);
+    Horizon limit = findLimit(database).raiseTo(current);
+    String obstacle = "";
+    if (schema.getVersion() < schema.getLatestVersion()) {
+      // Depots keep no clocks for the columns and tables that later versions drop.
+      limit = current;
+      obstacle =
+          Text.format(
+              "this site stays at schema version %d; unpin it or fix its failed migration",
+              schema.getVersion());
+    } else if (target.clock() > findUnsentLimit(database).clock()) {
+      obstacle = "this site has older edits that it has not seen in a depot's log; sync again";
+    }
+    metadata.setValue("collection_obstacle", target.exceedsHorizon(current) ? obstacle : "");
+    cuts.moveHorizon(target.limitTo(limit).raiseTo(current), limit);
+  }
+
+  /** Call it in the transaction that loads {@code snapshot}, before any change. */
+  public SnapshotMode chooseSnapshotMode(Database snapshot) {
+    HistorySource site = HistorySource.readSource(database);
+    HistorySource source = HistorySource.readSource(snapshot);
+    if (!source.coversCut(database) || !site.coversCut(snapshot)) {
+      return SnapshotMode.REPLACE;
+    }
+    return source.horizon().exceedsHorizon(site.horizon())
+        ? SnapshotMode.MERGE_ONLY
+        : SnapshotMode.JOIN;
+  }
+
+  /**
+   * Call it in the transaction that joins {@code snapshot}, before any change. It advances the
+   * horizon where it can, so that a site that was absent copies only the clocks that it keeps.
+   */
+  public void prepareJoin(Database snapshot) {
+    Horizon horizon = Horizon.readHorizon(database);
+    HistorySource source = HistorySource.readSource(snapshot);
+    if (source.applied().covers(new VersionVector(new AppliedBatches(database).getVector()))
+        && source.schemaVersion() == schema.getLatestVersion()) {
+      long heldClock =
+          source.heldHeads().stream()
+              .mapToLong(HistorySource.HeldHead::minClock)
+              .min()
+              .orElse(Long.MAX_VALUE);
+      horizon =
+          horizon.raiseTo(
+              computeSnapshotTarget(snapshot)
+                  .limitTo(new Horizon(heldClock, source.schemaVersion())));
+    }
+    recordSnapshot(horizon);
+  }
+
+  /**
+   * Call it in the transaction that replaces the site's contents with {@code snapshot}, before the
+   * clocks are copied. Fails if the snapshot's horizon excludes one of {@code ownBatches}, which
+   * are to be merged again.
+   */
+  public void prepareReplacement(Database snapshot, List<Batch> ownBatches) {
+    Horizon collected = Horizon.readHorizon(snapshot);
+    Horizon limit = Horizon.ofBatches(ownBatches);
+    if (collected.exceedsHorizon(limit)) {
+      throw new SynclineException(
+          "the snapshot lacks edits of this site that are older than its row clocks; sync again once the depot has merged them");
+    }
+    cuts.clearCheckpoints();
+    recordSnapshot(computeSnapshotTarget(snapshot).limitTo(limit).raiseTo(collected));
+  }
+
+  private void recordSnapshot(Horizon horizon) {
+    cuts.moveHorizon(horizon, horizon);
+    cuts.recordApplied(Horizon.NONE);
+  }
+
+  private Horizon computeSnapshotTarget(Database snapshot) {
+    long historyMillis = metadata.getLong(HISTORY_MILLIS);
+    return historyMillis == 0
+        ? Horizon.NONE
+        : computeTarget(clock.getEpochMillis(), historyMillis).limitTo(findLimit(snapshot));
+  }
+
+  /**
+   * Returns the time {@code historyMillis} before {@code nowMillis}, with the version that was then
+   * current.
+   */
+  private Horizon computeTarget(long nowMillis, long historyMillis) {
+    long targetMillis = nowMillis - historyMillis;
+    int version = schema.getVersion();
+    while (version > 0
+        && schema.findMigration(version).orElseThrow().getHeader().createdAtMillis()
+            > targetMillis) {
+      version--;
+    }
+    return version == 0 ? Horizon.NONE : new Horizon(Timestamp.toClock(targetMillis), version);
+  }
+
+  /**
+   * Returns the greatest horizon that excludes no present or future local edit which {@code source}
+   * lacks.
+   */
+  private Horizon findLimit(Database source) {
+    long maxClock =
+        Math.min(
+            new Metadata(source).getLong("max_clock"), Timestamp.toClock(clock.getEpochMillis()));
+    return findUnsentLimit(source).limitTo(new Horizon(maxClock + 1, schema.getVersion()));
+  }
+
+  private Horizon findUnsentLimit(Database source) {
+    Horizon limit =
+        Horizon.ofBatches(
+            new SealedBatches(database)
+                .listMissing(new AppliedBatches(source).getVector(), 0, Integer.MAX_VALUE));
+    if (outbox.isEmpty()) {
+      return limit;
+    }
+    // A clock correction moves no edit before the first commit point.
+    return limit.limitTo(
+        database
+            .queryFirst(
+                "SELECT clock + 1, schema_version FROM _syncline_commit_point ORDER BY sequence",
+                row -> new Horizon(row.getLong(0), row.getInt(1)))
+            .orElseThrow());
+  }
+}

@@ -1,0 +1,319 @@
+package io.syncline.storage.collection;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.Chunk;
+import io.syncline.core.batch.Section;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.RowClockRecords;
+import io.syncline.storage.row.RowClockStore;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores from one source the collected clocks that held batches need, after which a replay
+ * applies them. Pass each {@link #createQuery query} to {@link HistoryQuery#answerQuery} on the
+ * source, and the reply to {@link #acceptReply}. Confined to the thread of its database.
+ */
+public final class HistoryRestoration {
+  /** Marking this many batches takes one short transaction. */
+  private static final int MAX_BATCH_COUNT = 4_000;
+
+  private final Database database;
+  private final ReplicaSchema schema;
+  private final Outbox outbox;
+  private final HeldBatches held;
+  private final CollectionCuts cuts;
+  private final Deque<Supplier<Chunk>> unreadChunks = new ArrayDeque<>();
+  private final NavigableSet<RowReference> remainingRows = new TreeSet<>();
+  private final Set<ClockRestorer.Delete> heldDeletes = new HashSet<>();
+
+  /** The rows of the last query, and whether the table had each. */
+  private final Map<RowReference, Boolean> queriedRows = new LinkedHashMap<>();
+
+  /** Null until the source has described itself in a reply. */
+  private @Nullable Selection selection;
+
+  /** What a reply has achieved. */
+  public enum Outcome {
+    /** Send the next query. */
+    INCOMPLETE,
+    /** The batches that this source can serve are ready for a replay. Others can remain. */
+    COMPLETE,
+    /** The source has not yet merged a migration or an edit that this site has. */
+    SOURCE_BEHIND,
+    /** The source has collected those clocks too. */
+    SOURCE_COLLECTED
+  }
+
+  /** The batches being restored, which stay valid while the other components do not change. */
+  private record Selection(
+      Map<Integer, List<Batch>> batchesBySiteId,
+      long generation,
+      int schemaVersion,
+      int sourceVersion,
+      Horizon sourceHorizon) {}
+
+  public HistoryRestoration(Database database, ReplicaSchema schema, Outbox outbox) {
+    this.database = database;
+    this.schema = schema;
+    this.outbox = outbox;
+    held = new HeldBatches(database);
+    cuts = new CollectionCuts(database);
+  }
+
+  /** Returns whether a held batch waits only for collected clocks. */
+  public boolean isNeeded() {
+    return !held.isEmpty()
+        && !held.listBatchesAwaitingHistory(schema.getVersion(), 1).isEmpty()
+        && schema.findDrift().isEmpty();
+  }
+
+  public byte[] createQuery() {
+    return database.callInSnapshot(
+        () -> {
+          discardStaleSelection();
+          queriedRows.clear();
+          Map<Integer, Long> authorClocks = new TreeMap<>();
+          if (selection != null) {
+            Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
+            selection
+                .batchesBySiteId
+                .keySet()
+                .forEach(
+                    siteId -> authorClocks.put(siteId, appliedClocks.getOrDefault(siteId, 0L)));
+          }
+          ByteWriter writer = HistoryQuery.startQuery(authorClocks);
+          appendRows(schema.getCatalog(), writer);
+          return writer.toByteArray();
+        });
+  }
+
+  /** Stores the clocks in the reply to the last query. Call it outside a transaction. */
+  public Outcome acceptReply(byte[] reply) {
+    ByteReader reader = new ByteReader(reply);
+    HistorySource source = HistorySource.decodeSource(reader);
+    if (source.schemaVersion() < schema.getVersion()
+        || !database.callInSnapshot(() -> source.coversCut(database))) {
+      return Outcome.SOURCE_BEHIND;
+    } else if (selection == null
+        || selection.sourceVersion != source.schemaVersion()
+        || !selection.sourceHorizon.equals(source.horizon())) {
+      return selectBatches(source);
+    }
+    Selection current = selection;
+    Map<RowReference, byte[]> records = new LinkedHashMap<>();
+    for (RowReference row : queriedRows.keySet()) {
+      if (records.isEmpty() || reader.hasRemaining()) {
+        records.put(row, reader.readSizedBytes());
+      }
+    }
+    if (!outbox.isEmpty()) {
+      runInTransaction(() -> outbox.reconcileRows(schema.getCatalog()));
+    }
+    RowClockStore store = new RowClockStore(database);
+    String changeToken = store.readChangeToken();
+    RowClocks clocks = database.callInSnapshot(() -> restoreClocks(records));
+    runInTransaction(
+        () -> {
+          discardStaleSelection();
+          if (selection != null) {
+            (changeToken.equals(store.readChangeToken()) ? clocks : restoreClocks(records))
+                .flushBlocks();
+            records.keySet().forEach(remainingRows::remove);
+            if (isExhausted()) {
+              recordRestoration(current, true);
+            }
+          }
+        });
+    return selection != null && isExhausted() ? Outcome.COMPLETE : Outcome.INCOMPLETE;
+  }
+
+  private Outcome selectBatches(HistorySource source) {
+    clearSelection();
+    long generation = cuts.readGeneration();
+    int schemaVersion = schema.getVersion();
+    List<Batch> awaiting = held.listBatchesAwaitingHistory(schemaVersion, MAX_BATCH_COUNT);
+    Set<Integer> incompleteTableIds = findIncompleteTables(source.schemaVersion());
+    Map<Integer, List<Batch>> batchesBySiteId = new TreeMap<>();
+    Set<Hash> excludedHashes = new HashSet<>();
+    for (Batch batch : awaiting) {
+      if (source.horizon().excludesBatch(batch)
+          || excludedHashes.contains(batch.header().predecessor())) {
+        excludedHashes.add(batch.hash());
+      } else if (writesAnyTable(batch, incompleteTableIds)) {
+        runInTransaction(() -> held.setRequiredVersion(batch.hash(), source.schemaVersion()));
+      } else {
+        batchesBySiteId
+            .computeIfAbsent(batch.header().siteId(), siteId -> new ArrayList<>())
+            .add(batch);
+        batch.forEachChunkLoader(unreadChunks::add);
+      }
+    }
+    if (batchesBySiteId.isEmpty()) {
+      return excludedHashes.isEmpty() ? Outcome.COMPLETE : Outcome.SOURCE_COLLECTED;
+    }
+    Selection created =
+        new Selection(
+            batchesBySiteId, generation, schemaVersion, source.schemaVersion(), source.horizon());
+    selection = created;
+    runInTransaction(() -> recordRestoration(created, false));
+    return Outcome.INCOMPLETE;
+  }
+
+  /** Returns the tables of which {@code sourceVersion} has dropped a column's clocks, or all. */
+  private Set<Integer> findIncompleteTables(int sourceVersion) {
+    Catalog sourceCatalog =
+        schema.findMigration(sourceVersion).map(Migration::getCatalog).orElse(Catalog.EMPTY);
+    Set<Integer> tableIds = new HashSet<>();
+    for (Table table : schema.getCatalog().getLiveTables()) {
+      Table later = sourceCatalog.findTable(table.getId());
+      if (later == null
+          || later.isDropped()
+          || table.getCellColumns().stream()
+              .anyMatch(
+                  column ->
+                      later.getColumn(column.id()).isDropped()
+                          && !later.getLineage().isSource(column.id()))) {
+        tableIds.add(table.getId());
+      }
+    }
+    return tableIds;
+  }
+
+  private static boolean writesAnyTable(Batch batch, Set<Integer> tableIds) {
+    Set<Integer> writtenIds = new HashSet<>();
+    if (!tableIds.isEmpty()) {
+      batch.forEachRow((tableId, row) -> writtenIds.add(tableId));
+    }
+    return !Collections.disjoint(writtenIds, tableIds);
+  }
+
+  private void addRow(int tableId, RowState change) {
+    remainingRows.add(new RowReference(tableId, change.key()));
+    if (change.deleteTime() != null) {
+      heldDeletes.add(new ClockRestorer.Delete(tableId, change.key(), change.deleteTime()));
+    }
+  }
+
+  private void appendRows(Catalog catalog, ByteWriter writer) {
+    while (remainingRows.size() < HistoryQuery.MAX_ROW_COUNT && !unreadChunks.isEmpty()) {
+      for (Section section : unreadChunks.remove().get().decodeSections()) {
+        if (!catalog.getTable(section.getTableId()).isDropped()) {
+          section.forEachRow(row -> addRow(section.getTableId(), row));
+        }
+      }
+    }
+    int maxByteCount = writer.getSize() + HistoryQuery.TARGET_BYTE_COUNT;
+    try (RowStateReader states = new RowStateReader(database, outbox, catalog, List.of())) {
+      for (RowReference row : remainingRows) {
+        if (queriedRows.size() == HistoryQuery.MAX_ROW_COUNT || writer.getSize() >= maxByteCount) {
+          return;
+        }
+        boolean isStored = states.containsRow(catalog.getTable(row.tableId()), row.key());
+        queriedRows.put(row, isStored);
+        HistoryQuery.appendRow(row, isStored, writer);
+      }
+    }
+  }
+
+  /**
+   * Returns the changed clocks, unflushed. {@code records} has the source's, in ascending row
+   * order.
+   */
+  private RowClocks restoreClocks(Map<RowReference, byte[]> records) {
+    RowClocks clocks = new RowClocks(database);
+    discardStaleSelection();
+    if (selection == null) {
+      return clocks;
+    }
+    Catalog catalog = schema.getCatalog();
+
+    ClockRestorer restorer =
+        new ClockRestorer(
+            Horizon.readHorizon(database),
+            new AppliedBatches(database).getMaxClocks(),
+            heldDeletes);
+    Map<Integer, RowClocks.Cursor> cursors = new TreeMap<>();
+    try (RowStateReader states = new RowStateReader(database, outbox, catalog, records.keySet())) {
+      records.forEach(
+          (row, record) -> {
+            Table table = catalog.getTable(row.tableId());
+            RowState source = RowClockRecords.decodeClock(table, row.key(), record);
+            RowState unsealed = states.findUnsealedEdits(row);
+            // A recent INSERT or DELETE supersedes every collected write.
+            if ((source.getMaxClock() == 0 && source.cells().isEmpty())
+                || (unsealed != null
+                    && (unsealed.insertTime() != null || unsealed.deleteTime() != null))) {
+              return;
+            }
+            RowState local = states.readState(table, row.key());
+            boolean isDeletedSinceQuery =
+                queriedRows.getOrDefault(row, false) && !local.isVisible();
+            RowState restored =
+                isDeletedSinceQuery ? local : restorer.restoreClock(table, local, source);
+            if (!restored.equals(local)) {
+              cursors
+                  .computeIfAbsent(table.getId(), tableId -> clocks.openCursor(table, database))
+                  .putClock(restored, !restored.isVisible() || states.isShadowed(row));
+            }
+          });
+    }
+    cursors.values().forEach(RowClocks.Cursor::finish);
+    return clocks;
+  }
+
+  private void recordRestoration(Selection selected, boolean isComplete) {
+    selected.batchesBySiteId.values().stream()
+        .flatMap(List::stream)
+        .forEach(batch -> held.recordRestoration(batch.hash(), isComplete));
+  }
+
+  private boolean isExhausted() {
+    return remainingRows.isEmpty() && unreadChunks.isEmpty();
+  }
+
+  private void discardStaleSelection() {
+    if (selection != null
+        && (selection.generation != cuts.readGeneration()
+            || selection.schemaVersion != schema.getVersion())) {
+      clearSelection();
+    }
+  }
+
+  private void clearSelection() {
+    selection = null;
+    unreadChunks.clear();
+    remainingRows.clear();
+    heldDeletes.clear();
+  }
+
+  private void runInTransaction(Runnable work) {
+    database.runWithoutFsync(() -> database.runInTransaction(work));
+  }
+}

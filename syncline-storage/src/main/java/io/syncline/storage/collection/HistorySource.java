@@ -1,0 +1,83 @@
+package io.syncline.storage.collection;
+
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.Hash;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a replica has applied and collected, which decides whether its row clocks can stand in for
+ * those that another has collected. The layout is the components in order.
+ *
+ * @param heldHeads the first batch of each held chain, which {@code applied} also covers
+ */
+record HistorySource(
+    Horizon horizon, int schemaVersion, VersionVector applied, List<HeldHead> heldHeads) {
+  record HeldHead(int siteId, long minClock, Hash hash) {}
+
+  /** Call it on a read snapshot or in a transaction. */
+  static HistorySource readSource(Database database) {
+    return new HistorySource(
+        Horizon.readHorizon(database),
+        (int) database.queryLong("SELECT max(version) FROM _syncline_migration WHERE is_applied"),
+        new VersionVector(new AppliedBatches(database).getVector()),
+        new HeldBatches(database)
+            .listFirstBatches().stream()
+                .map(
+                    batch ->
+                        new HeldHead(
+                            batch.header().siteId(), batch.header().minClock(), batch.hash()))
+                .toList());
+  }
+
+  /**
+   * Returns whether this source has merged every edit whose clock {@code database} may have
+   * collected.
+   */
+  boolean coversCut(Database database) {
+    Horizon collected = Horizon.readHorizon(database);
+    if (schemaVersion < collected.schemaVersion()
+        || !applied.covers(new CollectionCuts(database).readCut())) {
+      return false;
+    }
+    HeldBatches held = new HeldBatches(database);
+    List<HeldHead> heads =
+        heldHeads.stream()
+            .filter(head -> head.minClock < collected.clock() && !held.contains(head.hash))
+            .toList();
+    Map<Integer, Long> maxClocks =
+        heads.isEmpty() ? Map.of() : new AppliedBatches(database).getMaxClocks();
+    return heads.stream()
+        .allMatch(head -> head.minClock > maxClocks.getOrDefault(head.siteId, -1L));
+  }
+
+  void encodeSource(ByteWriter writer) {
+    HistoryCodec.writeHorizon(horizon, writer);
+    writer.writeVarint(schemaVersion);
+    HistoryCodec.writeVector(applied, writer);
+    writer.writeVarint(heldHeads.size());
+    for (HeldHead head : heldHeads) {
+      writer.writeVarint(head.siteId);
+      writer.writeVarint(head.minClock);
+      writer.writeBytes(head.hash.toBytes());
+    }
+  }
+
+  static HistorySource decodeSource(ByteReader reader) {
+    Horizon horizon = HistoryCodec.readHorizon(reader);
+    int schemaVersion = reader.readInt("schemaVersion");
+    VersionVector applied = HistoryCodec.readVector(reader);
+    List<HeldHead> heldHeads = new ArrayList<>();
+    for (int count = reader.readInt("heldHeadCount"); count > 0; count--) {
+      heldHeads.add(new HeldHead(reader.readInt("siteId"), reader.readVarint(), Hash.read(reader)));
+    }
+    return new HistorySource(horizon, schemaVersion, applied, heldHeads);
+  }
+}
