@@ -182,6 +182,19 @@ class ReplacedFileTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  void secondCopyOfHeadquartersDoesNotPublish() {
+    SimulatedSite staging = createStagingCopy();
+
+    staging.startWithoutServing();
+
+    assertThatThrownBy(
+            () -> fleet.awaitResult(fleet.publishMigration(staging, replica -> "DROP TABLE job")))
+        .hasMessageContaining("is a copy of headquarters, which is running");
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
+    assertThat(fleet.awaitResult(laptop.sync()).schemaVersion()).isEqualTo(2);
+  }
+
+  @Test
   void neighbourStopsSecondCopyThatCannotReachFirst() {
     SimulatedSite north = fleet.addSite("north", Role.DEPOT);
     insertJob(headquarters, "a");

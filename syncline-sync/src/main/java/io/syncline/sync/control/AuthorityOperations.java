@@ -169,7 +169,8 @@ public final class AuthorityOperations {
         .startOperation(
             () ->
                 service
-                    .submitTask(authority::beginOperation)
+                    .checkNoOtherCopyServes()
+                    .thenCompose(unused -> service.submitTask(authority::beginOperation))
                     .thenCompose(incarnation -> operation.apply(service, incarnation))
                     .whenComplete((result, failure) -> service.close()));
   }

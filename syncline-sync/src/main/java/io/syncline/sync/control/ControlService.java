@@ -1,6 +1,7 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class ControlService implements AutoCloseable {
   private static final long DEFAULT_POLL_INTERVAL_MILLIS = 1000;
   private static final int POLLS_PER_VERIFICATION = 3600;
+  private static final int POLLS_PER_PROBE_TIMEOUT = 2;
 
   private final Environment environment;
   private final ControlStore store;
@@ -86,7 +88,7 @@ public final class ControlService implements AutoCloseable {
   /** Listens. A handler is created when a peer sends its first frame that is not for control. */
   public CompletableFuture<Listener> listen(
       Address address, Supplier<ConnectionHandler> handlerFactory) {
-    return submitTask(store::verifyFile)
+    return submitTask(() -> refreshServingStore(true))
         .thenCompose(
             verified ->
                 environment
@@ -106,6 +108,37 @@ public final class ControlService implements AutoCloseable {
   /** Valid once the handler of {@code connection} has received a frame. */
   public static PeerVersion getPeerVersion(Connection connection) {
     return ((ControlChannel) connection).getExchange().getPeerVersion();
+  }
+
+  /** Completes with whether a server with this site's identity answers at {@code address}. */
+  public CompletableFuture<Boolean> isServedAt(Address address) {
+    return RunningCopyProbe.probeAddress(
+        this, address, POLLS_PER_PROBE_TIMEOUT * pollIntervalMillis);
+  }
+
+  /**
+   * Fails if this directory is a copy of a depot's directory and the original is serving. Call it
+   * before sending edits or records from a process that does not serve.
+   */
+  public CompletableFuture<Void> checkNoOtherCopyServes() {
+    Address address = view.findAddress(store.getIdentity().siteId());
+    if (address == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return submitTask(this::hasServed)
+        .thenCompose(
+            hasServed -> hasServed ? CompletableFuture.completedFuture(false) : isServedAt(address))
+        // A server can have started on this directory during the probe.
+        .thenCompose(isServed -> submitTask(() -> isServed && !hasServed()))
+        .thenAccept(
+            isServedElsewhere -> {
+              if (isServedElsewhere) {
+                throw new SynclineException(
+                    Text.format(
+                        "%s is a copy of %s, which is running at %s, and would change that fleet's data; use the original directory, or create a separate fleet for testing with 'syncline init'",
+                        store.getDirectory().getFileName(), store.getIdentity().name(), address));
+              }
+            });
   }
 
   /** Tells the fleet where this depot serves. */
@@ -285,10 +318,20 @@ public final class ControlService implements AutoCloseable {
     }
   }
 
+  private boolean hasServed() {
+    return Incarnation.hasServed(store, environment.getRandom());
+  }
+
+  private FleetView refreshServingStore(boolean isVerificationDue) {
+    FleetView latest = isVerificationDue ? store.verifyFile() : store.refreshView();
+    Incarnation.recordServing(store, environment.getRandom());
+    return latest;
+  }
+
   private void pollStore() {
+    boolean isVerificationDue = ++pollCount % POLLS_PER_VERIFICATION == 0;
     Futures.handleOutcome(
-        submitTask(
-                ++pollCount % POLLS_PER_VERIFICATION == 0 ? store::verifyFile : store::refreshView)
+        submitTask(() -> refreshServingStore(isVerificationDue))
             .whenComplete((result, failure) -> schedulePoll()),
         latest -> announceIfChanged(),
         failure -> logFailure("read the control records", failure));

@@ -138,7 +138,8 @@ public final class FleetView {
     return position;
   }
 
-  @Nullable Address findAddress(int siteId) {
+  /** Returns the address that a depot last announced, or null. */
+  public @Nullable Address findAddress(int siteId) {
     ControlRecord record = addressRecords.get(siteId);
     return record == null ? null : Address.parse(record.body().getDepotAddress().getAddress());
   }

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
- * Tells headquarters whether its directory is the one that it last wrote, or a copy.
+ * Tells a depot whether its directory is the one that it last wrote, or a copy.
  *
  * <p>Each operation replaces a marker file and stores that file's content, file key and change time
  * in {@code control.db}. No file-level copy or restore reproduces all three. A mismatch starts a
@@ -23,6 +23,8 @@ final class Incarnation {
 
   private static final String ID_STATE_NAME = "incarnation_id";
   private static final String FINGERPRINT_STATE_NAME = "incarnation_fingerprint";
+
+  private static final String SERVING_STATE_NAME = "serving_incarnation_id";
 
   private Incarnation() {}
 
@@ -50,6 +52,18 @@ final class Incarnation {
     store.writeLocalState(FINGERPRINT_STATE_NAME, new byte[0]);
   }
 
+  /** Returns whether a server has run on this copy, and not only on the directory it came from. */
+  static boolean hasServed(ControlStore store, RandomGenerator random) {
+    return Arrays.equals(
+        encodeLong(readIncarnation(store, random)), store.readLocalState(SERVING_STATE_NAME));
+  }
+
+  static void recordServing(ControlStore store, RandomGenerator random) {
+    if (!hasServed(store, random)) {
+      store.writeLocalState(SERVING_STATE_NAME, encodeLong(readIncarnation(store, random)));
+    }
+  }
+
   private static long readId(ControlStore store) {
     return ByteBuffer.wrap(store.readLocalState(ID_STATE_NAME)).getLong();
   }
@@ -66,7 +80,11 @@ final class Incarnation {
   }
 
   private static byte[] generateToken(RandomGenerator random) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(random.nextLong()).array();
+    return encodeLong(random.nextLong());
+  }
+
+  private static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 
   private static byte[] computeFingerprint(Path file) {

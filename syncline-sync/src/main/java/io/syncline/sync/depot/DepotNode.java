@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.integrity.NodeSupervisor;
+import io.syncline.sync.protocol.DuplicateServerException;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
@@ -101,6 +102,23 @@ public final class DepotNode implements AutoCloseable {
             });
   }
 
+  /** Does not dial the listen address, because binding it fails if a copy serves there. */
+  private CompletableFuture<Void> checkNoOtherCopyServes(NodeServices services) {
+    Address announcedAddress = services.getControl().getView().findAddress(services.getSiteId());
+    if (announcedAddress == null || announcedAddress.equals(address)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return services
+        .getControl()
+        .isServedAt(announcedAddress)
+        .thenAccept(
+            isServed -> {
+              if (isServed) {
+                throw new DuplicateServerException("it answers at " + announcedAddress);
+              }
+            });
+  }
+
   private void stopIfRevoked(NodeServices services) {
     try {
       services.getSite().getControlStore().checkNotRevoked();
@@ -122,7 +140,7 @@ public final class DepotNode implements AutoCloseable {
           .getControl()
           .refreshView()
           .thenRun(services.getSite().getControlStore()::checkNotRevoked)
-          .thenCompose(unused -> DuplicateServerProbe.checkNoOtherCopyServes(services, address))
+          .thenCompose(unused -> checkNoOtherCopyServes(services))
           .thenCompose(
               unused ->
                   services.restoreMissingDatabase(

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.Text;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
@@ -19,6 +20,27 @@ final class PublicationRecovery {
 
   PublicationRecovery(NodeServices services) {
     this.services = services;
+  }
+
+  /** Completes with why devices cannot get this depot's schema version and its edits, or "". */
+  CompletableFuture<String> findProblem() {
+    int schemaVersion = services.getApplier().getSchemaVersion();
+    if (schemaVersion <= services.getControl().getView().getSchemaVersion()) {
+      return CompletableFuture.completedFuture("");
+    }
+    // Another process can have published the migration since the view was read.
+    return services
+        .getControl()
+        .refreshView()
+        .thenApply(
+            view ->
+                schemaVersion <= view.getSchemaVersion()
+                    ? ""
+                    : Text.format(
+                        "%s is at schema version %d, but its restored control.db has the signed migrations only up to version %d; sync again later, and if this persists run 'syncline migrate' at headquarters",
+                        services.getSite().getIdentity().name(),
+                        schemaVersion,
+                        view.getSchemaVersion()));
   }
 
   void runHeartbeat() {
