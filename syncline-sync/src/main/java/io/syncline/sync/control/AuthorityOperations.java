@@ -1,9 +1,7 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
-import io.syncline.sync.control.ControlProto.ChainEntry;
+import io.syncline.core.schema.Publication;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.security.SiteIdentity;
@@ -48,10 +46,15 @@ public final class AuthorityOperations {
 
   /** Reserves {@code migration} on the voters, stores it and sends it to the reachable depots. */
   public CompletableFuture<Void> publishMigration(Migration migration) {
+    return publishMigrations(new Publication(List.of(migration)));
+  }
+
+  /** Reserves {@code publication} on the voters, stores it and sends it to the reachable depots. */
+  public CompletableFuture<Void> publishMigrations(Publication publication) {
     return runOperation(
         (service, incarnation) ->
             new ChainPublisher(service, authority, incarnation)
-                .publishChange((entry, view) -> addMigration(entry, migration)));
+                .publishChange(new MigrationChange(store, publication)));
   }
 
   /** Fetches the records of the reachable depots, which a restored headquarters may lack. */
@@ -136,29 +139,6 @@ public final class AuthorityOperations {
     return canReserve
         && authority.findFreeIds(Authority.draftNextEntry(view, incarnation)).cardinality()
             < siteCount;
-  }
-
-  private boolean addMigration(ChainEntry.Builder entry, Migration migration) {
-    int version = migration.getVersion();
-    if (version == entry.getSchemaVersion() + 1) {
-      Authority.setMigration(entry, migration);
-      return true;
-    }
-    if (version > entry.getSchemaVersion()) {
-      throw new SynclineException(
-          Text.format(
-              "cannot publish %s at schema version %d; publish version %d first",
-              migration, entry.getSchemaVersion(), entry.getSchemaVersion() + 1));
-    }
-    Migration published = store.listMigrations(version - 1).get(0);
-    if (!published.getHash().equals(migration.getHash())) {
-      throw new SynclineException(
-          Text.format(
-              "cannot publish %s: an earlier attempt or another copy of headquarters has published"
-                  + " version %d as %s. Run migrate again to plan on top of it",
-              migration, version, published));
-    }
-    return false;
   }
 
   private <T> CompletableFuture<T> runOperation(
