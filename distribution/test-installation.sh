@@ -7,7 +7,10 @@ tar -xzf "$(dirname "$0")"/../syncline-distribution/target/syncline-*.tar.gz -C 
 cd "$directory"
 mv syncline-* first
 
-check_query() {
+# A backup loads the native zstd library, which has no fallback, unlike that of SQLite.
+check_commands() {
+  "$1/bin/syncline" backup hq hq.backup
+  rm hq.backup
   [ "$("$1/bin/syncline" sql hq 'SELECT 1 + 1 AS sum' --json | tr -d ' \n')" = '[{"sum":2}]' ]
 }
 
@@ -17,11 +20,11 @@ echo "The archive holds no test tools"
 echo "A moved installation starts"
 first/bin/syncline init hq
 mv first moved
-check_query moved
+check_commands moved
 
 echo "An installation starts after a power loss has truncated its cache"
 truncate --size=100000 moved/cache/files/{classes.jsa,lib*}
-check_query moved
+check_commands moved
 
 echo "A fleet converges in a locale with other digits"
 JAVA_TOOL_OPTIONS='-Duser.language=ar -Duser.country=EG' moved/bin/syncline demo
