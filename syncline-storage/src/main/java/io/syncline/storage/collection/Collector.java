@@ -29,6 +29,7 @@ public final class Collector {
 
   private static final String ADVANCE_MILLIS = "collection_millis";
   private static final String HISTORY_MILLIS = "history_millis";
+  private static final String MAX_CLOCK = "max_clock";
 
   private final Database database;
   private final ReplicaSchema schema;
@@ -97,14 +98,27 @@ public final class Collector {
       obstacle = "this site has older edits that it has not seen in a depot's log; sync again";
     }
     metadata.setValue("collection_obstacle", target.exceedsHorizon(current) ? obstacle : "");
-    cuts.moveHorizon(target.limitTo(limit).raiseTo(current), limit);
+    moveHorizon(target.limitTo(limit).raiseTo(current), limit);
+  }
+
+  /** Rounds down to a millisecond, by which a {@code ReplacedTime} is recognized as a horizon. */
+  private void moveHorizon(Horizon horizon, Horizon limit) {
+    long horizonClock = horizon.clock() & ~Timestamp.MAX_COUNTER;
+    cuts.moveHorizon(
+        horizonClock == 0 ? Horizon.NONE : new Horizon(horizonClock, horizon.schemaVersion()),
+        limit);
+    if (horizonClock > metadata.getLong(MAX_CLOCK)) {
+      outbox.recordReceivedClock(horizonClock - 1);
+    }
   }
 
   /** Call it in the transaction that loads {@code snapshot}, before any change. */
   public SnapshotMode chooseSnapshotMode(Database snapshot) {
     HistorySource site = HistorySource.readSource(database);
     HistorySource source = HistorySource.readSource(snapshot);
-    if (!source.coversCut(database) || !site.coversCut(snapshot)) {
+    if (!source.coversCut(database)
+        || !site.coversCut(snapshot)
+        || site.horizon().exceedsHorizon(findUnsentLimit(snapshot))) {
       return SnapshotMode.REPLACE;
     }
     return source.horizon().exceedsHorizon(site.horizon())
@@ -151,7 +165,7 @@ public final class Collector {
   }
 
   private void recordSnapshot(Horizon horizon) {
-    cuts.moveHorizon(horizon, horizon);
+    moveHorizon(horizon, horizon);
     cuts.recordApplied(Horizon.NONE);
   }
 
@@ -184,7 +198,8 @@ public final class Collector {
   private Horizon findLimit(Database source) {
     long maxClock =
         Math.min(
-            new Metadata(source).getLong("max_clock"), Timestamp.toClock(clock.getEpochMillis()));
+            new Metadata(source).getLong(MAX_CLOCK) | Timestamp.MAX_COUNTER,
+            Timestamp.toClock(clock.getEpochMillis()));
     return findUnsentLimit(source).limitTo(new Horizon(maxClock + 1, schema.getVersion()));
   }
 

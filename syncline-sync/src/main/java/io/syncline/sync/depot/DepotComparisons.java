@@ -2,7 +2,9 @@ package io.syncline.sync.depot;
 
 import io.syncline.sync.integrity.ComparisonServer;
 import io.syncline.sync.integrity.ContentComparer;
+import io.syncline.sync.integrity.HistoryFetcher;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.PeriodicTask;
 import io.syncline.sync.runtime.Address;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,22 +13,26 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A depot's two roles in content comparisons: it answers other sites, and compares itself with its
- * neighbours.
+ * neighbours. It fetches collected row clocks over the same kind of connection.
  */
 final class DepotComparisons {
   private final Depot depot;
   private final NodeServices services;
   private final ContentComparer comparer;
   private final ComparisonServer server;
+  private final HistoryFetcher historyFetcher;
+  private @Nullable PeriodicTask historyPoll;
   private int pollCount;
 
   DepotComparisons(Depot depot, NodeServices services) {
     this.depot = depot;
     this.services = services;
     comparer = new ContentComparer(services, result -> {});
+    historyFetcher = new HistoryFetcher(services, null);
     server =
         new ComparisonServer(
             services,
@@ -44,11 +50,20 @@ final class DepotComparisons {
 
   void start() {
     comparer.open();
+    historyPoll =
+        new PeriodicTask(
+            services.getEnvironment().getEventLoop(),
+            services.getSettings().heartbeatMillis(),
+            historyFetcher::runHeartbeat);
     comparer.startPolling(this::choosePeers);
   }
 
   /** Takes the stop of the rest of the depot. */
   CompletableFuture<Void> close(Supplier<CompletableFuture<Void>> depotStop) {
+    if (historyPoll != null) {
+      historyPoll.cancel();
+    }
+    historyFetcher.close();
     return comparer.close(() -> CompletableFuture.allOf(server.close(), depotStop.get()));
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.sync.integrity;
 
+import com.google.protobuf.ByteString;
 import io.syncline.sync.protocol.Handshakes;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
@@ -30,6 +31,7 @@ final class ComparisonConnection implements Link.Listener {
   private final PeriodicTask heartbeats;
   private final CompletableFuture<Void> handshake;
   private CompletableFuture<ComparisonReply> reply = new CompletableFuture<>();
+  private ByteString history = ByteString.EMPTY;
   private long collectedClock;
   private int waitingHeartbeatCount;
 
@@ -91,6 +93,7 @@ final class ComparisonConnection implements Link.Listener {
       throw Link.describeClose(null);
     }
     reply = new CompletableFuture<>();
+    history = ByteString.EMPTY;
     waitingHeartbeatCount = 0;
     link.sendBulkFrame(Message.newBuilder().setComparisonRequest(request).build().toByteArray());
     return reply.thenCompose(
@@ -118,9 +121,17 @@ final class ComparisonConnection implements Link.Listener {
   @Override
   public void onMessage(Message message) {
     switch (message.getBodyCase()) {
-      case COMPARISON_REPLY -> reply.complete(message.getComparisonReply());
+      case COMPARISON_REPLY -> receiveReply(message.getComparisonReply());
       case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
       default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  private void receiveReply(ComparisonReply part) {
+    waitingHeartbeatCount = 0;
+    history = history.concat(part.getHistory());
+    if (!part.getIsContinued()) {
+      reply.complete(part.toBuilder().setHistory(history).build());
     }
   }
 

@@ -1,6 +1,8 @@
 package io.syncline.sync.integrity;
 
+import com.google.protobuf.ByteString;
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
@@ -17,12 +19,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A depot's side of content comparisons. All requests share one worker, so they take at most one
- * core, and they are postponed while devices reconnect. Confined to the event loop.
+ * A depot's side of content comparisons and history queries. All requests share one worker, so they
+ * take at most one core. Comparisons are postponed while devices reconnect. Confined to the event
+ * loop.
  */
 public final class ComparisonServer {
   private static final int MAX_ROUND_COUNT = 2;
   private static final int MAX_QUEUED_REQUEST_COUNT = 8;
+  private static final int HISTORY_PART_BYTES = 256 << 10;
 
   private final NodeServices services;
   private final ContentComparer comparer;
@@ -82,6 +86,10 @@ public final class ComparisonServer {
             if (!message.hasComparisonRequest()) {
               throw ProtocolException.forUnexpectedMessage(message);
             }
+            if (message.getComparisonRequest().hasHistoryQuery()) {
+              answerHistoryQuery(link, message.getComparisonRequest().getHistoryQuery());
+              return;
+            }
             link.suspendUntil(
                 answerRequest(link.getPeer(), message.getComparisonRequest()),
                 reply -> link.send(Message.newBuilder().setComparisonReply(reply)));
@@ -94,6 +102,28 @@ public final class ComparisonServer {
 
   public CompletableFuture<Boolean> close() {
     return worker.close();
+  }
+
+  /** A round waits for the answer, so it is never postponed. */
+  private void answerHistoryQuery(Link link, ByteString query) {
+    link.suspendUntil(
+        worker.submit(
+            readers ->
+                HistoryQuery.answerQuery(
+                    query.toByteArray(),
+                    readers.replica().getDatabase(),
+                    readers.replica().getSchema(),
+                    readers.replica().getOutbox())),
+        history -> {
+          for (int start = 0; start < history.length; start += HISTORY_PART_BYTES) {
+            int length = Math.min(HISTORY_PART_BYTES, history.length - start);
+            ComparisonReply.Builder part =
+                ComparisonReply.newBuilder()
+                    .setHistory(ByteString.copyFrom(history, start, length))
+                    .setIsContinued(start + length < history.length);
+            link.sendBulkFrame(Message.newBuilder().setComparisonReply(part).build().toByteArray());
+          }
+        });
   }
 
   private CompletableFuture<ComparisonReply> answerRequest(

@@ -1,0 +1,201 @@
+package io.syncline.sync.integrity;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.Text;
+import io.syncline.storage.Replica;
+import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.DepotInfo;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.wire.ComparisonRequest;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.Role;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the held batches that are older than the site's horizon, by fetching the clocks of their
+ * rows from a depot with a longer history. Confined to the event loop.
+ */
+public final class HistoryFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryFetcher.class);
+  private static final int MAX_SOURCE_COUNT = 4;
+  private static final int RETRIES_PER_HEARTBEAT = 4;
+  private static final int MAX_RETRY_COUNT = 10 * RETRIES_PER_HEARTBEAT;
+  private static final int FAILURE_DELAY_HEARTBEAT_COUNT = 10;
+
+  private final NodeServices services;
+  private final @Nullable Address preferredAddress;
+  private CompletableFuture<Optional<String>> run =
+      CompletableFuture.completedFuture(Optional.empty());
+  private @Nullable ComparisonConnection connection;
+  private Optional<String> loggedProblem = Optional.empty();
+  private int skippedHeartbeatCount;
+  private boolean isClosed;
+
+  /** Asks {@code preferredAddress} first, then headquarters, then other depots. */
+  public HistoryFetcher(NodeServices services, @Nullable Address preferredAddress) {
+    this.services = services;
+    this.preferredAddress = preferredAddress;
+  }
+
+  /** Completes with empty once no batch awaits clocks, and otherwise with the cause. */
+  public CompletableFuture<Optional<String>> applyLateBatches() {
+    if (run.isDone()) {
+      run =
+          isFetchNeeded()
+              .thenCompose(
+                  isNeeded ->
+                      isNeeded
+                          ? fetchFromSources(listSources(), new ArrayList<>())
+                          : CompletableFuture.completedFuture(Optional.empty()));
+    }
+    return run;
+  }
+
+  /** Call once per heartbeat while the site stays connected. */
+  public void runHeartbeat() {
+    if (skippedHeartbeatCount > 0) {
+      skippedHeartbeatCount--;
+    } else if (run.isDone()) {
+      Futures.handleOutcome(
+          applyLateBatches(),
+          this::logProblem,
+          failure -> logProblem(Optional.of("cannot restore row clocks: " + failure.getMessage())));
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  private CompletableFuture<Boolean> isFetchNeeded() {
+    return services.getReplica().submit(replica -> createRestoration(replica).isNeeded());
+  }
+
+  private static HistoryRestoration createRestoration(Replica replica) {
+    return new HistoryRestoration(replica.getDatabase(), replica.getSchema(), replica.getOutbox());
+  }
+
+  private List<Address> listSources() {
+    List<DepotInfo> depots = new ArrayList<>(services.getControl().getView().getDepots());
+    depots.removeIf(depot -> depot.identity().siteId() == services.getSiteId());
+    Collections.shuffle(depots, new Random(services.getEnvironment().getRandom().nextLong()));
+    depots.sort(Comparator.comparing(depot -> depot.identity().role() != Role.HEADQUARTERS));
+    return Stream.concat(
+            Stream.ofNullable(preferredAddress),
+            depots.stream().flatMap(depot -> Stream.ofNullable(depot.address())))
+        .distinct()
+        .limit(MAX_SOURCE_COUNT)
+        .toList();
+  }
+
+  private CompletableFuture<Optional<String>> fetchFromSources(
+      List<Address> sources, List<String> failures) {
+    if (sources.isEmpty() || isClosed) {
+      return CompletableFuture.completedFuture(
+          Optional.of(
+              Text.format(
+                  "received edits are older than this site's row clocks, and stay in the quarantine until a depot sends those; check that headquarters is reachable, and sync again (%s)",
+                  failures.isEmpty() ? "no other depot serves" : String.join("; ", failures))));
+    }
+    ComparisonConnection opened = new ComparisonConnection(services, sources.get(0));
+    connection = opened;
+    return restoreBatches(opened)
+        .whenComplete((unused, failure) -> opened.close())
+        .thenApply(unused -> Optional.<String>empty())
+        .exceptionallyCompose(
+            failure -> {
+              RuntimeException cause = Futures.unwrapFailure(failure);
+              if (!(cause instanceof PostponedException)) {
+                throw cause;
+              }
+              failures.add(sources.get(0) + ": " + cause.getMessage());
+              return fetchFromSources(sources.subList(1, sources.size()), failures);
+            });
+  }
+
+  /** Fails with {@link PostponedException} if {@code source} cannot serve every batch. */
+  private CompletableFuture<Boolean> restoreBatches(ComparisonConnection source) {
+    return services
+        .getReplica()
+        .submit(HistoryFetcher::createRestoration)
+        .thenCompose(restoration -> runQueries(source, restoration, MAX_RETRY_COUNT))
+        .thenCompose(unused -> awaitReplay())
+        .thenCompose(unused -> isFetchNeeded())
+        .thenCompose(
+            isNeeded ->
+                isNeeded ? restoreBatches(source) : CompletableFuture.completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> runQueries(
+      ComparisonConnection source, HistoryRestoration restoration, int retryCount) {
+    return services
+        .getReplica()
+        .submit(replica -> ByteString.copyFrom(restoration.createQuery()))
+        .thenCompose(
+            query ->
+                source.sendRequest(ComparisonRequest.newBuilder().setHistoryQuery(query).build()))
+        .thenCompose(
+            reply ->
+                services
+                    .getReplica()
+                    .submit(
+                        replica -> {
+                          services
+                              .getSite()
+                              .applyMigrations(replica); // The handshake can have brought some.
+                          return restoration.acceptReply(reply.getHistory().toByteArray());
+                        }))
+        .thenCompose(
+            outcome ->
+                switch (outcome) {
+                  case COMPLETE -> CompletableFuture.completedFuture(true);
+                  case INCOMPLETE -> runQueries(source, restoration, retryCount);
+                  case SOURCE_BEHIND ->
+                      awaitRetry(retryCount)
+                          .thenCompose(unused -> runQueries(source, restoration, retryCount - 1));
+                  case SOURCE_COLLECTED ->
+                      throw new PostponedException("it has collected them too");
+                });
+  }
+
+  private CompletableFuture<Boolean> awaitReplay() {
+    return services.getApplier().awaitApplied(new VersionVector());
+  }
+
+  private CompletableFuture<Boolean> awaitRetry(int retryCount) {
+    if (retryCount == 0) {
+      throw new PostponedException("it has not merged edits that this site has");
+    }
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    services
+        .getEnvironment()
+        .getEventLoop()
+        .schedule(
+            services.getSettings().heartbeatMillis() / RETRIES_PER_HEARTBEAT,
+            () -> delay.complete(true));
+    return delay;
+  }
+
+  private void logProblem(Optional<String> problem) {
+    skippedHeartbeatCount = problem.isPresent() ? FAILURE_DELAY_HEARTBEAT_COUNT : 0;
+    if (problem.isPresent() && loggedProblem.isEmpty() && !isClosed) {
+      LOGGER.warn("{}", problem.get());
+    }
+    loggedProblem = problem;
+  }
+}
