@@ -11,6 +11,7 @@ import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.Quarantine;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,7 +197,12 @@ final class ModeledSite implements AutoCloseable {
     log.addCount(
         Counter.DROPPED_VALUES,
         droppedValueChecker.checkDroppedValues(getReplica(), appliedBatches));
-    long heldEditCount = getReplica().getStatus().quarantinedEditCount();
+    long heldEditCount =
+        getReplica().getStatus().quarantinedEditCount()
+            - getReplica().getQuarantine().listGroups().stream()
+                .filter(group -> group.reason().equals("missing_row"))
+                .mapToLong(Quarantine.Group::count)
+                .sum();
     if (heldEditCount != received.countHeldEdits(version)) {
       throw new PropertyViolationException(
           Text.format(
