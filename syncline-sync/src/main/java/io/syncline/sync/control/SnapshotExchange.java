@@ -2,6 +2,7 @@ package io.syncline.sync.control;
 
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.control.ControlProto.ControlFrame;
+import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.snapshot.SnapshotDownload;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's snapshot frames to its download or its upload. */
-final class SnapshotExchange {
+public final class SnapshotExchange {
   private final ControlService service;
   private final ControlChannel channel;
   private @Nullable SnapshotDownload download;
@@ -25,7 +26,23 @@ final class SnapshotExchange {
     this.channel = channel;
   }
 
+  /**
+   * Like {@link ControlService#downloadSnapshot}, for a site that loads the file at once and then
+   * pulls the log. The snapshot may be some minutes old, and the file is not fsynced.
+   */
+  public static CompletableFuture<Path> downloadForCatchUp(
+      Connection connection, Path file, TransferProgress progress) {
+    return ((ControlChannel) connection)
+        .getSnapshots()
+        .startDownload(file, progress, /* isCatchUp= */ true);
+  }
+
   CompletableFuture<Path> startDownload(Path file, TransferProgress progress) {
+    return startDownload(file, progress, /* isCatchUp= */ false);
+  }
+
+  private CompletableFuture<Path> startDownload(
+      Path file, TransferProgress progress, boolean isCatchUp) {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -37,7 +54,7 @@ final class SnapshotExchange {
                 channel.sendControlFrame(ControlFrame.newBuilder().setSnapshotRequest(request)),
             file,
             progress);
-    return download.startDownload();
+    return download.startDownload(isCatchUp);
   }
 
   void onResponse(SnapshotResponse response) {

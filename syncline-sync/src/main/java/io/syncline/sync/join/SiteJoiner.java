@@ -83,7 +83,7 @@ public final class SiteJoiner {
     Path snapshotFile = options.snapshotFile();
     Path target = layout.getDownloadFile();
     if (snapshotFile == null) {
-      return new SnapshotFetcher(environment, store, target, options.progress()).fetchSnapshot();
+      return SnapshotFetcher.fetchSnapshot(environment, store, target, options.progress());
     }
     return worker.submit(
         () -> {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -35,7 +36,8 @@ public final class SnapshotFetcher {
 
   private final Environment environment;
   private final ControlService service;
-  private final ControlStore store;
+  private final Supplier<List<Address>> addressSource;
+  private final boolean requiresCorrectClock;
   private final Path target;
   private final TransferProgress progress;
   private final Map<Address, RuntimeException> failures = new LinkedHashMap<>();
@@ -53,10 +55,16 @@ public final class SnapshotFetcher {
   private int retryCount;
 
   SnapshotFetcher(
-      Environment environment, ControlStore store, Path target, TransferProgress progress) {
+      Environment environment,
+      ControlService service,
+      Supplier<List<Address>> addressSource,
+      boolean requiresCorrectClock,
+      Path target,
+      TransferProgress progress) {
     this.environment = environment;
-    this.service = new ControlService(environment, store);
-    this.store = store;
+    this.service = service;
+    this.addressSource = addressSource;
+    this.requiresCorrectClock = requiresCorrectClock;
     this.target = target;
     this.progress = progress;
   }
@@ -64,18 +72,29 @@ public final class SnapshotFetcher {
   /** Downloads a snapshot from the first depot that serves one. Callable from any thread. */
   public static CompletableFuture<Path> downloadSnapshot(
       Environment environment, Site site, TransferProgress progress) {
-    SnapshotFetcher fetcher =
-        new SnapshotFetcher(
-            environment, site.getControlStore(), site.getSnapshotDownloadFile(), progress);
-    return environment.getEventLoop().startOperation(fetcher::fetchSnapshot);
+    Path target = site.getSnapshotDownloadFile();
+    return environment
+        .getEventLoop()
+        .startOperation(() -> fetchSnapshot(environment, site.getControlStore(), target, progress));
   }
 
-  CompletableFuture<Path> fetchSnapshot() {
-    return tryNextDepot().whenComplete((file, failure) -> service.close());
+  /** Downloads through a control service of its own, from the depots that {@code store} knows. */
+  static CompletableFuture<Path> fetchSnapshot(
+      Environment environment, ControlStore store, Path target, TransferProgress progress) {
+    ControlService service = new ControlService(environment, store);
+    return new SnapshotFetcher(
+            environment,
+            service,
+            store::getDepotAddresses,
+            /* requiresCorrectClock= */ true,
+            target,
+            progress)
+        .tryNextDepot()
+        .whenComplete((file, failure) -> service.close());
   }
 
-  private CompletableFuture<Path> tryNextDepot() {
-    List<Address> addresses = new ArrayList<>(store.getDepotAddresses());
+  CompletableFuture<Path> tryNextDepot() {
+    List<Address> addresses = new ArrayList<>(addressSource.get());
     addresses.removeAll(deferredAddresses);
     addresses.addAll(deferredAddresses);
     addresses.removeAll(failures.keySet());
@@ -89,7 +108,7 @@ public final class SnapshotFetcher {
     return ClockProbe.sendProbe(environment, service, address)
         .thenCompose(
             refusal ->
-                refusal.isPresent()
+                requiresCorrectClock && refusal.isPresent()
                     ? CompletableFuture.<Connection>failedFuture(refusal.get())
                     : service.openSession(address))
         .thenCompose(
@@ -126,7 +145,7 @@ public final class SnapshotFetcher {
 
   /** The address of another depot can arrive at any time while {@code connection} is open. */
   private void handleBuildTimeout(Address address, Connection connection) {
-    if (store.getDepotAddresses().stream()
+    if (addressSource.get().stream()
         .anyMatch(other -> !other.equals(address) && !failures.containsKey(other))) {
       buildTimeoutMillis *= 2;
       deferAddress(address);

@@ -29,7 +29,7 @@ final class ChunkedFile {
   static final int CHUNK_BYTES = 1 << 20;
   static final int FRAGMENT_BYTES = 64 << 10;
 
-  private static final int COMPRESSION_LEVEL = 1;
+  private static final int COMPRESSION_LEVEL = 3;
 
   private final Path file;
   private final FileChannel channel;

@@ -4,4 +4,8 @@ import io.syncline.sync.snapshot.SnapshotProto.Manifest;
 import java.util.Set;
 
 /** A finished snapshot file and the uploads that read it. Confined to the event loop. */
-record ServedSnapshot(ChunkedFile file, Manifest manifest, Set<SnapshotUpload> uploads) {}
+record ServedSnapshot(
+    ChunkedFile file,
+    CompressedChunks compressedChunks,
+    Manifest manifest,
+    Set<SnapshotUpload> uploads) {}

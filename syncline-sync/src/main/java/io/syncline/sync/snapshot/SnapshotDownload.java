@@ -57,6 +57,7 @@ public final class SnapshotDownload {
   private Timer heartbeatTimer = () -> {};
   private boolean isRequesting = true;
   private boolean isResuming;
+  private boolean isDurable;
   private int runningTaskCount;
   private int writingCount;
   private int writtenCount;
@@ -78,8 +79,13 @@ public final class SnapshotDownload {
     this.compression = new CompressionChoice(environment.getClock());
   }
 
-  /** Completes, also with a failure, only when no task writes the file any more. */
-  public CompletableFuture<Path> startDownload() {
+  /**
+   * Completes, also with a failure, only when no task writes the file any more.
+   *
+   * @param isCatchUp whether the snapshot may be older, and its file need not be durable
+   */
+  public CompletableFuture<Path> startDownload(boolean isCatchUp) {
+    isDurable = !isCatchUp;
     scheduleHeartbeat(0);
     runTask(
         fileWorker.submit(() -> Files.exists(path)),
@@ -87,7 +93,10 @@ public final class SnapshotDownload {
           isResuming = exists;
           sendRequest(
               SnapshotRequest.newBuilder()
-                  .setManifest(ManifestRequest.newBuilder().setIsResuming(isResuming)));
+                  .setManifest(
+                      ManifestRequest.newBuilder()
+                          .setIsResuming(isResuming)
+                          .setIsCatchUp(isCatchUp)));
         });
     return result;
   }
@@ -234,7 +243,9 @@ public final class SnapshotDownload {
   }
 
   private CompletableFuture<Void> syncFile() {
-    return fileWorker.submitAction(getFile()::syncFile);
+    return isDurable
+        ? fileWorker.submitAction(getFile()::syncFile)
+        : CompletableFuture.completedFuture(null);
   }
 
   private <T> void runTask(CompletableFuture<T> task, Consumer<T> onSuccess) {

@@ -6,8 +6,10 @@ import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop.Timer;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Worker;
 import io.syncline.sync.snapshot.SnapshotProto.Manifest;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +35,11 @@ public final class SnapshotServer implements AutoCloseable {
 
   private static final int REUSE_FACTOR = 10;
 
+  /** A catch-up pulls the log afterwards, and merges this many edits in the time of a build. */
+  private static final long MAX_CATCH_UP_EDIT_COUNT = 1_000_000;
+
+  private static final int CATCH_UP_REUSE_FACTOR = 100;
+
   private final Environment environment;
   private final Path directory;
   private final Function<Path, CompletableFuture<Void>> snapshotWriter;
@@ -46,7 +53,13 @@ public final class SnapshotServer implements AutoCloseable {
   private @Nullable ServedSnapshot cachedSnapshot;
   private @Nullable CompletableFuture<ServedSnapshot> runningBuild;
   private Timer expiryTimer = () -> {};
-  private long reuseDeadlineNanos;
+  private long mergedEditCount;
+  private long builtEditCount;
+  private long buildEndNanos;
+
+  /** The duration of the cached snapshot's build, or 0 if it is not reused. */
+  private long reusedBuildNanos;
+
   private int buildCount;
   private int invalidationCount;
   private boolean isClosed;
@@ -62,6 +75,19 @@ public final class SnapshotServer implements AutoCloseable {
     this.buildWorker = environment.createWorker("snapshot");
     this.chunkWorkers = new ChunkWorkers(environment);
     buildWorker.execute(() -> deleteFiles(FILE_PREFIX));
+  }
+
+  /**
+   * Starts building the snapshot that a device will request after its push and its migrations.
+   *
+   * @param editCount the number of edits that this depot has merged since it started
+   */
+  public void prepareCatchUp(long editCount) {
+    mergedEditCount = editCount;
+    Futures.handleOutcome(
+        acquireSnapshot(ManifestRequest.newBuilder().setIsCatchUp(true).build()),
+        snapshot -> {},
+        failure -> {}); // The device's request builds again and reports the failure.
   }
 
   /** Makes the next request build a new snapshot. Running uploads go on. */
@@ -90,14 +116,18 @@ public final class SnapshotServer implements AutoCloseable {
     return chunkWorkers;
   }
 
-  CompletableFuture<ServedSnapshot> acquireSnapshot(boolean isResuming) {
+  CompletableFuture<ServedSnapshot> acquireSnapshot(ManifestRequest request) {
     if (isClosed) {
       return CompletableFuture.failedFuture(createShutdownError());
     }
+    int reuseFactor =
+        request.getIsCatchUp() && mergedEditCount - builtEditCount < MAX_CATCH_UP_EDIT_COUNT
+            ? CATCH_UP_REUSE_FACTOR
+            : REUSE_FACTOR;
     if (cachedSnapshot != null
-        && (isResuming
+        && (request.getIsResuming()
             || snapshots.size() >= MAX_SNAPSHOT_COUNT
-            || getNowNanos() - reuseDeadlineNanos < 0)) {
+            || getNowNanos() - buildEndNanos < reusedBuildNanos * reuseFactor)) {
       return CompletableFuture.completedFuture(cachedSnapshot);
     }
     if (runningBuild == null || runningBuild.isDone()) {
@@ -128,6 +158,7 @@ public final class SnapshotServer implements AutoCloseable {
     Path path = directory.resolve(name);
     long startNanos = getNowNanos();
     int initialInvalidationCount = invalidationCount;
+    builtEditCount = mergedEditCount;
     return buildWorker
         .submitAction(this::createDirectory)
         .thenCompose(unused -> snapshotWriter.apply(path))
@@ -165,21 +196,23 @@ public final class SnapshotServer implements AutoCloseable {
     }
     Manifest manifest =
         Manifest.newBuilder().setByteCount(file.getByteCount()).addAllChunkHashes(hashes).build();
-    ServedSnapshot snapshot = new ServedSnapshot(file, manifest, new LinkedHashSet<>());
+    ServedSnapshot snapshot =
+        new ServedSnapshot(file, new CompressedChunks(file), manifest, new LinkedHashSet<>());
     snapshots.add(snapshot);
     return snapshot;
   }
 
   private void cacheSnapshot(ServedSnapshot snapshot, long buildNanos) {
     cachedSnapshot = snapshot;
-    reuseDeadlineNanos =
-        getNowNanos() + (buildNanos < MIN_REUSED_BUILD_NANOS ? 0 : buildNanos * REUSE_FACTOR);
+    buildEndNanos = getNowNanos();
+    reusedBuildNanos = buildNanos < MIN_REUSED_BUILD_NANOS ? 0 : buildNanos;
   }
 
   private void deleteSnapshot(ServedSnapshot snapshot) {
     snapshots.remove(snapshot);
     snapshot.file().closeFile();
     buildWorker.execute(() -> DurableFiles.deleteRecursively(snapshot.file().getFile()));
+    buildWorker.execute(snapshot.compressedChunks()::deleteFile);
   }
 
   private void deleteFiles(String namePrefix) {

@@ -6,6 +6,7 @@ import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
 import java.util.ArrayDeque;
@@ -42,7 +43,7 @@ public final class SnapshotUpload {
 
   public void onRequest(SnapshotRequest request) {
     switch (request.getKindCase()) {
-      case MANIFEST -> startTransfer(request.getManifest().getIsResuming());
+      case MANIFEST -> startTransfer(request.getManifest());
       case CHUNK_INDEX -> queueChunk(request);
       case IS_FINISHED -> releaseSnapshot();
       case IS_HEARTBEAT -> {
@@ -59,7 +60,7 @@ public final class SnapshotUpload {
         && !chunkRequests.isEmpty()
         && encodingCount < server.getUploadSlots().getChunkAllowance()
         && connection.isWritable()) {
-      sendChunk(snapshot.file(), chunkRequests.remove());
+      sendChunk(snapshot.compressedChunks(), chunkRequests.remove());
     }
   }
 
@@ -80,13 +81,13 @@ public final class SnapshotUpload {
     sender.accept(SnapshotResponse.newBuilder().setFailure(reason).build());
   }
 
-  private void startTransfer(boolean isResuming) {
+  private void startTransfer(ManifestRequest request) {
     releaseSnapshot();
     handleIfCurrent(
         server
             .getUploadSlots()
             .acquireSlot(this)
-            .thenCompose(unused -> server.acquireSnapshot(isResuming)),
+            .thenCompose(unused -> server.acquireSnapshot(request)),
         acquired -> {
           snapshot = acquired;
           acquired.uploads().add(this);
@@ -111,13 +112,13 @@ public final class SnapshotUpload {
     sendChunks();
   }
 
-  private void sendChunk(ChunkedFile file, SnapshotRequest request) {
+  private void sendChunk(CompressedChunks source, SnapshotRequest request) {
     encodingCount++;
     handleIfCurrent(
         server
             .getChunkWorkers()
             .getNextWorker()
-            .submit(() -> file.encodeChunk(request))
+            .submit(() -> source.encodeChunk(request))
             .whenComplete((chunk, failure) -> encodingCount--),
         chunks ->
             chunks.forEach(chunk -> sendProgress(SnapshotResponse.newBuilder().setChunk(chunk))));

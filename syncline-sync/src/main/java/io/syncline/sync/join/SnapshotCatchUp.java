@@ -1,0 +1,97 @@
+package io.syncline.sync.join;
+
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.SnapshotRanges;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.sync.control.SnapshotExchange;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.protocol.Link;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.CorruptDatabase;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads depots' snapshots into a site that exists. One instance serves one round, on the event
+ * loop.
+ */
+public final class SnapshotCatchUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCatchUp.class);
+
+  private final NodeServices services;
+
+  /** A round needs a second snapshot only if the log does not reach back to the site's vector. */
+  private boolean isFirstSnapshot = true;
+
+  public SnapshotCatchUp(NodeServices services) {
+    this.services = services;
+  }
+
+  /**
+   * If {@code data.db} is lost, installs the snapshot of the first of {@code depots} that sends it.
+   */
+  public static CompletableFuture<Void> restoreMissingDatabase(
+      NodeServices services, List<Address> depots, TransferProgress progress) {
+    Site site = services.getSite();
+    if (site.hasDatabase() || depots.isEmpty() || new CorruptDatabase(site).isInUse()) {
+      return CompletableFuture.completedFuture(null); // Opening a missing file names the remedy.
+    }
+    Environment environment = services.getEnvironment();
+    return new SnapshotFetcher(
+            environment,
+            services.getControl(),
+            () -> depots,
+            /* requiresCorrectClock= */ false,
+            site.getSnapshotDownloadFile(),
+            progress)
+        .tryNextDepot()
+        .thenCompose(
+            file ->
+                environment.createWorker("restore").submitAction(() -> site.installSnapshot(file)))
+        .exceptionallyCompose(
+            failure -> {
+              LOGGER.warn(
+                  "cannot restore data.db: {}", Futures.unwrapFailure(failure).getMessage());
+              return CompletableFuture.completedFuture(null);
+            });
+  }
+
+  /**
+   * Downloads the peer's snapshot, resuming an earlier attempt, and loads it durably. The result is
+   * empty if the round should try the log instead.
+   */
+  public CompletableFuture<Optional<MergeResult>> loadSnapshot(
+      Link link, TransferProgress progress) {
+    Path file = services.getSite().getSnapshotDownloadFile();
+    return (isFirstSnapshot
+            ? SnapshotExchange.downloadForCatchUp(link.getConnection(), file, progress)
+            : services.getControl().downloadSnapshot(link.getConnection(), file, progress))
+        .thenCompose(
+            unused -> services.getLog().submitUpdate(log -> SnapshotRanges.importRanges(file, log)))
+        .thenCompose(
+            unused -> {
+              isFirstSnapshot = false;
+              return services.getReplica().submit(replica -> loadFile(replica, file));
+            });
+  }
+
+  private Optional<MergeResult> loadFile(Replica replica, Path file) {
+    try {
+      services.getSite().applyMigrations(replica);
+      MergeResult result = replica.mergeSnapshot(file);
+      replica.makeDurable();
+      return Optional.of(result);
+    } finally {
+      DurableFiles.deleteRecursively(file);
+    }
+  }
+}
