@@ -7,12 +7,11 @@ record CheckedSql(String text, Access access) {
     /** Needs no transaction: a query without a table. */
     NONE,
     /**
-     * PRAGMA, EXPLAIN or maintenance. It begins no transaction, but SQLite can count it as a write.
-     */
-    UTILITY,
+     * EXPLAIN, or a PRAGMA that changes no page. It begins no transaction, but SQLite can count it as a write. */ UTILITY,
+/** VACUUM, ANALYZE, REINDEX, or a PRAGMA that changes pages. It begins no transaction. */ MAINTENANCE,
     READ,
     WRITE,
-    /** BEGIN with the write lock. */
+    /** BEGIN, which the driver repeats with the write lock once SQLite has accepted it. */
     BEGIN,
     BEGIN_DEFERRED,
     /** COMMIT or ROLLBACK. */

@@ -4,6 +4,7 @@ import io.syncline.core.Text;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,18 @@ final class PragmaRules {
     }
   }
 
-  /** Checks one assignment, where {@code name} is in lower case. */
+  /** Returns whether {@code pragma} can write to a database file. */
+  static boolean changesPages(SqlStatement pragma) {
+    TokenCursor cursor = new TokenCursor(pragma.getTokens());
+    cursor.readToken();
+    return switch (SqlText.foldCase(cursor.readQualifiedName())) {
+      case "optimize", "incremental_vacuum" -> true;
+      case "user_version", "auto_vacuum", "default_cache_size" -> cursor.hasNext();
+      default -> false;
+    };
+  }
+
+/** Checks one assignment, where {@code name} is in lower case. */
   static void checkValue(String name, String value) throws SQLException {
     List<String> permittedValues = PERMITTED_VALUES.get(name);
     if (permittedValues != null && !permittedValues.contains(SqlText.foldCase(value))) {

@@ -96,12 +96,12 @@ final class StatementGuard {
       case BEGIN ->
           connection.isReadOnly() || statement.containsSequence("DEFERRED")
               ? new CheckedSql(sql, Access.BEGIN_DEFERRED)
-              : new CheckedSql("BEGIN IMMEDIATE", Access.BEGIN);
+              : new CheckedSql("BEGIN", Access.BEGIN);
       case COMMIT, ROLLBACK -> new CheckedSql(sql, Access.END);
       case SAVEPOINT -> new CheckedSql(sql, Access.SAVEPOINT);
       case PRAGMA, MAINTENANCE, OTHER -> {
         checkUtilityStatement(statement);
-        yield new CheckedSql(sql, Access.UTILITY);
+        yield new CheckedSql(sql, changesPages(statement) ? Access.MAINTENANCE : Access.UTILITY);
       }
       default -> {
         checkWrite(statement);
@@ -111,7 +111,12 @@ final class StatementGuard {
     };
   }
 
-  /** Key assignment inserts a marker row, which the application's triggers must not see. */
+  private static boolean changesPages(SqlStatement statement) {
+    return statement.getKind() == StatementKind.PRAGMA ? PragmaRules.changesPages(statement)
+      : statement.getKind() == StatementKind.MAINTENANCE && !statement.containsSequence("INTO");
+  }
+
+/** Key assignment inserts a marker row, which the application's triggers must not see. */
   private boolean needsMarkerGuard(SqlStatement statement) throws SQLException {
     return statement.getKind() == StatementKind.CREATE_TRIGGER
         && !connection

@@ -26,7 +26,9 @@ import org.sqlite.jdbc4.JDBC4Statement;
  * accessor leads to an unchecked connection.
  */
 final class SynclineConnection extends JDBC4Connection {
-  private final SharedSite site;
+  private static final CheckedSql SAVEPOINT = new CheckedSql("SAVEPOINT", Access.SAVEPOINT);
+
+private final SharedSite site;
   private final TransactionControl transactions;
   private final StatementGuard guard;
   private final OpenQueries openQueries = new OpenQueries();
@@ -71,19 +73,19 @@ final class SynclineConnection extends JDBC4Connection {
 
   /** Runs {@code call}, which executes {@code statement} and ends its previous result. */
   synchronized <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
-      S statement, Access access, SqlCall<T> call) throws SQLException {
+      S statement, CheckedSql sql, SqlCall<T> call) throws SQLException {
     openQueries.removeQuery(statement);
     SqlCall<T> trackedCall =
         () -> {
           T result = call.call();
-          if (access == Access.READ || access == Access.NONE) {
+          if (sql.access() == Access.READ || sql.access() == Access.NONE) {
             openQueries.addQuery(statement);
           } else {
             openQueries.finishWrite(statement);
           }
           return result;
         };
-    return statement.callWithQueryTimeout(() -> runStatement(access, trackedCall));
+    return statement.callWithQueryTimeout(() -> runStatement(sql, trackedCall));
   }
 
   /** An auto-commit batch cannot be retried after a failure, so it must hold no snapshot. */
@@ -97,9 +99,9 @@ final class SynclineConnection extends JDBC4Connection {
     return openQueries;
   }
 
-  private synchronized <T> T runStatement(Access access, SqlCall<T> statement) throws SQLException {
+  private synchronized <T> T runStatement(CheckedSql sql, SqlCall<T> statement) throws SQLException {
     checkOpen();
-    return transactions.runStatement(access, statement);
+    return transactions.runStatement(sql, statement);
   }
 
   StatementGuard getGuard() {
@@ -196,13 +198,13 @@ final class SynclineConnection extends JDBC4Connection {
   @Override
   public Savepoint setSavepoint() throws SQLException {
     checkManualCommit();
-    return runStatement(Access.SAVEPOINT, super::setSavepoint);
+    return runStatement(SAVEPOINT, super::setSavepoint);
   }
 
   @Override
   public Savepoint setSavepoint(String name) throws SQLException {
     checkManualCommit();
-    return runStatement(Access.SAVEPOINT, () -> super.setSavepoint(name));
+    return runStatement(SAVEPOINT, () -> super.setSavepoint(name));
   }
 
   @Override

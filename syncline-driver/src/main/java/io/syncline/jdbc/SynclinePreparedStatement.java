@@ -12,7 +12,7 @@ import org.sqlite.jdbc4.JDBC4PreparedStatement;
 /** A prepared statement that runs under the connection's {@link TransactionControl}. */
 class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQueries.Query {
   private final SynclineConnection connection;
-  private final Access access;
+  private final CheckedSql checkedSql;
   private final boolean canInsert;
   private OptionalLong insertedRowid = OptionalLong.empty();
 
@@ -21,8 +21,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     super(connection, statement.text());
     this.connection = connection;
     SynclineResultSet.installResultSet(this, rs);
-    access = statement.access();
-    canInsert = access == Access.WRITE && SqlText.foldCase(statement.text()).contains("into");
+    checkedSql = statement; canInsert = statement.access() == Access.WRITE && SqlText.foldCase(statement.text()).contains("into");
   }
 
   /** Replaces sqlite-jdbc's version, which prepares a new query after every insert. */
@@ -43,20 +42,19 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public boolean execute() throws SQLException {
-    return connection.runStatement(this, access, super::execute);
+    return connection.runStatement(this, checkedSql, super::execute);
   }
 
   @Override
   public ResultSet executeQuery() throws SQLException {
-    return connection.runStatement(this, access, super::executeQuery);
+    return connection.runStatement(this, checkedSql, super::executeQuery);
   }
 
   /** Runs the statement and returns all its rows, with every integer as a Long. */
   List<Object[]> queryRows() throws SQLException {
     rs.maxRows = 0;
     return connection.runStatement(
-        this,
-        access,
+        this, checkedSql,
         () -> {
           try (ResultSet rows = super.executeQuery()) {
             return GeneratedKeys.readRows(rows);
@@ -66,13 +64,13 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public long executeLargeUpdate() throws SQLException {
-    return connection.runStatement(this, access, super::executeLargeUpdate);
+    return connection.runStatement(this, checkedSql, super::executeLargeUpdate);
   }
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
     connection.prepareBatch();
-    return connection.runStatement(this, access, super::executeLargeBatch);
+    return connection.runStatement(this, checkedSql, super::executeLargeBatch);
   }
 
   @Override

@@ -44,7 +44,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
     closeKeyedInsert();
     CheckedSql statement = connection.getGuard().checkSingleStatement(sql);
     return connection.runStatement(
-        this, statement.access(), () -> super.executeQuery(statement.text()));
+        this, statement, () -> super.executeQuery(statement.text()));
   }
 
   @Override
@@ -194,7 +194,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
     closeKeyedInsert();
     long changeCount = getDatabase().total_changes();
     boolean hasRows =
-        connection.runStatement(this, statement.access(), () -> super.execute(statement.text()));
+        connection.runStatement(this, statement, () -> super.execute(statement.text()));
     if (statement.access() != Access.WRITE || getDatabase().total_changes() == changeCount) {
       updateCount = 0; // SQLite keeps reporting the count of the previous write.
     }

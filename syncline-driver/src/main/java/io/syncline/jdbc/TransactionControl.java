@@ -31,11 +31,13 @@ final class TransactionControl {
   private final SafeStmtPtr commitStatement;
   private final SharedSite site;
   private final OpenQueries openQueries;
-  private final SQLiteConnection connection;
-  private final WalGuard walGuard;
+  private final WalRestartControl restarts;
 
   /** Whether the application has started a transaction and has not ended it. */
   private boolean isTransactionExpected;
+
+  /** Whether that transaction began with the write lock. */
+  private boolean isImmediate;
 
   private boolean isAutoCommit = true;
   private boolean isReadOnly;
@@ -50,13 +52,12 @@ final class TransactionControl {
     commitStatement = new JDBC4PreparedStatement(connection, "COMMIT").pointer;
     this.site = site;
     this.openQueries = openQueries;
-    this.connection = connection;
-    walGuard = new WalGuard(site.getDatabaseFile());
+    restarts = new WalRestartControl(connection, site.getDatabaseFile(), openQueries);
   }
 
   /** Call before the connection closes. */
   void closeWalGuard() {
-    walGuard.close();
+    restarts.close();
   }
 
   /**
@@ -95,13 +96,20 @@ final class TransactionControl {
   }
 
   /** Runs one statement inside the transaction that it needs. A write must run to its end. */
-  <T> T runStatement(Access access, SqlCall<T> statement) throws SQLException {
-    if (access == Access.NONE
-        || access == Access.UTILITY
-        || (access == Access.READ && isAutoCommit)) {
+  <T> T runStatement(CheckedSql sql, SqlCall<T> statement) throws SQLException {
+    Access access = sql.access();
+    if (access == Access.NONE || access == Access.UTILITY || (access == Access.READ && isAutoCommit)) {
       return statement.call();
     }
-    T result = callWithRetry(access, statement);
+    T result;
+    try {
+      result = callWithRetry(sql, statement);
+    } finally {
+      endRestartProtection();
+    }
+    if (access == Access.MAINTENANCE) {
+      return result;
+    }
     if (access == Access.BEGIN) {
       startWriteTransaction();
     } else if (access != Access.READ && access != Access.WRITE) {
@@ -115,29 +123,29 @@ final class TransactionControl {
 
   void commitTransaction() throws SQLException {
     if (isTransactionExpected) {
-      runStatement(Access.END, () -> database._exec("COMMIT"));
+      runStatement(new CheckedSql("COMMIT", Access.END), () -> database._exec("COMMIT"));
     }
   }
 
   void rollbackTransaction() throws SQLException {
     if (isInTransaction()) {
-      database._exec("ROLLBACK");
-    }
-    isTransactionExpected = false;
-  }
+      database._exec("ROLLBACK"); } isTransactionExpected = false; endRestartProtection(); }
+
+private void endRestartProtection() throws SQLException { if (restarts.isProtecting() && !isInTransaction()) { restarts.endProtection(); } }
 
   /** Outside a transaction a busy statement has had no effect, so it can run again. */
-  private <T> T callWithRetry(Access access, SqlCall<T> statement) throws SQLException {
+  private <T> T callWithRetry(CheckedSql sql, SqlCall<T> statement) throws SQLException { Access access = sql.access();
     while (true) {
       try {
         prepareTransaction(access);
         if (access == Access.WRITE && !isTransactionExpected && !hasOtherDatabase) {
           return callInOwnTransaction(statement);
         }
-        T result = statement.call();
-        if (access == Access.BEGIN) {
-          avoidWalRestart();
+        isImmediate &= isTransactionExpected;
+        if (!isImmediate && (!isReadOnly || access == Access.MAINTENANCE)) {
+          restarts.protectStatement(sql);
         }
+        T result = statement.call(); if (access == Access.BEGIN) { database._exec("ROLLBACK"); restarts.beginImmediateTransaction(); }
         return result;
       } catch (SQLiteException e) {
         if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
@@ -169,7 +177,7 @@ final class TransactionControl {
     reconcileState();
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
-    } else if (isTransactionExpected || (access == Access.READ && !isSerializable)) {
+    } else if (isTransactionExpected || access == Access.MAINTENANCE || (access == Access.READ && !isSerializable)) {
       return;
     } else if (isReadOnly) {
       if (!isAutoCommit) {
@@ -179,8 +187,7 @@ final class TransactionControl {
       return;
     }
     if (!isAutoCommit) {
-      database._exec("BEGIN IMMEDIATE");
-      avoidWalRestart();
+      restarts.beginImmediateTransaction();
       startWriteTransaction();
     } else if (access == Access.WRITE && site.claimCommitPoint()) {
       callInOwnTransaction(() -> database._exec(Outbox.RECORD_COMMIT_POINT_SQL));
@@ -189,8 +196,7 @@ final class TransactionControl {
 
   /** Like auto-commit, it also commits what a statement with OR FAIL wrote before it failed. */
   private <T> T callInOwnTransaction(SqlCall<T> statement) throws SQLException {
-    database._exec("BEGIN IMMEDIATE");
-    avoidWalRestart();
+    restarts.beginImmediateTransaction();
     try {
       T result;
       try {
@@ -204,31 +210,6 @@ final class TransactionControl {
     } catch (SQLException | RuntimeException | Error e) {
       rollbackTransaction();
       throw e;
-    }
-  }
-
-  /**
-   * Call after BEGIN IMMEDIATE. Lets {@link WalGuard} make a restart of the WAL that this
-   * transaction would make, and begins again. If it throws, no transaction is open.
-   */
-  private void avoidWalRestart() throws SQLException {
-    long startNanos = System.nanoTime();
-    try {
-      for (int attemptCount = 0; walGuard.isRestartDue(); attemptCount++) {
-        database._exec("ROLLBACK");
-        if (attemptCount > 0
-            && System.nanoTime() - startNanos
-                > TimeUnit.MILLISECONDS.toNanos(connection.getBusyTimeout())) {
-          throw new SQLiteException(
-              "another connection's checkpoint has not ended", SQLiteErrorCode.SQLITE_BUSY);
-        }
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(attemptCount));
-        walGuard.tryRestartWal();
-        database._exec("BEGIN IMMEDIATE");
-      }
-    } catch (SynclineException e) {
-      rollbackTransaction();
-      throw new SQLException(e.getMessage(), e);
     }
   }
 

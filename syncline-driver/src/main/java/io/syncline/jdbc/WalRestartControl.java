@@ -1,0 +1,121 @@
+package io.syncline.jdbc;
+
+import io.syncline.core.SynclineException;
+import io.syncline.storage.wal.RestartBarrier;
+import io.syncline.storage.wal.WalGuard;
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
+import org.sqlite.jdbc4.JDBC4PreparedStatement;
+
+/**
+ * Keeps one application connection from restarting the WAL, which can race with an older client's
+ * checkpoint. {@link WalGuard} makes the restart for it, under the checkpoint lock.
+ */
+final class WalRestartControl implements AutoCloseable {
+  private final SQLiteConnection connection;
+  private final OpenQueries openQueries;
+  private final WalGuard guard;
+  private final RestartBarrier barrier;
+
+  WalRestartControl(SQLiteConnection connection, Path file, OpenQueries openQueries) {
+    this.connection = connection;
+    this.openQueries = openQueries;
+    guard = new WalGuard(file);
+    barrier = new RestartBarrier(file, guard);
+  }
+
+  /** Runs BEGIN IMMEDIATE once no restart is due. If it throws, no transaction is open. */
+  void beginImmediateTransaction() throws SQLException {
+    waitUntil(
+        () -> {
+          connection.getDatabase()._exec("BEGIN IMMEDIATE");
+          boolean isSafe = false;
+          try {
+            isSafe = !guard.isRestartDue();
+          } finally {
+            if (!isSafe) {
+              connection.getDatabase()._exec("ROLLBACK");
+            }
+          }
+          if (!isSafe) {
+            guard.tryRestartWal();
+          }
+          return isSafe;
+        });
+  }
+
+  /** Call before {@code statement} runs on a connection that does not hold the write lock. */
+  void protectStatement(CheckedSql statement) throws SQLException {
+    switch (statement.access()) {
+      // A later restart would make the transaction's snapshot stale, and so fail its first write.
+      case BEGIN_DEFERRED, SAVEPOINT, WRITE, MAINTENANCE ->
+          waitUntil(() -> trySetBarrier() || !writesMainDatabase(statement));
+      default -> {}
+    }
+  }
+
+  boolean isProtecting() {
+    return barrier.isSet();
+  }
+
+  /** Call after the transaction of a protected statement. Its commit stands if this fails. */
+  void endProtection() {
+    try {
+      barrier.clearBarrier();
+    } catch (SynclineException e) {
+      LoggerFactory.getLogger(WalRestartControl.class).warn("the automatic checkpoint failed", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try (guard) {
+      barrier.close();
+    }
+  }
+
+  private boolean trySetBarrier() throws SQLException {
+    if (!barrier.isSet() && guard.isRestartDue()) {
+      openQueries.detachQueries();
+    }
+    return barrier.trySetBarrier();
+  }
+
+  private boolean writesMainDatabase(CheckedSql statement) throws SQLException {
+    if (statement.access() != CheckedSql.Access.WRITE) {
+      return statement.access() == CheckedSql.Access.MAINTENANCE;
+    }
+    try (PreparedStatement query = new JDBC4PreparedStatement(connection, "EXPLAIN " + statement.text());
+        ResultSet program = query.executeQuery()) {
+      while (program.next()) {
+        if (program.getString("opcode").equals("Transaction") && program.getInt("p1") == 0 && program.getInt("p2") != 0) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private void waitUntil(SqlCall<Boolean> condition) throws SQLException {
+    long startNanos = System.nanoTime();
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(connection.getBusyTimeout());
+    try {
+      for (int attemptCount = 0; !condition.call(); attemptCount++) {
+        if (attemptCount > 0 && System.nanoTime() - startNanos > timeoutNanos) {
+          throw new SQLiteException("another connection's checkpoint has not ended", SQLiteErrorCode.SQLITE_BUSY);
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(attemptCount));
+      }
+    } catch (SynclineException e) {
+      throw new SQLException(e.getMessage(), e);
+    }
+  }
+}
