@@ -5,8 +5,10 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.storage.capture.Capture;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +27,8 @@ final class SchemaInspection {
   private final Map<Integer, String> newestTriggerKeys = new LinkedHashMap<>();
   private final List<SchemaObject> unreplicatedObjects = new ArrayList<>();
   private final List<String> missingGuardKeys = new ArrayList<>();
-  private final Catalog catalog;
+  private final Set<String> recreatedTableKeys = new HashSet<>();
+private final Catalog catalog;
 
   SchemaInspection(Database database, Catalog catalog) {
     this.catalog = catalog;
@@ -37,6 +40,9 @@ final class SchemaInspection {
     expectedEntries = baseline.readEntries();
     List<SchemaObject> objects = SchemaObject.readAll(database);
     objects.forEach(object -> objectsByKey.put(object.getKey(), object));
+objects.stream().dropWhile(object -> !object.name().equals(Capture.getSentinelTableName()))
+  .filter(object -> object.isTable() && catalog.findLiveTable(object.name()).isPresent())
+  .forEach(table -> recreatedTableKeys.add(table.getKey()));
     for (Table table : catalog.getLiveTables()) {
       objects.stream()
           .filter(object -> object.isTrigger() && object.belongsTo(table.getName()))
@@ -82,11 +88,11 @@ final class SchemaInspection {
     return unexpectedObjects;
   }
 
-  /** Returns whether the baseline has the object and its SQL has not changed. */
+  /** Returns whether the baseline has the object, and it was neither altered nor rebuilt. */
   boolean isUnchanged(String key) {
     SchemaObject object = objectsByKey.get(key);
     SchemaBaseline.Entry entry = expectedEntries.get(key);
-    return expectedEntries.isEmpty() || (object != null && entry != null && entry.matches(object));
+    return expectedEntries.isEmpty() || (object != null && entry != null && entry.matches(object) && !recreatedTableKeys.contains(key));
   }
 
   /**
@@ -150,7 +156,7 @@ final class SchemaInspection {
       missingGuardKeys.add(key);
       return;
     }
-    String change = objectsByKey.containsKey(key) ? "changed" : "dropped or renamed";
+    String change = !objectsByKey.containsKey(key) ? "dropped or renamed" : recreatedTableKeys.contains(key) ? "rebuilt" : "changed";
     if (SchemaBaseline.isCaptureObject(key)) {
       drift.add(
           new Obstacle(
