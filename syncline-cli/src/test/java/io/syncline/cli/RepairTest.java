@@ -161,7 +161,9 @@ class RepairTest {
     assertThat(listObstacles()).containsExactly("table local_search");
   }
 
-  @ParameterizedTest @CsvSource({"false, false", "true, false", "true, true"}) void rebuildOfParentTableDeletesNoChildRowsElsewhere(boolean hasSameText, boolean runsVacuum) {
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void rebuildOfParentTableDeletesNoChildRowsElsewhere(boolean hasSameText, boolean runsVacuum) {
     String children =
         """
         SELECT (SELECT group_concat(id || note) FROM line) || ' ' || (SELECT group_concat(id) FROM part)
@@ -169,8 +171,14 @@ class RepairTest {
     fleet.executeDirectly(
         "ana",
         "DELETE FROM line WHERE id = 2; INSERT INTO line VALUES (5, 'c', 'y'); UPDATE line SET note = 'z' WHERE id = 1");
-    rebuildJobTable("ON", "id TEXT PRIMARY KEY" + (hasSameText ? " NOT NULL" : "") + ", zip TEXT, title TEXT", "id, zip, title");
-if (runsVacuum) { fleet.executeDirectly("ana", "VACUUM"); fleet.executeDirectly("ben", "VACUUM"); }
+    rebuildJobTable(
+        "ON",
+        "id TEXT PRIMARY KEY" + (hasSameText ? " NOT NULL" : "") + ", zip TEXT, title TEXT",
+        "id, zip, title");
+    if (runsVacuum) {
+      fleet.executeDirectly("ana", "VACUUM");
+      fleet.executeDirectly("ben", "VACUUM");
+    }
     fleet.executeDirectly(
         "ana", "DELETE FROM line WHERE id = 4; INSERT INTO line VALUES (6, 'a', 'y')");
 
@@ -212,16 +220,19 @@ if (runsVacuum) { fleet.executeDirectly("ana", "VACUUM"); fleet.executeDirectly(
     assertConverged("a 01067 pump,b 10115 valve,c 04109 fan");
   }
 
-  @Test void repairRecordsWhatRebuildWithSameTextChanged() {
-  rebuildJobTable("OFF", "id TEXT PRIMARY KEY NOT NULL, zip TEXT, title TEXT", "id, zip, upper(title)");
+  @Test
+  void repairRecordsWhatRebuildWithSameTextChanged() {
+    rebuildJobTable(
+        "OFF", "id TEXT PRIMARY KEY NOT NULL, zip TEXT, title TEXT", "id, zip, upper(title)");
 
-  assertThat(fleet.tryCommand("sync", "ana").checkExitCode(1).standardError()).contains("table job", "rebuilt");
-  fleet.runCommand("repair", "ana");
+    assertThat(fleet.tryCommand("sync", "ana").checkExitCode(1).standardError())
+        .contains("table job", "rebuilt");
+    fleet.runCommand("repair", "ana");
 
-  assertConverged("a 01067 PUMP,b 10115 VALVE,c 04109 VENT");
-}
+    assertConverged("a 01067 PUMP,b 10115 VALVE,c 04109 VENT");
+  }
 
-@Test
+  @Test
   void repairKeepsRowids() {
     String rowids = "SELECT group_concat(rowid || id) FROM job";
     fleet.executeDirectly("ana", "DELETE FROM job WHERE id = 'a'; ALTER TABLE job ADD extra");

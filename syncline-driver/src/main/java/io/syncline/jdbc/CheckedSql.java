@@ -7,8 +7,12 @@ record CheckedSql(String text, Access access) {
     /** Needs no transaction: a query without a table. */
     NONE,
     /**
-     * EXPLAIN, or a PRAGMA that changes no page. It begins no transaction, but SQLite can count it as a write. */ UTILITY,
-/** VACUUM, ANALYZE, REINDEX, or a PRAGMA that changes pages. It begins no transaction. */ MAINTENANCE,
+     * EXPLAIN, or a PRAGMA that changes no page. It begins no transaction, but SQLite can count it
+     * as a write.
+     */
+    UTILITY,
+    /** VACUUM, ANALYZE, REINDEX, or a PRAGMA that changes pages. It begins no transaction. */
+    MAINTENANCE,
     READ,
     WRITE,
     /** BEGIN, which the driver repeats with the write lock once SQLite has accepted it. */

@@ -57,7 +57,7 @@ final class PragmaRules {
     };
   }
 
-/** Checks one assignment, where {@code name} is in lower case. */
+  /** Checks one assignment, where {@code name} is in lower case. */
   static void checkValue(String name, String value) throws SQLException {
     List<String> permittedValues = PERMITTED_VALUES.get(name);
     if (permittedValues != null && !permittedValues.contains(SqlText.foldCase(value))) {

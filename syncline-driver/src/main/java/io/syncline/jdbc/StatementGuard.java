@@ -112,11 +112,12 @@ final class StatementGuard {
   }
 
   private static boolean changesPages(SqlStatement statement) {
-    return statement.getKind() == StatementKind.PRAGMA ? PragmaRules.changesPages(statement)
-      : statement.getKind() == StatementKind.MAINTENANCE && !statement.containsSequence("INTO");
+    return statement.getKind() == StatementKind.PRAGMA
+        ? PragmaRules.changesPages(statement)
+        : statement.getKind() == StatementKind.MAINTENANCE && !statement.containsSequence("INTO");
   }
 
-/** Key assignment inserts a marker row, which the application's triggers must not see. */
+  /** Key assignment inserts a marker row, which the application's triggers must not see. */
   private boolean needsMarkerGuard(SqlStatement statement) throws SQLException {
     return statement.getKind() == StatementKind.CREATE_TRIGGER
         && !connection

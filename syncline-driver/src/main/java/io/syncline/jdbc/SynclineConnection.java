@@ -28,7 +28,7 @@ import org.sqlite.jdbc4.JDBC4Statement;
 final class SynclineConnection extends JDBC4Connection {
   private static final CheckedSql SAVEPOINT = new CheckedSql("SAVEPOINT", Access.SAVEPOINT);
 
-private final SharedSite site;
+  private final SharedSite site;
   private final TransactionControl transactions;
   private final StatementGuard guard;
   private final OpenQueries openQueries = new OpenQueries();
@@ -99,7 +99,8 @@ private final SharedSite site;
     return openQueries;
   }
 
-  private synchronized <T> T runStatement(CheckedSql sql, SqlCall<T> statement) throws SQLException {
+  private synchronized <T> T runStatement(CheckedSql sql, SqlCall<T> statement)
+      throws SQLException {
     checkOpen();
     return transactions.runStatement(sql, statement);
   }

@@ -21,7 +21,9 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     super(connection, statement.text());
     this.connection = connection;
     SynclineResultSet.installResultSet(this, rs);
-    checkedSql = statement; canInsert = statement.access() == Access.WRITE && SqlText.foldCase(statement.text()).contains("into");
+    checkedSql = statement;
+    canInsert =
+        statement.access() == Access.WRITE && SqlText.foldCase(statement.text()).contains("into");
   }
 
   /** Replaces sqlite-jdbc's version, which prepares a new query after every insert. */
@@ -54,7 +56,8 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   List<Object[]> queryRows() throws SQLException {
     rs.maxRows = 0;
     return connection.runStatement(
-        this, checkedSql,
+        this,
+        checkedSql,
         () -> {
           try (ResultSet rows = super.executeQuery()) {
             return GeneratedKeys.readRows(rows);

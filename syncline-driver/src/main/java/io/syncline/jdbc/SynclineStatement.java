@@ -43,8 +43,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   public ResultSet executeQuery(String sql) throws SQLException {
     closeKeyedInsert();
     CheckedSql statement = connection.getGuard().checkSingleStatement(sql);
-    return connection.runStatement(
-        this, statement, () -> super.executeQuery(statement.text()));
+    return connection.runStatement(this, statement, () -> super.executeQuery(statement.text()));
   }
 
   @Override

@@ -1,14 +1,10 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.SynclineException;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.wal.WalGuard;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -98,7 +94,9 @@ final class TransactionControl {
   /** Runs one statement inside the transaction that it needs. A write must run to its end. */
   <T> T runStatement(CheckedSql sql, SqlCall<T> statement) throws SQLException {
     Access access = sql.access();
-    if (access == Access.NONE || access == Access.UTILITY || (access == Access.READ && isAutoCommit)) {
+    if (access == Access.NONE
+        || access == Access.UTILITY
+        || (access == Access.READ && isAutoCommit)) {
       return statement.call();
     }
     T result;
@@ -129,12 +127,21 @@ final class TransactionControl {
 
   void rollbackTransaction() throws SQLException {
     if (isInTransaction()) {
-      database._exec("ROLLBACK"); } isTransactionExpected = false; endRestartProtection(); }
+      database._exec("ROLLBACK");
+    }
+    isTransactionExpected = false;
+    endRestartProtection();
+  }
 
-private void endRestartProtection() throws SQLException { if (restarts.isProtecting() && !isInTransaction()) { restarts.endProtection(); } }
+  private void endRestartProtection() throws SQLException {
+    if (restarts.isProtecting() && !isInTransaction()) {
+      restarts.endProtection();
+    }
+  }
 
   /** Outside a transaction a busy statement has had no effect, so it can run again. */
-  private <T> T callWithRetry(CheckedSql sql, SqlCall<T> statement) throws SQLException { Access access = sql.access();
+  private <T> T callWithRetry(CheckedSql sql, SqlCall<T> statement) throws SQLException {
+    Access access = sql.access();
     while (true) {
       try {
         prepareTransaction(access);
@@ -145,7 +152,11 @@ private void endRestartProtection() throws SQLException { if (restarts.isProtect
         if (!isImmediate && (!isReadOnly || access == Access.MAINTENANCE)) {
           restarts.protectStatement(sql);
         }
-        T result = statement.call(); if (access == Access.BEGIN) { database._exec("ROLLBACK"); restarts.beginImmediateTransaction(); }
+        T result = statement.call();
+        if (access == Access.BEGIN) {
+          database._exec("ROLLBACK");
+          restarts.beginImmediateTransaction();
+        }
         return result;
       } catch (SQLiteException e) {
         if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
@@ -177,7 +188,9 @@ private void endRestartProtection() throws SQLException { if (restarts.isProtect
     reconcileState();
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
-    } else if (isTransactionExpected || access == Access.MAINTENANCE || (access == Access.READ && !isSerializable)) {
+    } else if (isTransactionExpected
+        || access == Access.MAINTENANCE
+        || (access == Access.READ && !isSerializable)) {
       return;
     } else if (isReadOnly) {
       if (!isAutoCommit) {

@@ -93,10 +93,13 @@ final class WalRestartControl implements AutoCloseable {
     if (statement.access() != CheckedSql.Access.WRITE) {
       return statement.access() == CheckedSql.Access.MAINTENANCE;
     }
-    try (PreparedStatement query = new JDBC4PreparedStatement(connection, "EXPLAIN " + statement.text());
+    try (PreparedStatement query =
+            new JDBC4PreparedStatement(connection, "EXPLAIN " + statement.text());
         ResultSet program = query.executeQuery()) {
       while (program.next()) {
-        if (program.getString("opcode").equals("Transaction") && program.getInt("p1") == 0 && program.getInt("p2") != 0) {
+        if (program.getString("opcode").equals("Transaction")
+            && program.getInt("p1") == 0
+            && program.getInt("p2") != 0) {
           return true;
         }
       }
@@ -110,7 +113,8 @@ final class WalRestartControl implements AutoCloseable {
     try {
       for (int attemptCount = 0; !condition.call(); attemptCount++) {
         if (attemptCount > 0 && System.nanoTime() - startNanos > timeoutNanos) {
-          throw new SQLiteException("another connection's checkpoint has not ended", SQLiteErrorCode.SQLITE_BUSY);
+          throw new SQLiteException(
+              "another connection's checkpoint has not ended", SQLiteErrorCode.SQLITE_BUSY);
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(attemptCount));
       }

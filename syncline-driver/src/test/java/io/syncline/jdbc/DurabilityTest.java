@@ -47,58 +47,72 @@ class DurabilityTest extends FleetTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-void doesNotRestartTheWalDuringAnotherConnectionsCheckpoint(boolean isAutoCommit) throws SQLException {
-  other.setAutoCommit(isAutoCommit);
+  void doesNotRestartTheWalDuringAnotherConnectionsCheckpoint(boolean isAutoCommit)
+      throws SQLException {
+    other.setAutoCommit(isAutoCommit);
 
-  assertThat(runDuringCheckpoint(createInsert("b"))).hasMessageContaining("checkpoint has not ended");
+    assertThat(runDuringCheckpoint(createInsert("b")))
+        .hasMessageContaining("checkpoint has not ended");
 
-  executeSql(other, createInsert("c"));
-  other.setAutoCommit(true);
-  assertThat(queryColumn(connection, SELECT_CODES)).containsExactly("a", "c");
-}
+    executeSql(other, createInsert("c"));
+    other.setAutoCommit(true);
+    assertThat(queryColumn(connection, SELECT_CODES)).containsExactly("a", "c");
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {
-  "BEGIN DEFERRED; DELETE FROM part",
-  "BEGIN DEFERRED; SELECT * FROM part; DELETE FROM part",
-  "SAVEPOINT s; DELETE FROM part",
-  "CREATE TEMP TABLE draft(code); DELETE FROM part",
-  "CREATE TEMP TABLE draft(code); CREATE TEMP TRIGGER g AFTER INSERT ON draft BEGIN DELETE FROM part; END; INSERT INTO draft VALUES (1)",
-  "ATTACH ':memory:' AS other; DELETE FROM part",
-  "VACUUM", "ANALYZE", "REINDEX", "PRAGMA user_version = 5"})
-void doesNotRestartTheWalWithoutAnImmediateTransaction(String sql) throws SQLException {
-  assertThat(runDuringCheckpoint(sql)).hasMessageContaining("checkpoint has not ended");
-  assertThat(queryColumn(connection, SELECT_CODES)).containsExactly("a");
-}
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN DEFERRED; DELETE FROM part",
+        "BEGIN DEFERRED; SELECT * FROM part; DELETE FROM part",
+        "SAVEPOINT s; DELETE FROM part",
+        "CREATE TEMP TABLE draft(code); DELETE FROM part",
+        "CREATE TEMP TABLE draft(code); CREATE TEMP TRIGGER g AFTER INSERT ON draft BEGIN DELETE FROM part; END; INSERT INTO draft VALUES (1)",
+        "ATTACH ':memory:' AS other; DELETE FROM part",
+        "VACUUM",
+        "ANALYZE",
+        "REINDEX",
+        "PRAGMA user_version = 5"
+      })
+  void doesNotRestartTheWalWithoutAnImmediateTransaction(String sql) throws SQLException {
+    assertThat(runDuringCheckpoint(sql)).hasMessageContaining("checkpoint has not ended");
+    assertThat(queryColumn(connection, SELECT_CODES)).containsExactly("a");
+  }
 
-@Test
-void readsAndWritesOtherDatabasesDuringCheckpoint() throws SQLException {
-  assertThat(runDuringCheckpoint("BEGIN DEFERRED; CREATE TEMP TABLE draft AS SELECT * FROM part; COMMIT")).isNull();
-}
+  @Test
+  void readsAndWritesOtherDatabasesDuringCheckpoint() throws SQLException {
+    assertThat(
+            runDuringCheckpoint(
+                "BEGIN DEFERRED; CREATE TEMP TABLE draft AS SELECT * FROM part; COMMIT"))
+        .isNull();
+  }
 
-@Test
-void writesAfterReadingInDeferredTransactionDespiteCheckpoints() throws SQLException {
-  executeSql(connection, createInsert("a") + "; PRAGMA wal_checkpoint(PASSIVE)");
-  executeSql(other, "BEGIN DEFERRED; " + SELECT_CODES);
-  executeSql(connection, "PRAGMA wal_checkpoint(PASSIVE)");
-  executeSql(other, createInsert("b") + "; COMMIT");
+  @Test
+  void writesAfterReadingInDeferredTransactionDespiteCheckpoints() throws SQLException {
+    executeSql(connection, createInsert("a") + "; PRAGMA wal_checkpoint(PASSIVE)");
+    executeSql(other, "BEGIN DEFERRED; " + SELECT_CODES);
+    executeSql(connection, "PRAGMA wal_checkpoint(PASSIVE)");
+    executeSql(other, createInsert("b") + "; COMMIT");
 
-  assertThat(queryColumn(connection, SELECT_CODES)).containsExactly("a", "b");
-  assertThat(queryColumn(connection, "PRAGMA wal_checkpoint(TRUNCATE)")).containsExactly("0");
-}
+    assertThat(queryColumn(connection, SELECT_CODES)).containsExactly("a", "b");
+    assertThat(queryColumn(connection, "PRAGMA wal_checkpoint(TRUNCATE)")).containsExactly("0");
+  }
 
-@Test
-void boundsTheWalOfConnectionWithTemporaryTable() throws SQLException {
-  executeSql(other, "CREATE TEMP TABLE draft(code); CREATE TABLE local_file(content)");
-  executeSql(other, "INSERT INTO local_file VALUES (zeroblob(500 * (SELECT * FROM pragma_page_size)));".repeat(8));
+  @Test
+  void boundsTheWalOfConnectionWithTemporaryTable() throws SQLException {
+    executeSql(other, "CREATE TEMP TABLE draft(code); CREATE TABLE local_file(content)");
+    executeSql(
+        other,
+        "INSERT INTO local_file VALUES (zeroblob(500 * (SELECT * FROM pragma_page_size)));"
+            .repeat(8));
 
-  long pageSize = Long.parseLong(queryColumn(other, "PRAGMA page_size").get(0));
-  assertThat(fleet.getHeadquartersDirectory().resolve("data.db-wal").toFile().length()).isLessThan(2_000 * pageSize);
-}
+    long pageSize = Long.parseLong(queryColumn(other, "PRAGMA page_size").get(0));
+    assertThat(fleet.getHeadquartersDirectory().resolve("data.db-wal").toFile().length())
+        .isLessThan(2_000 * pageSize);
+  }
 
-/** Returns the failure of {@code sql} while a restart is due and a checkpoint runs, or null. */
-private Throwable runDuringCheckpoint(String sql) throws SQLException {
-  executeSql(connection, createInsert("a"));
+  /** Returns the failure of {@code sql} while a restart is due and a checkpoint runs, or null. */
+  private Throwable runDuringCheckpoint(String sql) throws SQLException {
+    executeSql(connection, createInsert("a"));
     String file = queryColumn(connection, "SELECT file FROM pragma_database_list").get(0);
     List<Throwable> failures = new ArrayList<>();
     executeSql(connection, "PRAGMA wal_checkpoint(PASSIVE)");

@@ -5,7 +5,6 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.MigrationDryRun;
@@ -83,7 +82,9 @@ final class MigrateCommand extends SiteCommand {
       if (isAssumedCurrent && !isDryRun) {
         Futures.awaitResult(headquarters.assumeChainIsCurrent());
       }
-      publishMigrations(migrations, headquarters, site, replica);
+      if (!migrations.isEmpty()) {
+        publishMigrations(migrations, headquarters, site, replica);
+      }
       printOutcome(
           reports,
           migrations.stream()
@@ -97,22 +98,10 @@ final class MigrateCommand extends SiteCommand {
   private void publishMigrations(
       List<Migration> migrations, Headquarters headquarters, Site site, Replica replica) {
     try (ProgressBar bar = new ProgressBar(getContext())) {
-      for (int index = 0; index < migrations.size(); index++) {
-        bar.updateProgress("migrate", ProgressBar.Unit.STEPS, index, migrations.size());
-        Futures.awaitResult(headquarters.publishMigration(migrations.get(index)));
-        applyPublishedMigrations(site, replica);
-      }
-    } catch (SynclineException e) {
-      int version = replica.getSchema().getLatestVersion();
-      if (version >= migrations.get(0).getVersion()) {
-        getContext()
-            .standardError()
-            .println(
-                Text.format(
-                    "The files up to version %d are published; run migrate again for the rest.",
-                    version));
-      }
-      throw e;
+      bar.updateProgress("migrate", ProgressBar.Unit.STEPS, 0, 2);
+      Futures.awaitResult(headquarters.publishMigrations(migrations));
+      bar.updateProgress("migrate", ProgressBar.Unit.STEPS, 1, 2);
+      applyPublishedMigrations(site, replica);
     }
   }
 

@@ -88,9 +88,11 @@ public final class Capture {
    * Returns the table that each installation creates anew. In sqlite_schema it follows every
    * replicated table, also after VACUUM, unless that table was dropped and created again.
    */
-  public static String getSentinelTableName() { return UniqueActions.MARKER_TABLE; }
+  public static String getSentinelTableName() {
+    return UniqueActions.MARKER_TABLE;
+  }
 
-/** Returns {@code message} as plain SQLite words it, if it names a UNIQUE constraint's probe. */
+  /** Returns {@code message} as plain SQLite words it, if it names a UNIQUE constraint's probe. */
   public static String removeProbeName(String message) {
     return PROBE_NAME.matcher(message).replaceFirst("");
   }

@@ -28,7 +28,7 @@ final class SchemaInspection {
   private final List<SchemaObject> unreplicatedObjects = new ArrayList<>();
   private final List<String> missingGuardKeys = new ArrayList<>();
   private final Set<String> recreatedTableKeys = new HashSet<>();
-private final Catalog catalog;
+  private final Catalog catalog;
 
   SchemaInspection(Database database, Catalog catalog) {
     this.catalog = catalog;
@@ -40,9 +40,10 @@ private final Catalog catalog;
     expectedEntries = baseline.readEntries();
     List<SchemaObject> objects = SchemaObject.readAll(database);
     objects.forEach(object -> objectsByKey.put(object.getKey(), object));
-objects.stream().dropWhile(object -> !object.name().equals(Capture.getSentinelTableName()))
-  .filter(object -> object.isTable() && catalog.findLiveTable(object.name()).isPresent())
-  .forEach(table -> recreatedTableKeys.add(table.getKey()));
+    objects.stream()
+        .dropWhile(object -> !object.name().equals(Capture.getSentinelTableName()))
+        .filter(object -> object.isTable() && catalog.findLiveTable(object.name()).isPresent())
+        .forEach(table -> recreatedTableKeys.add(table.getKey()));
     for (Table table : catalog.getLiveTables()) {
       objects.stream()
           .filter(object -> object.isTrigger() && object.belongsTo(table.getName()))
@@ -92,7 +93,11 @@ objects.stream().dropWhile(object -> !object.name().equals(Capture.getSentinelTa
   boolean isUnchanged(String key) {
     SchemaObject object = objectsByKey.get(key);
     SchemaBaseline.Entry entry = expectedEntries.get(key);
-    return expectedEntries.isEmpty() || (object != null && entry != null && entry.matches(object) && !recreatedTableKeys.contains(key));
+    return expectedEntries.isEmpty()
+        || (object != null
+            && entry != null
+            && entry.matches(object)
+            && !recreatedTableKeys.contains(key));
   }
 
   /**
@@ -156,7 +161,10 @@ objects.stream().dropWhile(object -> !object.name().equals(Capture.getSentinelTa
       missingGuardKeys.add(key);
       return;
     }
-    String change = !objectsByKey.containsKey(key) ? "dropped or renamed" : recreatedTableKeys.contains(key) ? "rebuilt" : "changed";
+    String change =
+        !objectsByKey.containsKey(key)
+            ? "dropped or renamed"
+            : recreatedTableKeys.contains(key) ? "rebuilt" : "changed";
     if (SchemaBaseline.isCaptureObject(key)) {
       drift.add(
           new Obstacle(

@@ -70,7 +70,7 @@ public final class Authority {
     store.addRecords(List.of(authority.signChainEntry(first.build())));
     for (Migration migration : migrations) {
       ChainEntry.Builder entry = draftNextEntry(store.getView(), incarnation);
-      setMigration(entry, migration);
+      setPublication(entry, new Publication(List.of(migration)));
       store.addRecords(List.of(authority.signChainEntry(entry.build())));
     }
     new RollbackGuard(store, clock, random).assumeConfirmed();
@@ -85,10 +85,6 @@ public final class Authority {
     return entry
         .setPosition(view.getChainLength() + 1)
         .setPreviousHash(ByteString.copyFrom(view.getChainHash().toBytes()));
-  }
-
-  static void setMigration(ChainEntry.Builder entry, Migration migration) {
-    setPublication(entry, new Publication(List.of(migration)));
   }
 
   static void setPublication(ChainEntry.Builder entry, Publication publication) {

@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Publication;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.Adoption;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -80,12 +81,17 @@ public final class Headquarters {
     return operations.enrollSites(requests, depotAddresses);
   }
 
-  /**
-   * Reserves {@code migration} on the voters, stores it and sends it to the reachable depots. The
-   * caller then applies it through {@link Site#applyMigrations}.
-   */
+  /** Publishes {@code migration} alone. */
   public CompletableFuture<Void> publishMigration(Migration migration) {
-    return operations.publishMigration(migration);
+    return publishMigrations(List.of(migration));
+  }
+
+  /**
+   * Reserves all of {@code migrations} or none on the voters, stores them and sends them to the
+   * reachable depots. The caller then applies them through {@link Site#applyMigrations}.
+   */
+  public CompletableFuture<Void> publishMigrations(List<Migration> migrations) {
+    return operations.publishMigrations(new Publication(migrations));
   }
 
   /**

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Publication;
+import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.Vote;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PublicationTest extends ControlFleetTestBase {
@@ -101,6 +104,31 @@ class PublicationTest extends ControlFleetTestBase {
   }
 
   @Test
+  void completesEveryMigrationThatCrashedProposerHadReserved() {
+    ControlNode depot = addVoters(1).get(0);
+    headquarters.stopServing();
+    Migration[] migrations;
+    try (MigrationPlanner planner = new MigrationPlanner(List.of(), fleet.clock)) {
+      migrations =
+          Stream.of(ControlFleet.CREATE_JOB, CREATE_VAN, "DROP TABLE job")
+              .map(sql -> planner.planMigration("test", sql).migration())
+              .toArray(Migration[]::new);
+    }
+    int chainLength = depot.getView().getChainLength();
+    new Voter(depot.site.getControlStore()).castVote(signAcceptance(migrations).signed());
+
+    assertThatThrownBy(() -> headquarters.publishMigration(CREATE_VAN))
+        .hasMessageContaining("has published version 1");
+    ControlFleet.awaitResult(headquarters.getHeadquarters().publishMigrations(List.of(migrations)));
+
+    assertThat(depot.getView().getChainLength()).isEqualTo(chainLength + 1);
+    assertThat(listHashes(depot)).isEqualTo(Stream.of(migrations).map(Migration::getHash).toList());
+    assertThat(depot.site.getControlStore().listMigrations(1))
+        .extracting(Migration::getVersion)
+        .containsExactly(2, 3);
+  }
+
+  @Test
   void relaysVoteToDepotThatLacksIt() {
     List<ControlNode> depots = addVoters(2);
     depots.get(0).exchangeWith(headquarters);
@@ -178,11 +206,11 @@ class PublicationTest extends ControlFleetTestBase {
     return IntStream.range(0, count).mapToObj(index -> fleet.addVoter("depot" + index)).toList();
   }
 
-  private Ballot signAcceptance(Migration migration) {
+  private Ballot signAcceptance(Migration... migrations) {
     Authority authority =
         new Authority(headquarters.site.getControlStore(), fleet.clock, new SplittableRandom(1));
     ChainEntry.Builder entry = Authority.draftNextEntry(headquarters.getView(), 1);
-    Authority.setMigration(entry, migration);
+    Authority.setPublication(entry, new Publication(List.of(migrations)));
     return authority.signBallot(
         BallotBody.newBuilder()
             .setPosition(entry.getPosition())
