@@ -67,12 +67,13 @@ final class ChainPublisher {
     DepotSessions witnesses = new DepotSessions(service);
     return witnesses
         .connectDepots(witnesses::hasVoterMajority)
+        .thenApply(unused -> witnesses.getFailures())
         .whenComplete((result, failure) -> witnesses.closeSessions())
         .thenCompose(
-            unused ->
+            depotFailures ->
                 service.submitTask(
                     () -> {
-                      guard.checkConfirmed();
+                      guard.checkConfirmed(depotFailures);
                       return true;
                     }))
         .thenAccept(unused -> {});

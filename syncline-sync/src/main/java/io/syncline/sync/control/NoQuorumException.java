@@ -13,10 +13,6 @@ public final class NoQuorumException extends SynclineException {
 
   private static final int MAX_LISTED_DEPOT_COUNT = 10;
 
-  NoQuorumException(Quorum quorum, Set<Integer> answeringIds, FleetView view) {
-    this(quorum, answeringIds, view, Map.of());
-  }
-
   NoQuorumException(
       Quorum quorum, Set<Integer> answeringIds, FleetView view, Map<Address, String> failures) {
     super(

@@ -6,11 +6,13 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.sync.control.ControlProto.GuardState;
 import io.syncline.sync.control.ControlProto.RecordState;
+import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
@@ -66,9 +68,9 @@ final class RollbackGuard {
   }
 
   /** Fails, naming the sites that have not answered, unless the chain is confirmed. */
-  void checkConfirmed() {
+  void checkConfirmed(Map<Address, String> depotFailures) {
     if (!isConfirmed()) {
-      throw updateState(this::describeRefusal);
+      throw updateState((state, view) -> describeRefusal(state, view, depotFailures));
     }
   }
 
@@ -179,11 +181,12 @@ final class RollbackGuard {
         || (answer == RecordState.CREATED && view.getVoterIds().isEmpty());
   }
 
-  private RuntimeException describeRefusal(GuardState.Builder state, FleetView view) {
+  private RuntimeException describeRefusal(
+      GuardState.Builder state, FleetView view, Map<Address, String> depotFailures) {
     Quorum majority = new Quorum(view.getVoterIds(), false);
     Set<Integer> answeringIds = state.getAnswersMap().keySet();
     if (!majority.isReachedBy(answeringIds)) {
-      return new NoQuorumException(majority, answeringIds, view);
+      return new NoQuorumException(majority, answeringIds, view, depotFailures);
     }
     List<Integer> missingIds =
         listEarlierSiteIds(state, view).stream().filter(id -> !answeringIds.contains(id)).toList();

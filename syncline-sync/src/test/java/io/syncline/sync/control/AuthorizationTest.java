@@ -4,6 +4,7 @@ import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.schema.Publication;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.ControlFrame;
@@ -90,7 +91,8 @@ class AuthorizationTest extends ControlFleetTestBase {
   @Test
   void refusesEveryKindOfRecordThatDeviceSigned() {
     ChainEntry.Builder entry = Authority.draftNextEntry(laptop.getView(), 1);
-    Authority.setMigration(entry, laptop.planMigration(ControlFleet.CREATE_JOB));
+    Authority.setPublication(
+        entry, new Publication(List.of(laptop.planMigration(ControlFleet.CREATE_JOB))));
     StoredCertificate certificate = laptop.site.getCredentials().certificate().toProto();
     DepotAddress.Builder address = DepotAddress.newBuilder().setVersion(9).setAddress("other:1");
     StorePosition initialPosition = headquarters.getView().getPosition();

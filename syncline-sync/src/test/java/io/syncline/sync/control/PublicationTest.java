@@ -81,7 +81,8 @@ class PublicationTest extends ControlFleetTestBase {
     ControlNode restored = fleet.restoreNode(backupFile, "restored");
     assertThatThrownBy(() -> restored.publishMigration(CREATE_VAN))
         .isInstanceOf(NoQuorumException.class)
-        .hasMessageContaining("restored copy");
+        .hasMessageContaining("restored copy")
+        .hasMessageNotContaining("no reply");
     depots.get(0).startServing();
     assertThatThrownBy(() -> restored.publishMigration(CREATE_VAN))
         .hasMessageContaining("has published version 1");
