@@ -29,7 +29,9 @@ record DepotObservation(
 
   /** Returns the conditions that need an operator. */
   List<String> listProblems() {
-    return Stream.concat(Stream.ofNullable(stats.problem()), replica.drift().stream()).toList();
+    return Stream.concat(Stream.ofNullable(stats.problem()), replica.drift().stream())
+        .map(ProblemSummary::removeDetails)
+        .toList();
   }
 
   Map<String, Number> countDevicesByVersion() {
@@ -46,7 +48,6 @@ record DepotObservation(
         .count();
   }
 
-  /** Counts the sites whose last report says that their sync does not do its job. */
   long countFleetConflicts() {
     return members.stream()
         .filter(member -> !member.isRevoked())
@@ -55,6 +56,7 @@ record DepotObservation(
         .sum();
   }
 
+  /** Counts the sites whose last report says that their sync does not do its job. */
   long countSitesWithProblem() {
     return members.stream()
         .filter(member -> !member.isRevoked())
@@ -100,7 +102,11 @@ record DepotObservation(
         .addField(
             "sync_rounds",
             stats.recentRounds().stream().map(DepotObservation::describeRound).toList())
-        .addField("sites", members.stream().map(FleetMember::createReport).toList());
+        .addField(
+            "sites",
+            members.stream()
+                .map(member -> member.createReport(ProblemSummary::removeDetails))
+                .toList());
   }
 
   private Stream<FleetMember> streamDevices() {

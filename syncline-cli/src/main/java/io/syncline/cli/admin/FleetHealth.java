@@ -58,7 +58,7 @@ final class FleetHealth {
         new Check(
             "this_depot",
             "Problems of this depot",
-            "Follow the message. The directory logs/ of this site has the details.",
+            "Run 'syncline status' here and follow its message. The directory logs/ of this site has the details.",
             ownProblems),
         new Check(
             "unreachable_depots",
@@ -85,6 +85,7 @@ final class FleetHealth {
                     member ->
                         Optional.ofNullable(member.lastSync())
                             .map(SiteStatus.Sync::warning)
+                            .map(ProblemSummary::removeDetails)
                             .map(warning -> getName(member) + ": " + warning)
                             .stream())
                 .toList()),
@@ -135,6 +136,7 @@ final class FleetHealth {
             member ->
                 Optional.ofNullable(member.lastSync())
                     .map(SiteStatus.Sync::problem)
+                    .map(ProblemSummary::removeDetails)
                     .map(problem -> getName(member) + ": " + problem)
                     .stream())
         .toList();

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An enrolled site, and its last report to a depot. */
@@ -69,6 +71,13 @@ public record FleetMember(
 
   /** Returns every field. */
   public Report createReport() {
+    return createReport(UnaryOperator.identity());
+  }
+
+  /**
+   * Returns every field, with the site's problem and warning passed through {@code messageFilter}.
+   */
+  public Report createReport(UnaryOperator<String> messageFilter) {
     return new Report()
         .addField("name", identity.name())
         .addField("role", identity.role())
@@ -84,8 +93,18 @@ public record FleetMember(
         .addField("quarantined_edit_count", readSync(SiteStatus.Sync::quarantinedEditCount))
         .addField("dropped_value_count", readSync(SiteStatus.Sync::droppedValueCount))
         .addField("conflict_count", readSync(SiteStatus.Sync::conflictCount))
-        .addField("problem", readSync(SiteStatus.Sync::problem))
-        .addField("warning", readSync(SiteStatus.Sync::warning))
+        .addField(
+            "problem",
+            Optional.ofNullable(lastSync)
+                .map(SiteStatus.Sync::problem)
+                .map(messageFilter)
+                .orElse(null))
+        .addField(
+            "warning",
+            Optional.ofNullable(lastSync)
+                .map(SiteStatus.Sync::warning)
+                .map(messageFilter)
+                .orElse(null))
         .addField("is_clock_refused", isClockRefused())
         .addField(
             "clock_refusal_time",

@@ -3,6 +3,7 @@ package io.syncline.cli.report;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.Release;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
@@ -10,11 +11,13 @@ import io.syncline.storage.capture.ClockRefusal;
 import io.syncline.storage.capture.KeyGaps;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.capture.Restamping;
+import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.merge.WriterChoice;
+import io.syncline.storage.row.Horizon;
 import io.syncline.sync.device.LastSync;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
@@ -33,6 +36,7 @@ public final class StatusReport {
     Optional<LastSync> lastSync = LastSync.findLastSync(replica);
     String problem = SyncProblem.readProblem(replica.getDatabase()).description();
     Outbox outbox = replica.getOutbox();
+    long collectedClock = replica.getDatabase().queryLong("SELECT " + Horizon.CLOCK_SQL);
     Report report =
         new Report()
             .addField("site", site.getIdentity().name())
@@ -57,6 +61,21 @@ public final class StatusReport {
             .addField(
                 "clock_refusal",
                 outbox.findClockRefusal().map(StatusReport::describeRefusal).orElse(null))
+            .addField(
+                "collected_before_time",
+                collectedClock == 0
+                    ? null
+                    : Instant.ofEpochMilli(Timestamp.toEpochMillis(collectedClock)))
+            .addField(
+                "collection_obstacle",
+                replica
+                    .getDatabase()
+                    .queryFirst(
+                        "SELECT "
+                            + Collector.OBSTACLE_SQL
+                            + " AS obstacle WHERE obstacle IS NOT NULL",
+                        row -> row.getString(0))
+                    .orElse(null))
             .addField("future_timestamp", outbox.findFutureTime().orElse(null))
             .addField("key_gaps", KeyGaps.describeGaps(replica.getDatabase()))
             .addField(

@@ -3,6 +3,8 @@ package io.syncline.storage.capture;
 import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.collection.Collector;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 
 /** The {@code syncline_*} views, which give any SQLite client the sync state. Times are UTC. */
@@ -28,8 +30,7 @@ public final class StateViews {
           (SELECT datetime(value / 1000, 'unixepoch') FROM _syncline_meta
             WHERE name = 'last_sync_millis') AS last_sync_time,
           (SELECT value FROM _syncline_meta WHERE name = 'last_sync_depot') AS last_sync_depot,
-          coalesce((SELECT value FROM _syncline_meta WHERE name = 'held_edit_count'), 0)
-            AS quarantined_edit_count,
+          %4$s AS quarantined_edit_count,
           coalesce((SELECT value FROM _syncline_meta WHERE name = 'dropped_value_count'), 0)
             AS dropped_value_count,
           (SELECT count(*) FROM _syncline_conflict) AS conflict_count,
@@ -40,7 +41,9 @@ public final class StateViews {
           state.migration_failure,
           datetime(refusal.wall_millis / 1000, 'unixepoch') AS clock_refusal_time,
           refusal.offset_millis AS clock_offset_millis,
-          (SELECT nullif(value, '') FROM _syncline_meta WHERE name = 'sync_problem') AS sync_problem
+          (SELECT nullif(value, '') FROM _syncline_meta WHERE name = 'sync_problem') AS sync_problem,
+                  datetime((nullif(%5$s, 0) >> 16) / 1000, 'unixepoch') AS collected_before_time,
+                  %6$s AS collection_obstacle
         FROM _syncline_schema_state AS state LEFT JOIN _syncline_clock_refusal AS refusal;
 
         DROP VIEW IF EXISTS syncline_quarantine;
@@ -51,6 +54,11 @@ public final class StateViews {
         CREATE VIEW syncline_restamping AS SELECT
           datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
         FROM _syncline_restamping""",
-                VERSION_SQL, OutboxSql.COUNT_EDITS, HeldBatches.formatGroupsQuery(VERSION_SQL))));
+                VERSION_SQL,
+                OutboxSql.COUNT_EDITS,
+                HeldBatches.formatGroupsQuery(VERSION_SQL),
+                HeldBatches.EDIT_COUNT_SQL,
+                Horizon.CLOCK_SQL,
+                Collector.OBSTACLE_SQL)));
   }
 }

@@ -14,6 +14,8 @@ import java.time.Duration;
  * @param statusIntervalMillis how often a site that stays connected repeats an unchanged status
  * @param retentionMillis how long a depot keeps a range at least
  * @param ownBatchRetentionMillis how long a site keeps its own batches at least
+ * @param deviceHistoryMillis how long a device keeps row clocks and tombstones
+ * @param depotHistoryMillis how long a depot other than headquarters keeps them
  * @param ringCount the number of gossip rings; a depot has about twice as many neighbours, and a
  *     fleet of at most {@code 2 * ringCount + 1} depots is a full mesh
  * @param maxRangeBytes the size at which a range or a fragment of a batch ends
@@ -31,6 +33,8 @@ public record SyncSettings(
     long statusIntervalMillis,
     long retentionMillis,
     long ownBatchRetentionMillis,
+    long deviceHistoryMillis,
+    long depotHistoryMillis,
     int ringCount,
     int maxRangeBytes,
     long firstPartEditCount,
@@ -39,6 +43,7 @@ public record SyncSettings(
     long minSnapshotBacklogBytes,
     long mergeNanosPerEdit) {
   private static final int MAX_RANGE_BYTES = 256 << 10;
+  private static final long MAX_HISTORY_MILLIS = Duration.ofDays(36_500).toMillis();
 
   public static final SyncSettings DEFAULT =
       new SyncSettings(
@@ -47,6 +52,8 @@ public record SyncSettings(
           300_000,
           Duration.ofDays(35).toMillis(),
           Duration.ofDays(30).toMillis(),
+          Long.getLong("syncline.history.deviceMillis", Duration.ofDays(10).toMillis()),
+          Long.getLong("syncline.history.depotMillis", Duration.ofDays(400).toMillis()),
           3,
           MAX_RANGE_BYTES,
           500_000,
@@ -61,6 +68,8 @@ public record SyncSettings(
     checkBounds("statusIntervalMillis", statusIntervalMillis, 1, Long.MAX_VALUE);
     checkBounds("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
     checkBounds("ownBatchRetentionMillis", ownBatchRetentionMillis, 0, Long.MAX_VALUE);
+    checkBounds("deviceHistoryMillis", deviceHistoryMillis, 0, MAX_HISTORY_MILLIS);
+    checkBounds("depotHistoryMillis", depotHistoryMillis, 0, MAX_HISTORY_MILLIS);
     checkBounds("ringCount", ringCount, 1, 1 << 20);
     checkBounds("maxRangeBytes", maxRangeBytes, 16, MAX_RANGE_BYTES);
     checkBounds("firstPartEditCount", firstPartEditCount, 1, Integer.MAX_VALUE);
@@ -87,6 +96,8 @@ public record SyncSettings(
     private long statusIntervalMillis;
     private long retentionMillis;
     private long ownBatchRetentionMillis;
+    private long deviceHistoryMillis;
+    private long depotHistoryMillis;
     private int ringCount;
     private int maxRangeBytes;
     private long firstPartEditCount;
@@ -101,6 +112,8 @@ public record SyncSettings(
       statusIntervalMillis = settings.statusIntervalMillis;
       retentionMillis = settings.retentionMillis;
       ownBatchRetentionMillis = settings.ownBatchRetentionMillis;
+      deviceHistoryMillis = settings.deviceHistoryMillis;
+      depotHistoryMillis = settings.depotHistoryMillis;
       ringCount = settings.ringCount;
       maxRangeBytes = settings.maxRangeBytes;
       firstPartEditCount = settings.firstPartEditCount;
@@ -132,6 +145,16 @@ public record SyncSettings(
 
     public Builder setOwnBatchRetentionMillis(long value) {
       ownBatchRetentionMillis = value;
+      return this;
+    }
+
+    public Builder setDeviceHistoryMillis(long value) {
+      deviceHistoryMillis = value;
+      return this;
+    }
+
+    public Builder setDepotHistoryMillis(long value) {
+      depotHistoryMillis = value;
       return this;
     }
 
@@ -177,6 +200,8 @@ public record SyncSettings(
           statusIntervalMillis,
           retentionMillis,
           ownBatchRetentionMillis,
+          deviceHistoryMillis,
+          depotHistoryMillis,
           ringCount,
           maxRangeBytes,
           firstPartEditCount,
