@@ -7,9 +7,10 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowState;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The unit of replication. The encoding is the header, then the body: chunks, each preceded by its
@@ -53,11 +54,6 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
 
   /** Passes each chunk, still compressed, to {@code consumer}. */
   public void forEachChunk(Consumer<Chunk> consumer) {
-    forEachChunkLoader(loader -> consumer.accept(loader.get()));
-  }
-
-  /** Passes, for each chunk, a function that reads it from the body at every call. */
-  public void forEachChunkLoader(Consumer<Supplier<Chunk>> consumer) {
     for (long offset = 0; offset < body.getSize() && !isEnvelope(); ) {
       byte[] prefix =
           body.read(offset, (int) Math.min(MAX_LENGTH_PREFIX_BYTES, body.getSize() - offset));
@@ -69,10 +65,16 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
             Text.format(
                 "truncated batch: chunkLength=%d, remaining=%d", length, body.getSize() - offset));
       }
-      long chunkOffset = offset;
-      consumer.accept(() -> new Chunk(header, body.read(chunkOffset, length)));
+      consumer.accept(new Chunk(header, body.read(offset, length)));
       offset += length;
     }
+  }
+
+  /** Returns the sizes of the sections of all chunks, without decompressing them. */
+  public List<Chunk.SectionSize> readSectionSizes() {
+    List<Chunk.SectionSize> sizes = new ArrayList<>();
+    forEachChunk(chunk -> sizes.addAll(chunk.readSectionSizes()));
+    return sizes;
   }
 
   /**

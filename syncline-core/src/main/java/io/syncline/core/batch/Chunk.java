@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.function.IntPredicate;
 
 /**
  * A part of a batch's body that decodes by itself: rows folded per key, sorted by table and key.
@@ -101,14 +100,19 @@ public final class Chunk {
    * ordinary chunk.
    */
   public long estimateSectionBytes() {
-    return reader.getRemaining() + estimateHeapBytes(decodedByteCount, rowCount, sectionCount);
+    long averageRowBytes = decodedByteCount / Math.max(1, rowCount);
+    return HEAP_BYTES_PER_TIMESTAMP * rowCount
+        + reader.getRemaining()
+        + decodedByteCount
+        + (HEAP_BYTES_PER_SECTION + averageRowBytes) * sectionCount
+        + 2L * Math.max(0, decodedByteCount - BatchBuilder.TARGET_CHUNK_BYTES);
   }
 
-  /** The heap that the section of {@code tableId} needs without the rest of its chunk. */
-  public record SectionSize(int tableId, long heapBytes) {}
+  /** The size of one section after decompression. */
+  public record SectionSize(int tableId, int rowCount, int byteCount) {}
 
   /** Reads the directory without decompressing. The chunk cannot be decoded afterwards. */
-  public List<SectionSize> readSectionSizes() {
+  List<SectionSize> readSectionSizes() {
     if (layout == ChunkLayout.INLINE) {
       return readInlineDirectory().stream().map(DirectoryEntry::toSectionSize).toList();
     }
@@ -122,18 +126,12 @@ public final class Chunk {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record DirectoryEntry(int tableId, int rowCount, int[] starts, int[] ends) {
     SectionSize toSectionSize() {
-      int byteCount = Arrays.stream(ends).sum() - Arrays.stream(starts).sum();
-      return new SectionSize(
-          tableId, HEAP_BYTES_PER_SECTION + estimateHeapBytes(byteCount, rowCount, 1));
+      int byteCount = 0;
+      for (int index = 0; index < ends.length; index++) {
+        byteCount += ends[index] - starts[index];
+      }
+      return new SectionSize(tableId, rowCount, byteCount);
     }
-  }
-
-  private static long estimateHeapBytes(int byteCount, int rowCount, int sectionCount) {
-    long averageRowBytes = byteCount / Math.max(1, rowCount);
-    return byteCount
-        + HEAP_BYTES_PER_TIMESTAMP * rowCount
-        + (HEAP_BYTES_PER_SECTION + averageRowBytes) * sectionCount
-        + 2L * Math.max(0, byteCount - BatchBuilder.TARGET_CHUNK_BYTES);
   }
 
   int getDecodedByteCount() {
@@ -226,27 +224,13 @@ public final class Chunk {
     }
     List<Section> sections = new ArrayList<>(sectionCount);
     for (DirectoryEntry entry : directory) {
-      sections.add(
-          new Section(
-              layout,
-              entry.tableId,
-              entry.rowCount,
-              timestamps,
-              streams,
-              entry.starts,
-              entry.ends));
+      ByteReader[] sources = new ByteReader[streams.length];
+      for (int index = 0; index < sources.length; index++) {
+        sources[index] = new ByteReader(streams[index], entry.starts[index], entry.ends[index]);
+      }
+      sections.add(new Section(layout, entry.tableId, entry.rowCount, timestamps, sources));
     }
     return sections;
-  }
-
-  /** Decompresses the chunk and releases the sections of other tables. Call it once. */
-  public List<Section> decodeSections(IntPredicate tableIdFilter) {
-    List<Section> sections = decodeSections();
-    List<Section> selected =
-        sections.stream().filter(section -> tableIdFilter.test(section.getTableId())).toList();
-    return selected.size() == sections.size()
-        ? sections
-        : selected.stream().map(Section::createCompactCopy).toList();
   }
 
   private List<DirectoryEntry> readInlineDirectory() {

@@ -16,7 +16,6 @@ import io.syncline.core.row.Value.IntegerValue;
 import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Column;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -59,9 +58,10 @@ public final class Section {
   private final ChunkLayout layout;
   private final int tableId;
   private final int rowCount;
-  private final byte[][] chunkStreams;
-  private final int[] starts;
-  private final int[] ends;
+
+  /** One per stream of the layout. They are copied, and never advanced. */
+  private final ByteReader[] sources;
+
   private final TimestampDictionary timestamps;
 
   Section(
@@ -69,16 +69,12 @@ public final class Section {
       int tableId,
       int rowCount,
       TimestampDictionary timestamps,
-      byte[][] chunkStreams,
-      int[] starts,
-      int[] ends) {
+      ByteReader[] sources) {
     this.layout = layout;
     this.tableId = tableId;
     this.rowCount = rowCount;
     this.timestamps = timestamps;
-    this.chunkStreams = chunkStreams;
-    this.starts = starts;
-    this.ends = ends;
+    this.sources = sources;
   }
 
   public int getTableId() {
@@ -98,58 +94,58 @@ public final class Section {
     readRows().forEachRemaining(consumer);
   }
 
-  /** Returns an equal section that does not keep the rest of its chunk on the heap. */
-  Section createCompactCopy() {
-    byte[][] ownStreams = new byte[layout.streamCount][];
-    Arrays.setAll(
-        ownStreams, index -> Arrays.copyOfRange(chunkStreams[index], starts[index], ends[index]));
-    TimestampDictionary ownTimestamps = timestamps;
-    if (layout != ChunkLayout.INLINE) {
-      ByteWriter indexes = new ByteWriter();
-      ownTimestamps = timestamps.selectTimestamps(openStream(TIMESTAMPS), indexes);
-      ownStreams[TIMESTAMPS] = indexes.toByteArray();
-    }
-    int[] ownEnds = new int[ownStreams.length];
-    Arrays.setAll(ownEnds, index -> ownStreams[index].length);
-    return new Section(
-        layout, tableId, rowCount, ownTimestamps, ownStreams, new int[ownEnds.length], ownEnds);
+  /** Returns the least key of a section that has rows. */
+  public RowKey readFirstKey() {
+    ByteReader lengths = openStream(KEY_LENGTHS);
+    return readKey(
+        RowKey.MINIMUM, lengths, layout == ChunkLayout.INLINE ? lengths : openStream(KEYS));
   }
 
-  /** Appends this section in a self-contained form that is kept only in memory. */
+  /** Appends this section in a self-contained form that never leaves the process. */
   @SuppressWarnings("EnumOrdinal") // The ordinal is never stored.
   public void pack(ByteWriter writer) {
-    Section source = layout == ChunkLayout.INLINE ? this : createCompactCopy();
     writer.writeByte(layout.ordinal());
-    source.timestamps.pack(writer);
     writer.writeVarint(rowCount);
-    for (int index = 0; index < layout.streamCount; index++) {
-      int length = source.ends[index] - source.starts[index];
-      writer.writeVarint(length);
-      writer.writeBytes(source.chunkStreams[index], source.starts[index], length);
+    if (layout == ChunkLayout.INLINE) {
+      timestamps.pack(writer);
+      sources[0].copySizedBytesTo(writer);
+      return;
+    }
+    ByteWriter indexes = new ByteWriter();
+    timestamps.selectTimestamps(openStream(TIMESTAMPS), indexes).pack(writer);
+    for (int index = 0; index < sources.length; index++) {
+      if (index == TIMESTAMPS) {
+        writer.writeSizedBytes(indexes);
+      } else {
+        sources[index].copySizedBytesTo(writer);
+      }
     }
   }
 
-  /** Passes each section that {@link #pack} wrote into {@code packed}, which they refer to. */
-  public static void unpackSections(int tableId, byte[] packed, Consumer<Section> consumer) {
-    byte[][] streams = new byte[ChunkLayout.STREAMS.streamCount][];
-    Arrays.fill(streams, packed);
-    for (ByteReader reader = new ByteReader(packed); reader.hasRemaining(); ) {
-      ChunkLayout layout = LAYOUTS[reader.readByte()];
-      TimestampDictionary timestamps = TimestampDictionary.unpack(reader);
-      int rowCount = reader.readInt("rowCount");
-      int[] starts = new int[layout.streamCount];
-      int[] ends = new int[layout.streamCount];
-      for (int index = 0; index < layout.streamCount; index++) {
-        int length = reader.readSlice(reader.readInt("streamLength")).getRemaining();
-        ends[index] = packed.length - reader.getRemaining();
-        starts[index] = ends[index] - length;
-      }
-      consumer.accept(new Section(layout, tableId, rowCount, timestamps, streams, starts, ends));
+  /** Reads what {@link #pack} wrote. The result refers to the bytes of {@code reader}. */
+  public static Section unpack(int tableId, ByteReader reader) {
+    ChunkLayout layout = LAYOUTS[reader.readByte()];
+    int rowCount = reader.readInt("rowCount");
+    TimestampDictionary timestamps = TimestampDictionary.unpack(reader);
+    ByteReader[] sources = new ByteReader[layout.streamCount];
+    for (int index = 0; index < sources.length; index++) {
+      sources[index] = reader.readSlice(reader.readInt("streamLength"));
     }
+    return new Section(layout, tableId, rowCount, timestamps, sources);
   }
 
   private ByteReader openStream(int index) {
-    return new ByteReader(chunkStreams[index], starts[index], ends[index]);
+    return sources[index].createCopy();
+  }
+
+  private RowKey readKey(RowKey previousKey, ByteReader lengths, ByteReader suffixes) {
+    int sharedLength = lengths.readBoundedInt("sharedKeyLength", MAX_SHARED_KEY_BYTES);
+    RowKey key = previousKey.readSuccessor(sharedLength, lengths.readInt("keyLength"), suffixes);
+    if (key.compareTo(previousKey) <= 0) {
+      throw new MalformedDataException(
+          Text.format("the keys of tableId=%d do not ascend", tableId));
+    }
+    return key;
   }
 
   private final class RowReader implements Iterator<RowState> {
@@ -178,7 +174,7 @@ public final class Section {
     @Override
     public RowState next() {
       Objects.checkIndex(rowIndex++, rowCount);
-      readKey();
+      key = readKey(key, streams[KEY_LENGTHS], streams[KEYS]);
       int flagBits = isVersion1 ? 2 : 3;
       int flags =
           streams[STRUCTURE].readBoundedInt(
@@ -203,18 +199,6 @@ public final class Section {
           readCells(flags >> flagBits),
           insertReplacedTime,
           deletedRow);
-    }
-
-    private void readKey() {
-      RowKey previousKey = key;
-      int sharedLength =
-          streams[KEY_LENGTHS].readBoundedInt("sharedKeyLength", MAX_SHARED_KEY_BYTES);
-      key =
-          key.readSuccessor(sharedLength, streams[KEY_LENGTHS].readInt("keyLength"), streams[KEYS]);
-      if (key.compareTo(previousKey) <= 0) {
-        throw new MalformedDataException(
-            Text.format("the keys of tableId=%d do not ascend", tableId));
-      }
     }
 
     private List<Cell> readCells(int cellCount) {

@@ -40,6 +40,10 @@ public final class ByteReader {
   }
 
   public long readVarint() {
+    return position < limit && buffer[position] >= 0 ? buffer[position++] : readLongVarint();
+  }
+
+  private long readLongVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
@@ -60,9 +64,7 @@ public final class ByteReader {
   public long readBoundedLong(String fieldName, long maximum) {
     long value = readVarint();
     if (value < 0 || value > maximum) {
-      throw new MalformedDataException(
-          Text.format(
-              "%s=%s exceeds the limit of %d", fieldName, Long.toUnsignedString(value), maximum));
+      throw createLimitError(fieldName, value, maximum);
     }
     return value;
   }
@@ -110,11 +112,35 @@ public final class ByteReader {
     return new ByteReader(buffer, position - length, position);
   }
 
+  /** Writes a varint length and the remaining bytes to {@code writer}, without consuming them. */
+  public void copySizedBytesTo(ByteWriter writer) {
+    writer.writeVarint(limit - position);
+    writer.writeBytes(buffer, position, limit - position);
+  }
+
+  /** Returns an independent reader of the remaining bytes, without copying. */
+  public ByteReader createCopy() {
+    return new ByteReader(buffer, position, limit);
+  }
+
+  // The errors are created in separate methods, so that the JVM's quick compiler inlines the
+  // checks.
   private void checkRemaining(int byteCount) {
     if (byteCount > limit - position || byteCount < 0) {
-      throw new MalformedDataException(
-          Text.format(
-              "truncated data: expected %d more bytes, found %d", byteCount, limit - position));
+      throw createTruncationError(byteCount);
     }
+  }
+
+  private MalformedDataException createTruncationError(int byteCount) {
+    return new MalformedDataException(
+        Text.format(
+            "truncated data: expected %d more bytes, found %d", byteCount, limit - position));
+  }
+
+  private static MalformedDataException createLimitError(
+      String fieldName, long value, long maximum) {
+    return new MalformedDataException(
+        Text.format(
+            "%s=%s exceeds the limit of %d", fieldName, Long.toUnsignedString(value), maximum));
   }
 }

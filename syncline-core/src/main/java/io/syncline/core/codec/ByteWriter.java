@@ -59,6 +59,12 @@ public final class ByteWriter {
     writeBytes(bytes);
   }
 
+  /** Writes a varint length and the bytes of {@code other}. */
+  public void writeSizedBytes(ByteWriter other) {
+    writeVarint(other.size);
+    writeBytes(other.buffer, 0, other.size);
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
   }

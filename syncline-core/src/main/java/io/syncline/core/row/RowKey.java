@@ -70,9 +70,16 @@ public final class RowKey implements Comparable<RowKey> {
 
   /** Returns a non-canonical key, in which a column that was widened to text has text. */
   public RowKey toStoredKey(Table table) {
-    if (table.getKeyColumns().stream().noneMatch(Column::isKeyWidenedToText)) {
-      return this;
+    List<Column> columns = table.getKeyColumns();
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).isKeyWidenedToText()) {
+        return formatWidenedColumns(table);
+      }
     }
+    return this;
+  }
+
+  private RowKey formatWidenedColumns(Table table) {
     ByteWriter writer = new ByteWriter();
     List<Value> values = getValues();
     for (int index = 0; index < values.size(); index++) {

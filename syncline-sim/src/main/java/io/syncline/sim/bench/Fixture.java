@@ -100,6 +100,8 @@ record Fixture(
       DurableFiles.deleteRecursively(fleet.getSite().getSnapshotDirectory());
       fleet.publishMigrations(Workload.LATEST_VERSION);
     }
+    // A depot that has run all week has no comparison of its contents overdue.
+    Files.deleteIfExists(directory.resolve(DEPOT).resolve("comparison"));
     fixture.loadBacklog(workload, directory.resolve(DEPOT));
     ReplicaAging.ageReplica(
         workload,

@@ -17,9 +17,6 @@ import java.util.function.Consumer;
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
 
-  /** From this size on, a transaction gains from its background threads. */
-  private static final long MIN_LARGE_EDIT_COUNT = 50_000;
-
   private final MergeStores stores;
   private final Catalog catalog;
   private final MergeResult result = new MergeResult();
@@ -135,20 +132,15 @@ final class MergeTransaction {
   }
 
   private void writeRows(List<Batch> batches) {
-    long editCount = batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
-    boolean isLarge = editCount >= MIN_LARGE_EDIT_COUNT;
-    try (ChangeWriter writer = new ChangeWriter(stores, catalog);
-        PagePrefetcher prefetcher = new PagePrefetcher(stores.database.getFile(), stores.clock)) {
+    try (DecodedBatches decoded = new DecodedBatches(batches, stores);
+        ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       writer.prepareMerge();
-      BatchFolder.foldBatches(
-          batches,
+      decoded.foldRows(
           catalog,
           changes -> {
-            prefetcher.removeBlock(changes);
             writer.writeReceivedRows(changes);
             result.addChangedKeys(changes);
-          },
-          isLarge ? prefetcher::addBlock : block -> {});
+          });
       writer.flushWrites();
     }
   }

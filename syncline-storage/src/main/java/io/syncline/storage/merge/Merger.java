@@ -6,7 +6,6 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.core.schema.Catalog;
 import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.row.RowClockStore;
@@ -39,7 +38,7 @@ public final class Merger implements AutoCloseable {
 
   private final MergeStores stores;
   private final WriteScheduler scheduler;
-  private final StorageExecutors executors;
+
   private final WriterSelector selector;
   private final PageWriter pageWriter;
   private final TransactionSizer sizer = new TransactionSizer();
@@ -83,7 +82,7 @@ public final class Merger implements AutoCloseable {
     stores =
         new MergeStores(file, new MergeStores.Settings(siteId, clock, scheduler, executors, mode));
     this.scheduler = scheduler;
-    this.executors = executors;
+
     selector = new WriterSelector(stores, mode);
     pageWriter = new PageWriter(file, clock, executors.compute());
   }
@@ -163,7 +162,7 @@ public final class Merger implements AutoCloseable {
   private MergeResult mergeInOrder(Request request) {
     MergeResult result = new MergeResult();
     request.forEachPart(
-        selector::countFittingBatches,
+        PlanMemory::countFittingBatches,
         part ->
             selector
                 .findSqlWriterReason(part.batches())
@@ -200,19 +199,18 @@ public final class Merger implements AutoCloseable {
   /** Adds batches that it holds to {@code heldResult}, because they stay held after an abort. */
   private MergeResult mergeWithPages(Request request, MergeResult heldResult) {
     List<Batch> batches = new ArrayList<>();
-    PageMerge merge =
+    PageMerge.Precondition precondition =
         stores.connection.callInTransaction(
             false,
             () -> {
               MergeTransaction preparation = new MergeTransaction(stores);
               batches.addAll(selectBatches(request, preparation));
               preparation.checkSchemaHashes(batches);
-              Catalog catalog = stores.schema.getCatalog();
-              try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+              try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
                 writer.prepareMerge();
               }
               heldResult.addResult(preparation.getResult());
-              return new PageMerge(stores, executors, catalog);
+              return PageMerge.Precondition.readState(stores);
             });
     if (batches.isEmpty()) {
       return runTransaction(request.streamOffsets(), transaction -> {});
@@ -224,12 +222,11 @@ public final class Merger implements AutoCloseable {
           recordWriter(transaction, WriterChoice.ofPageWriter(selector.getPageWriterReason()));
           stores.applied.advanceVector(request.streamOffsets());
         };
-    merge.mergeBatches(
-        pageWriter,
-        scheduler.getWalManager().getInspector(),
-        batches,
-        bookkeeping,
-        transaction.getResult());
+    long maxClock = batches.stream().mapToLong(batch -> batch.header().maxClock()).max().orElse(0);
+    try (DecodedBatches decoded = new DecodedBatches(batches, stores)) {
+      new PageMerge(stores, precondition, decoded)
+          .mergeBatches(pageWriter, maxClock, bookkeeping, transaction.getResult());
+    }
     return transaction.getResult();
   }
 

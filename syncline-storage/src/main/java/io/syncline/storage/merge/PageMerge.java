@@ -1,6 +1,5 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
@@ -16,6 +15,7 @@ import io.syncline.storage.row.InternalTable;
 import io.syncline.storage.row.PageInternalRowWriter;
 import io.syncline.storage.row.PageTableWriter;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.SpillBuffer;
 import io.syncline.storage.row.SqlChangeRecorder;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageMerge {
   private final MergeStores stores;
-  private final StorageExecutors executors;
+  private final DecodedBatches decoded;
+  private final SpillBuffer buffer;
   private final Catalog catalog;
   private final String changeToken;
   private final Map<String, InternalTable> internalTables;
@@ -59,47 +60,56 @@ final class PageMerge {
   private UnsealedRows.@Nullable Mark resolvedMark;
   private int precedingFrameCount;
 
-  /**
-   * Call it in the write transaction that has reconciled the outbox and refreshed shadowed rows.
-   */
-  PageMerge(MergeStores stores, StorageExecutors executors, Catalog catalog) {
+  /** The state of the replica for which the batches were selected. */
+  record Precondition(Catalog catalog, String changeToken, long reconciledSequence) {
+    /**
+     * Call it in the write transaction that has reconciled the outbox and refreshed shadowed rows.
+     */
+    static Precondition readState(MergeStores stores) {
+      return new Precondition(
+          stores.schema.getCatalog(),
+          stores.connection.readChangeToken(),
+          stores.outbox.getLastSequence());
+    }
+  }
+
+  PageMerge(MergeStores stores, Precondition precondition, DecodedBatches decoded) {
     this.stores = stores;
-    this.executors = executors;
-    this.catalog = catalog;
-    changeToken = stores.connection.readChangeToken();
-    reconciledSequence = stores.outbox.getLastSequence();
+    this.decoded = decoded;
+    buffer = decoded.getBuffer();
+    catalog = precondition.catalog();
+    changeToken = precondition.changeToken();
+    reconciledSequence = precondition.reconciledSequence();
     internalTables = InternalTable.readTables(stores.database);
     maxInternalDefinitionBytes =
         (int)
             stores.database.queryLong(
                 "SELECT max(octet_length(sql)) FROM main.sqlite_schema WHERE type IN ('table', 'index') AND tbl_name GLOB '_syncline_*'");
     rowClocks = new RowClocks(stores.database);
-    outboxRows = new PageInternalRowWriter(internalTables);
+    outboxRows = new PageInternalRowWriter(internalTables, buffer);
   }
 
   /**
-   * Commits the changes of {@code batches} together with what the SQL of {@code bookkeeping}
-   * writes.
+   * Commits the changes, whose greatest clock is {@code maxClock}, together with what the SQL of
+   * {@code bookkeeping} writes.
    *
    * @throws PageWriteAbortedException if nothing was committed, and the SQL writer may succeed
    */
   void mergeBatches(
-      PageWriter pageWriter,
-      WalInspector inspector,
-      List<Batch> batches,
-      Runnable bookkeeping,
-      MergeResult result) {
-    Queue<TableInput> inputs =
-        new ConcurrentLinkedQueue<>(
-            BatchFolder.decodeTables(batches, catalog, executors.compute()));
-    long maxClock = batches.stream().mapToLong(batch -> batch.header().maxClock()).max().orElse(0);
+      PageWriter pageWriter, long maxClock, Runnable bookkeeping, MergeResult result) {
+    WalInspector inspector = stores.scheduler.getWalManager().getInspector();
     try (PageTransaction transaction = pageWriter.beginTransaction(this::indexUnsealedEdits)) {
       transaction.skipFinalSync(); // The log keeps the batches until Replica.makeDurable.
       if (!stores.outbox.isEmpty()) {
         transaction.expectClientCommits();
       }
-      resolveTables(inputs, transaction, result);
-      PageInternalRowWriter clockRows = new PageInternalRowWriter(internalTables);
+      for (List<TableInput> group : PlanMemory.groupTables(decoded.getTables())) {
+        if (!writersByTableId.isEmpty()) {
+          transaction.awaitRows();
+        }
+        resolveTables(new ConcurrentLinkedQueue<>(group), transaction, result);
+      }
+      PageInternalRowWriter clockRows = new PageInternalRowWriter(internalTables, buffer);
       rowClocks.writeChanges(clockRows);
       clockRows.submitRows(transaction);
       recordBookkeeping(bookkeeping, transaction);
@@ -124,15 +134,16 @@ final class PageMerge {
 
   private void resolveTables(
       Queue<TableInput> inputs, PageTransaction transaction, MergeResult result) {
-    TaskPool tasks = new TaskPool(executors.compute(), 1);
+    TaskPool tasks = new TaskPool(stores.executors.compute(), 1);
     try {
-      for (int index = 0; index < executors.parallelism(); index++) {
+      for (int index = 0; index < stores.executors.parallelism(); index++) {
         submitNextTable(
             inputs, tasks, (input, reader) -> resolveTable(input, reader, transaction, result));
       }
       tasks.awaitTasks();
     } finally {
       idleReaders.forEach(Database::close);
+      idleReaders.clear();
     }
   }
 
@@ -171,31 +182,33 @@ final class PageMerge {
 
   private void resolveTable(
       TableInput input, Database reader, PageTransaction transaction, MergeResult result) {
-    Table table = input.table();
-    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables);
+    Table table = catalog.getTable(input.getTableId());
+    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables, buffer);
     PageTableWriter writer =
-        table.isDropped() ? null : PageTableWriter.openTable(table, transaction);
+        table.isDropped() ? null : PageTableWriter.openTable(table, transaction, buffer);
     if (writer != null) {
       writer.assumeUpdatedRows();
     }
     try (TableMerger merger =
         writer == null ? null : createMerger(table, reader, writer, internalRows)) {
-      for (TableFolder folder = input.openFolder(); folder.hasRows(); ) {
-        TableChanges changes = folder.foldNextBlock();
-        DroppedValues.writeValues(
-            table, changes.droppedRows(), stores.clock.getEpochMillis(), internalRows);
-        if (merger != null) {
-          changes.forEachRow(
-              (row, unfolded) -> merger.mergeReceivedRow(row, unfolded, stores.unsealedRows));
-        }
-        synchronized (this) {
-          result.addChangedKeys(changes);
-        }
-      }
+      input.foldRows(
+          table,
+          Long.MAX_VALUE,
+          changes -> {
+            DroppedValues.writeValues(
+                table, changes.droppedRows(), stores.clock.getEpochMillis(), internalRows);
+            if (merger != null) {
+              changes.forEachRow(
+                  (row, unfolded) -> merger.mergeReceivedRow(row, unfolded, stores.unsealedRows));
+            }
+            synchronized (this) {
+              result.addChangedKeys(changes);
+            }
+          });
       if (merger != null && writer != null) {
         merger.finishTable();
         writersByTableId.put(table.getId(), writer);
-        transaction.putRows(writer);
+        writer.submitRows(transaction);
       }
     }
     internalRows.submitRows(transaction);
@@ -259,7 +272,7 @@ final class PageMerge {
         transaction);
 
     outboxRows.cancelRows(transaction);
-    outboxRows = new PageInternalRowWriter(internalTables);
+    outboxRows = new PageInternalRowWriter(internalTables, buffer);
     stores.outbox.recordPageMerge(maxClock, outboxRows);
     outboxRows.submitRows(transaction);
     return true;
@@ -268,7 +281,7 @@ final class PageMerge {
   /** Replaces the planned writes to these rows, if any, on the transaction's present snapshot. */
   private void resolveRowsAgain(
       Map<Integer, List<RowKey>> keysByTableId, PageTransaction transaction) {
-    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables);
+    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables, buffer);
     keysByTableId.forEach(
         (tableId, keys) -> {
           PageTableWriter planned = writersByTableId.get(tableId);
@@ -292,13 +305,13 @@ final class PageMerge {
       InternalRowWriter internalRows,
       PageTransaction transaction) {
     RowClocks.Cursor storedClocks = new RowClocks(stores.database).openCursor(table);
-    PageTableWriter writer = PageTableWriter.openTable(table, transaction);
+    PageTableWriter writer = PageTableWriter.openTable(table, transaction, buffer);
     try (TableMerger merger = createMerger(table, stores.database, writer, internalRows)) {
       changes.forEach(
           change ->
               merger.resolveRow(change, storedClocks.findClock(change.key()), stores.unsealedRows));
       merger.finishTable();
     }
-    transaction.putRows(writer);
+    writer.submitRows(transaction);
   }
 }

@@ -6,7 +6,6 @@ import io.syncline.storage.capture.ReadPosition;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,14 +70,7 @@ public final class SealPreparer implements AutoCloseable {
     startEncoding(sealedPosition);
     CompletableFuture<EncodedEdits> taken = result;
     result = null;
-    try {
-      return taken != null ? taken.join() : null;
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    return taken != null ? StorageExecutors.awaitResult(taken) : null;
   }
 
   private void reconcileOutbox() {

@@ -88,8 +88,9 @@ final class Sealer {
     clockCheck.run();
     stores.outbox.removeThrough(encoded.getLastSequence(), encoded.getLastClock());
     stores.raiseMaxClock(encoded.getLastClock());
-    try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
-      BatchFolder.foldBatches(encoded.getBatches(), catalog, writer::writeSealedRows);
+    try (DecodedBatches decoded = new DecodedBatches(encoded.getBatches(), stores);
+        ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+      decoded.foldRows(catalog, writer::writeSealedRows);
       writer.flushWrites();
     }
     stores.missed.checkBatches(encoded.getBatches(), stores.schema);

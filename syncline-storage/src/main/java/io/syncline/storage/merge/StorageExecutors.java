@@ -1,5 +1,7 @@
 package io.syncline.storage.merge;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -27,6 +29,18 @@ public record StorageExecutors(Executor compute, int parallelism, Executor check
 
   public StorageExecutors withCheckpointExecutor(Executor executor) {
     return new StorageExecutors(compute, parallelism, executor);
+  }
+
+  /** Waits for {@code future}, and throws the exception of its task. */
+  static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   private static StorageExecutors createSharedPool() {

@@ -1,31 +1,92 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Section;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.row.SpillBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * All changes of one merge to one table, decompressed and not yet folded.
- *
- * @param packedBlocks the sections of small batches, as {@link SmallBatchRows} packs them
+ * The changes of one merge to one table, decompressed and not yet folded. Each block holds
+ * sections, each as its first key and its packed form, both preceded by their length. Used by one
+ * thread at a time.
  */
-record TableInput(Table table, List<Section> sections, Deque<byte[]> packedBlocks) {
-  private static final int PACKED_BYTES_PER_ROW = 64;
+final class TableInput {
+  private final int tableId;
+  private final Deque<SpillBuffer.Block> blocks = new ArrayDeque<>();
+  private long rowCount;
+  private long byteCount;
 
-  /** Call it once. The result takes the sections over. */
-  TableFolder openFolder() {
-    TableFolder folder =
-        new TableFolder(
-            table,
-            sections,
-            SmallBatchRows.takeSortedRows(table.getId(), packedBlocks, Long.MAX_VALUE));
-    sections.clear();
-    return folder;
+  /** Collects the sections of one block. */
+  static final class BlockBuilder {
+    private final ByteWriter writer = new ByteWriter();
+    private int rowCount;
+
+    /** Overwrites {@code scratch}. */
+    void addSection(Section section, ByteWriter scratch) {
+      if (section.getRowCount() > 0) {
+        scratch.clear();
+        section.pack(scratch);
+        writer.writeSizedBytes(section.readFirstKey().getBytes());
+        writer.writeSizedBytes(scratch);
+        rowCount += section.getRowCount();
+      }
+    }
   }
 
-  long estimateRowCount() {
-    return sections.stream().mapToLong(Section::getRowCount).sum()
-        + packedBlocks.stream().mapToLong(block -> block.length / PACKED_BYTES_PER_ROW).sum();
+  TableInput(int tableId) {
+    this.tableId = tableId;
+  }
+
+  int getTableId() {
+    return tableId;
+  }
+
+  /** Returns the number of rows before those of different batches are folded. */
+  long getRowCount() {
+    return rowCount;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  void addBlock(BlockBuilder builder, SpillBuffer buffer) {
+    blocks.add(buffer.addBlock(builder.writer.toByteArray()));
+    rowCount += builder.rowCount;
+    byteCount += builder.writer.getSize();
+  }
+
+  /**
+   * Passes the folded rows to {@code consumer}, and releases the blocks. The keys ascend within
+   * each {@code maxPassBytes} of input.
+   */
+  void foldRows(Table table, long maxPassBytes, Consumer<TableChanges> consumer) {
+    while (!blocks.isEmpty()) {
+      TableFolder folder = new TableFolder(table, takeSections(maxPassBytes));
+      while (folder.hasRows()) {
+        consumer.accept(folder.foldNextBlock());
+      }
+    }
+  }
+
+  private List<TableFolder.Cursor> takeSections(long maxByteCount) {
+    List<TableFolder.Cursor> sections = new ArrayList<>();
+    for (long takenCount = 0; takenCount < maxByteCount && !blocks.isEmpty(); ) {
+      ByteReader reader = new ByteReader(blocks.remove().takeBytes());
+      takenCount += reader.getRemaining();
+      while (reader.hasRemaining()) {
+        RowKey firstKey = RowKey.fromBytes(reader.readSizedBytes());
+        sections.add(
+            new TableFolder.Cursor(firstKey, reader.readSlice(reader.readInt("sectionLength"))));
+      }
+    }
+    return sections;
   }
 }

@@ -2,7 +2,6 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** Sizes the SQL writer's transactions from their measured time under the write lock. */
 final class TransactionSizer {
@@ -22,14 +21,9 @@ final class TransactionSizer {
 
   /** Returns how many of the leading {@code batches} fit one transaction; at least one of them. */
   int countFittingBatches(List<Batch> batches) {
-    return countBatchesWithin(maxCost, batches, TransactionSizer::estimateCost);
-  }
-
-  static int countBatchesWithin(
-      long maxCost, List<Batch> batches, ToLongFunction<Batch> costFunction) {
     long cost = 0;
     for (int index = 0; index < batches.size(); index++) {
-      cost += costFunction.applyAsLong(batches.get(index));
+      cost += estimateCost(batches.get(index));
       if (cost > maxCost) {
         return Math.max(1, index);
       }

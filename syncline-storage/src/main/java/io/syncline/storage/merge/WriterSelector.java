@@ -1,7 +1,6 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
-import io.syncline.core.batch.Chunk;
 import io.syncline.core.schema.Catalog;
 import java.util.HashSet;
 import java.util.List;
@@ -16,12 +15,6 @@ final class WriterSelector {
   /** The edits of one call, after which the site can seal and push again. */
   private static final long MAX_SQL_EDIT_COUNT = 100_000;
 
-  /** A plan stays on the heap until its commit. */
-  private static final long MAX_PLAN_BYTES =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 2);
-
-  private static final long PLAN_BYTES_PER_EDIT = 300;
-
   private final MergeStores stores;
   private final WriterMode mode;
 
@@ -32,13 +25,7 @@ final class WriterSelector {
 
   /** Returns how many edits one call should merge. */
   long getMaxEditCount() {
-    return mode == WriterMode.SQL ? MAX_SQL_EDIT_COUNT : MAX_PLAN_BYTES / PLAN_BYTES_PER_EDIT;
-  }
-
-  /** Returns how many of the leading {@code batches} fit one plan; at least one of them. */
-  int countFittingBatches(List<Batch> batches) {
-    return TransactionSizer.countBatchesWithin(
-        MAX_PLAN_BYTES, batches, WriterSelector::estimatePlanBytes);
+    return mode == WriterMode.SQL ? MAX_SQL_EDIT_COUNT : PlanMemory.MAX_EDIT_COUNT;
   }
 
   String getPageWriterReason() {
@@ -53,7 +40,7 @@ final class WriterSelector {
       return Optional.of(WriterMode.PROPERTY + "=sql");
     } else if (Merger.countEdits(batches) < (mode == WriterMode.PAGE ? 1 : MIN_PAGE_EDIT_COUNT)) {
       return Optional.of("the merge has fewer than " + MIN_PAGE_EDIT_COUNT + " edits");
-    } else if (estimatePlanBytes(batches.get(0)) > MAX_PLAN_BYTES) {
+    } else if (!PlanMemory.canPlan(batches.get(0))) {
       return Optional.of("one transaction is too large to plan in memory");
     }
     return findTableWithLocalTrigger(batches).map(name -> "table " + name + " has a local trigger");
@@ -71,15 +58,9 @@ final class WriterSelector {
       return Optional.empty();
     }
     return batches.stream()
-        .<Chunk>mapMulti(Batch::forEachChunk)
-        .flatMap(chunk -> chunk.readSectionSizes().stream())
+        .flatMap(batch -> batch.readSectionSizes().stream())
         .filter(section -> tableIds.contains(section.tableId()))
         .findFirst()
         .map(section -> catalog.getTable(section.tableId()).getName());
-  }
-
-  /** The values are on the heap twice: decompressed, and as operations. */
-  private static long estimatePlanBytes(Batch batch) {
-    return batch.header().editCount() * PLAN_BYTES_PER_EDIT + 2 * batch.header().decodedByteCount();
   }
 }

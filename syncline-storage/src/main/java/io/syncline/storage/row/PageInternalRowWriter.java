@@ -24,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class PageInternalRowWriter implements InternalRowWriter {
   private final Map<String, InternalTable> tables;
   private final Map<String, Rows> rowsByTable = new TreeMap<>();
-  private final ByteWriter record = new ByteWriter();
+  private final SpillBuffer buffer;
   private volatile boolean isCancelled;
 
   /** A record has two counted lists of values: the key, and the row, which a deletion lacks. */
   private final class Rows implements RowChanges {
     private final InternalTable table;
-    private final RecordArena records = new RecordArena();
+    private final RecordArena records = new RecordArena(buffer);
     private boolean[] isNewByIndex = new boolean[0];
 
     Rows(InternalTable table) {
@@ -68,7 +68,8 @@ public final class PageInternalRowWriter implements InternalRowWriter {
     }
   }
 
-  public PageInternalRowWriter(Map<String, InternalTable> tables) {
+  public PageInternalRowWriter(Map<String, InternalTable> tables, SpillBuffer buffer) {
+    this.buffer = buffer;
     this.tables = tables;
   }
 
@@ -103,6 +104,7 @@ public final class PageInternalRowWriter implements InternalRowWriter {
   /** Passes the rows to {@code transaction}. No row may be added afterwards. */
   public void submitRows(PageTransaction transaction) {
     for (Rows rows : rowsByTable.values()) {
+      rows.records.finishRecords();
       rows.isNewByIndex = new boolean[rows.getRowCount()];
       transaction.putRows(rows);
     }
@@ -125,14 +127,13 @@ public final class PageInternalRowWriter implements InternalRowWriter {
         tableName, name -> new Rows(Objects.requireNonNull(tables.get(name), name)));
   }
 
-  private void addRecord(Rows rows, @Nullable Object[] key, @Nullable Object[] values) {
-    record.clear();
-    writeValues(key);
-    writeValues(values);
-    rows.records.addRecord(record);
+  private static void addRecord(Rows rows, @Nullable Object[] key, @Nullable Object[] values) {
+    ByteWriter record = rows.records.startRecord();
+    writeValues(key, record);
+    writeValues(values, record);
   }
 
-  private void writeValues(@Nullable Object[] values) {
+  private static void writeValues(@Nullable Object[] values, ByteWriter record) {
     record.writeVarint(values.length);
     for (Object value : values) {
       ValueCodec.writeValue(Statement.toValue(value), record);

@@ -36,15 +36,15 @@ public final class PageTableWriter implements TableWriter, RowChanges {
   private final Table table;
   private final StoredRows storedRows;
   private final int[] columnIndexesById;
-  private final RecordArena records = new RecordArena();
-  private final ByteWriter record = new ByteWriter();
+  private final RecordArena records;
   private final ByteWriter changeRecord = new ByteWriter();
 
   /** The rows that an UPDATE has not found. Null unless updated rows are assumed to exist. */
   private volatile @Nullable Set<RowKey> missingKeys;
 
   /** {@code storedRows} shows the table without this writer's operations. */
-  public PageTableWriter(Table table, StoredRows storedRows) {
+  private PageTableWriter(Table table, StoredRows storedRows, SpillBuffer buffer) {
+    records = new RecordArena(buffer);
     this.table = table;
     this.storedRows = storedRows;
     List<Column> columns = table.getCellColumns();
@@ -55,7 +55,8 @@ public final class PageTableWriter implements TableWriter, RowChanges {
   }
 
   /** Creates a writer that reads the snapshot of {@code transaction}. */
-  public static PageTableWriter openTable(Table table, PageTransaction transaction) {
+  public static PageTableWriter openTable(
+      Table table, PageTransaction transaction, SpillBuffer buffer) {
     RowReader reader =
         transaction.openReader(
             table.getName(), listNames(table.getKeyColumns()), listNames(table.getCellColumns()));
@@ -71,7 +72,8 @@ public final class PageTableWriter implements TableWriter, RowChanges {
           public @Nullable List<Value> findValues(RowKey key) {
             return reader.findValues(key.toStoredKey(table).getValues());
           }
-        });
+        },
+        buffer);
   }
 
   /** Saves a read of each updated row. {@link #takeMissingKeys} must follow the planning. */
@@ -106,20 +108,20 @@ public final class PageTableWriter implements TableWriter, RowChanges {
   @Override
   @SuppressWarnings("EnumOrdinal") // The records never leave the process.
   public boolean writeRow(RowState change, @Nullable RowOperation operation) {
-    record.clear();
+    ByteWriter record = records.startRecord();
     record.writeSizedBytes(change.key().getBytes());
     record.writeByte(operation == null ? NO_OPERATION : operation.kind().ordinal());
-    boolean hasAllValues = writeValues(operation == null ? List.of() : operation.cells(), change);
+    boolean hasAllValues =
+        writeValues(operation == null ? List.of() : operation.cells(), change, record);
     changeRecord.clear();
     RowClockCodec.writeRecord(table, change, !hasAllValues, changeRecord);
-    record.writeSizedBytes(changeRecord.toByteArray());
-    records.addRecord(record);
+    record.writeSizedBytes(changeRecord);
     return true;
   }
 
   /** Returns whether {@code cells} include every cell of {@code change}. */
   @SuppressWarnings("ReferenceEquality") // A join passes the winning cells on.
-  private boolean writeValues(List<Cell> cells, RowState change) {
+  private boolean writeValues(List<Cell> cells, RowState change, ByteWriter record) {
     List<Cell> changedCells = change.cells();
     int sharedCount = 0;
     for (int index = 0; index < cells.size(); index++) {
@@ -137,6 +139,12 @@ public final class PageTableWriter implements TableWriter, RowChanges {
     }
     record.writeByte(0);
     return sharedCount == changedCells.size();
+  }
+
+  /** Passes the operations to {@code transaction}. No row may be written afterwards. */
+  public void submitRows(PageTransaction transaction) {
+    records.finishRecords();
+    transaction.putRows(this);
   }
 
   /** Returns the change that was written for {@code key}, or null if there was none. */

@@ -7,46 +7,56 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Byte records packed into few arrays, so that the garbage collector does not trace them. Any
- * number of threads may read it once the last record is added.
+ * Byte records packed into blocks of a {@link SpillBuffer}, so that the garbage collector does not
+ * trace them. Any number of threads may read it after {@link #finishRecords}.
  */
 final class RecordArena {
-  private static final int MIN_SEGMENT_BYTES = 1 << 10;
+  private static final int BLOCK_BYTES = 64 << 10;
 
-  /** Below the size at which G1 gives an array regions of its own. */
-  private static final int MAX_SEGMENT_BYTES = 256 << 10;
+  private final SpillBuffer buffer;
+  private final List<SpillBuffer.Block> blocks = new ArrayList<>();
+  private ByteWriter writer = new ByteWriter();
 
-  private final List<byte[]> segments = new ArrayList<>();
-  private byte[] segment = new byte[0];
-  private int segmentSize;
-
-  /** Per record, the index of its segment in the high half and its offset in the low half. */
-  private long[] addresses = new long[16];
+  /** Per record, the index of its block times {@link #BLOCK_BYTES}, plus its offset. */
+  private int[] addresses = new int[16];
 
   private int recordCount;
+
+  RecordArena(SpillBuffer buffer) {
+    this.buffer = buffer;
+  }
 
   int getRecordCount() {
     return recordCount;
   }
 
-  void addRecord(ByteWriter record) {
-    if (record.getSize() > segment.length - segmentSize) {
-      int capacity = Math.min(MAX_SEGMENT_BYTES, Math.max(MIN_SEGMENT_BYTES, 2 * segment.length));
-      segment = new byte[Math.max(capacity, record.getSize())];
-      segments.add(segment);
-      segmentSize = 0;
+  /** Returns the writer to which the caller appends the next record. */
+  ByteWriter startRecord() {
+    if (writer.getSize() >= BLOCK_BYTES) {
+      blocks.add(buffer.addBlock(writer.toByteArray()));
+      writer.clear();
     }
     if (recordCount == addresses.length) {
       addresses = Arrays.copyOf(addresses, 2 * recordCount);
     }
-    addresses[recordCount++] = (segments.size() - 1L) << Integer.SIZE | segmentSize;
-    System.arraycopy(record.toByteArray(), 0, segment, segmentSize, record.getSize());
-    segmentSize += record.getSize();
+    addresses[recordCount++] =
+        Math.toIntExact((long) blocks.size() * BLOCK_BYTES + writer.getSize());
+    return writer;
   }
 
-  /** Returns a reader at the record's start. It does not end with the record. */
+  /** Makes all records readable. */
+  void finishRecords() {
+    if (writer.getSize() > 0) {
+      blocks.add(buffer.addBlock(writer.toByteArray()));
+      writer = new ByteWriter();
+    }
+  }
+
   ByteReader openRecord(int recordIndex) {
-    byte[] bytes = segments.get((int) (addresses[recordIndex] >>> Integer.SIZE));
-    return new ByteReader(bytes, (int) addresses[recordIndex], bytes.length);
+    int address = addresses[recordIndex];
+    SpillBuffer.Block block = blocks.get(address / BLOCK_BYTES);
+    int offset = address % BLOCK_BYTES;
+    int nextOffset = recordIndex + 1 < recordCount ? addresses[recordIndex + 1] % BLOCK_BYTES : 0;
+    return block.openRange(offset, (nextOffset > 0 ? nextOffset : block.getSize()) - offset);
   }
 }

@@ -1,0 +1,95 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.Chunk;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Fits page merges into the heap. The page writer keeps the plan of a table only while it works on
+ * it, so a commit is limited by its largest table, and by the row clocks of all its edits.
+ */
+final class PlanMemory {
+  private static final long MAX_PLAN_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 2);
+
+  /** For the tables that are planned at once. The rest is for what a commit keeps of each edit. */
+  private static final long MAX_GROUP_BYTES = MAX_PLAN_BYTES * 3 / 4;
+
+  private static final long PLAN_BYTES_PER_ROW = 300;
+  private static final long RETAINED_BYTES_PER_EDIT = 24;
+
+  static final long MAX_EDIT_COUNT = (MAX_PLAN_BYTES - MAX_GROUP_BYTES) / RETAINED_BYTES_PER_EDIT;
+
+  private PlanMemory() {}
+
+  /** Returns how many of the leading {@code batches} fit one commit; at least one of them. */
+  static int countFittingBatches(List<Batch> batches) {
+    return Math.min(batches.size(), Math.max(1, countBatchesWithin(MAX_GROUP_BYTES, batches)));
+  }
+
+  /** Returns whether {@code batch} fits a commit by itself. */
+  static boolean canPlan(Batch batch) {
+    return countBatchesWithin(MAX_PLAN_BYTES, List.of(batch)) == 1;
+  }
+
+  /** Returns groups of tables that can be planned at once, each with its largest table first. */
+  static List<List<TableInput>> groupTables(Collection<TableInput> inputs) {
+    List<TableInput> remaining = new ArrayList<>(inputs);
+    remaining.sort(Comparator.comparingLong(PlanMemory::estimateTableBytes).reversed());
+    List<List<TableInput>> groups = new ArrayList<>();
+    while (!remaining.isEmpty()) {
+      List<TableInput> group = new ArrayList<>();
+      long groupBytes = 0;
+      for (TableInput input : remaining) {
+        if (group.isEmpty() || groupBytes + estimateTableBytes(input) <= MAX_GROUP_BYTES) {
+          group.add(input);
+          groupBytes += estimateTableBytes(input);
+        }
+      }
+      remaining.removeAll(group);
+      groups.add(group);
+    }
+    return groups;
+  }
+
+  /** Reads the batches' directories only if their headers do not show that all of them fit. */
+  private static int countBatchesWithin(long maxTableBytes, List<Batch> batches) {
+    long totalBytes = 0;
+    for (Batch batch : batches) {
+      totalBytes += estimateBytes(batch.header().editCount(), batch.header().decodedByteCount());
+    }
+    if (totalBytes <= MAX_PLAN_BYTES) {
+      return batches.size();
+    }
+    Map<Integer, Long> bytesByTableId = new HashMap<>();
+    long editCount = 0;
+    for (int index = 0; index < batches.size(); index++) {
+      editCount += batches.get(index).header().editCount();
+      for (Chunk.SectionSize section : batches.get(index).readSectionSizes()) {
+        long tableBytes =
+            bytesByTableId.merge(
+                section.tableId(),
+                estimateBytes(section.rowCount(), section.byteCount()),
+                Long::sum);
+        if (tableBytes > maxTableBytes || editCount > MAX_EDIT_COUNT) {
+          return index;
+        }
+      }
+    }
+    return batches.size();
+  }
+
+  private static long estimateTableBytes(TableInput input) {
+    return estimateBytes(input.getRowCount(), input.getByteCount());
+  }
+
+  /** The values are on the heap twice: decompressed, and as operations. */
+  private static long estimateBytes(long rowCount, long decodedByteCount) {
+    return rowCount * PLAN_BYTES_PER_ROW + 2 * decodedByteCount;
+  }
+}
