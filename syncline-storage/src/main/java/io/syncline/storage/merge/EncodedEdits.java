@@ -117,7 +117,7 @@ final class EncodedEdits implements AutoCloseable {
           builder.setAnnotator(annotator);
         }
         for (UnsealedEdit edit : edits) {
-          annotator.recordEdit(edit.change().getMaxClock(), edit.seenClock());
+          annotator.recordEdit(edit);
           builder.addEdit(edit.tableId(), edit.change());
         }
         editCount += edits.size();
