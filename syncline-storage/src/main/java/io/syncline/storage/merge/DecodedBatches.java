@@ -6,6 +6,7 @@ import io.syncline.core.batch.Section;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.row.SpillBuffer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +29,7 @@ final class DecodedBatches implements AutoCloseable {
 
   private final SpillBuffer buffer;
   private final Executor executor;
+  private final long maxHeapBytes;
   private final SortedMap<Integer, TableInput> inputsByTableId = new TreeMap<>();
   private final Deque<Task> tasks = new ArrayDeque<>();
   private List<Chunk> pendingChunks = new ArrayList<>();
@@ -42,10 +44,17 @@ final class DecodedBatches implements AutoCloseable {
    * not depend on the threads' timing.
    */
   DecodedBatches(List<Batch> batches, MergeStores stores) {
-    buffer =
-        new SpillBuffer(
-            stores.database.getFile().toAbsolutePath().resolveSibling(""), MAX_HEAP_BYTES);
-    executor = stores.executors.compute();
+    this(
+        batches,
+        stores.executors.compute(),
+        stores.database.getFile().toAbsolutePath().resolveSibling(""),
+        MAX_HEAP_BYTES);
+  }
+
+  DecodedBatches(List<Batch> batches, Executor executor, Path spillDirectory, long maxHeapBytes) {
+    buffer = new SpillBuffer(spillDirectory, maxHeapBytes);
+    this.executor = executor;
+    this.maxHeapBytes = maxHeapBytes;
     try {
       batches.forEach(batch -> batch.forEachChunk(this::addChunk));
       Map<Integer, TableInput.BlockBuilder> lastBlocks = decodeChunks(pendingChunks);
@@ -73,8 +82,7 @@ final class DecodedBatches implements AutoCloseable {
    */
   void foldRows(Catalog catalog, Consumer<TableChanges> consumer) {
     inputsByTableId.forEach(
-        (tableId, input) ->
-            input.foldRows(catalog.getTable(tableId), MAX_HEAP_BYTES / 2, consumer));
+        (tableId, input) -> input.foldRows(catalog.getTable(tableId), maxHeapBytes / 2, consumer));
   }
 
   private void addChunk(Chunk chunk) {
