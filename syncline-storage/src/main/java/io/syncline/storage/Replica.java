@@ -23,6 +23,7 @@ import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.WriteHistory;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.merge.DecodedBatches;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.merge.RowRepairer;
@@ -76,7 +77,9 @@ public final class Replica implements AutoCloseable {
     siteId = (int) new Metadata(database).getLong(SITE_ID);
     schema = new ReplicaSchema(database, siteId, clock);
     outbox = new Outbox(database, siteId, clock);
-    sealPreparer = new SealPreparer(database, outbox, schema, siteId, clock);
+    sealPreparer =
+        new SealPreparer(
+            database, outbox, schema, siteId, clock, task -> executors.compute().execute(task));
     sealedBatches = new SealedBatches(database);
     appliedBatches = new AppliedBatches(database);
     heldBatches = new HeldBatches(database);
@@ -272,7 +275,13 @@ public final class Replica implements AutoCloseable {
    * batches that this call unblocks wait for {@link #replayBatches}.
    */
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    return getMerger().mergeBatches(batches, streamOffsets);
+    return mergeBatches(batches, streamOffsets, null);
+  }
+
+  /** Like {@link #mergeBatches(List, Map)}, with some of the batches already {@code decoded}. */
+  public MergeResult mergeBatches(
+      List<Batch> batches, Map<Long, Long> streamOffsets, @Nullable DecodedBatches decoded) {
+    return getMerger().mergeBatches(batches, streamOffsets, decoded);
   }
 
   /**

@@ -30,8 +30,12 @@ final class TimestampDictionary {
   private final int[] siteIds;
 
   private TimestampDictionary(int count, boolean hasSiteIds) {
-    clocks = new long[count];
-    siteIds = new int[hasSiteIds ? count : 1];
+    this(new long[count], new int[hasSiteIds ? count : 1]);
+  }
+
+  private TimestampDictionary(long[] clocks, int[] siteIds) {
+    this.clocks = clocks;
+    this.siteIds = siteIds;
   }
 
   /** Returns the dictionary of an inline chunk, whose timestamps are relative to {@code base}. */
@@ -45,11 +49,12 @@ final class TimestampDictionary {
   static TimestampDictionary collectTimestamps(Collection<List<RowState>> tables) {
     List<Timestamp> all = new ArrayList<>();
     tables.forEach(rows -> rows.forEach(row -> forEachTimestamp(row, all::add)));
+    int firstSiteId = all.get(0).siteId();
+    if (all.stream().allMatch(time -> time.siteId() == firstSiteId)) {
+      return new TimestampDictionary(sortDistinctClocks(all), new int[] {firstSiteId});
+    }
     List<Timestamp> times = all.stream().sorted().distinct().toList();
-    int firstSiteId = times.get(0).siteId();
-    TimestampDictionary dictionary =
-        new TimestampDictionary(
-            times.size(), times.stream().anyMatch(time -> time.siteId() != firstSiteId));
+    TimestampDictionary dictionary = new TimestampDictionary(times.size(), true);
     for (int index = 0; index < times.size(); index++) {
       dictionary.setTimestamp(index, times.get(index).clock(), times.get(index).siteId());
     }
@@ -191,6 +196,17 @@ final class TimestampDictionary {
     }
     stream.writeFixed(Math.floorMod(index - previousIndex, clocks.length), getIndexByteCount());
     return index;
+  }
+
+  private static long[] sortDistinctClocks(List<Timestamp> times) {
+    long[] sorted = times.stream().mapToLong(Timestamp::clock).sorted().toArray();
+    int count = 1;
+    for (long clock : sorted) {
+      if (clock != sorted[count - 1]) {
+        sorted[count++] = clock;
+      }
+    }
+    return Arrays.copyOf(sorted, count);
   }
 
   private boolean hasSiteIds() {

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The first 128 bits of a SHA-256 digest. */
 public record Hash(long high, long low) implements Comparable<Hash> {
@@ -39,6 +40,17 @@ public record Hash(long high, long low) implements Comparable<Hash> {
   public int compareTo(Hash other) {
     int order = Long.compareUnsigned(high, other.high);
     return order != 0 ? order : Long.compareUnsigned(low, other.low);
+  }
+
+  /** The generated method is several times slower under the JVM's quick compiler. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Hash hash && high == hash.high && low == hash.low;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(high) + Long.hashCode(low);
   }
 
   @Override

@@ -8,9 +8,11 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.UnsealedRows;
+import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +23,38 @@ final class ChangeWriter implements AutoCloseable {
   private final MergeStores stores;
   private final Catalog catalog;
   private final RowClocks rowClocks;
-  private final List<Runnable> droppedValueWrites = new ArrayList<>();
+  private final boolean isDeferred;
+  private final InternalRowWriter internalWriter;
+  private final List<Runnable> pendingWrites = new ArrayList<>();
   private boolean areUnsealedRowsCurrent;
   private @Nullable TableMerger merger;
   private long pendingDroppedBytes;
 
+  private record QueuedRowWriter(InternalRowWriter target, Executor queue)
+      implements InternalRowWriter {
+    @Override
+    public void putRow(String tableName, @Nullable Object... values) {
+      queue.execute(() -> target.putRow(tableName, values));
+    }
+
+    @Override
+    public void deleteRow(String tableName, Object... keyValues) {
+      queue.execute(() -> target.deleteRow(tableName, keyValues));
+    }
+  }
+
   ChangeWriter(MergeStores stores, Catalog catalog) {
+    this(stores, catalog, false);
+  }
+
+  /**
+   * With {@code isDeferred}, sealed rows need no write lock until {@link #flushWrites}, and stay on
+   * the heap.
+   */
+  ChangeWriter(MergeStores stores, Catalog catalog, boolean isDeferred) {
+    this.isDeferred = isDeferred;
+    internalWriter =
+        new QueuedRowWriter(new SqlInternalRowWriter(stores.database), this::runOrDefer);
     this.stores = stores;
     this.catalog = catalog;
     this.rowClocks = new RowClocks(stores.database);
@@ -60,7 +88,7 @@ final class ChangeWriter implements AutoCloseable {
   void flushWrites() {
     finishTable();
     rowClocks.flushBlocks();
-    flushDroppedValues();
+    runPendingWrites();
   }
 
   /** Shows each shadowed row under the current timestamps of its edits. */
@@ -97,10 +125,12 @@ final class ChangeWriter implements AutoCloseable {
           new TableMerger(
               stores.database,
               table,
-              rowClocks.openCursor(table),
+              isDeferred
+                  ? rowClocks.openCursor(table, stores.database)
+                  : rowClocks.openCursor(table),
               new SqlTableWriter(stores.database, table),
-              new SqlInternalRowWriter(stores.database),
-              (column, row) -> stores.missed.recordFailure(table, column, row),
+              internalWriter,
+              (column, row) -> runOrDefer(() -> stores.missed.recordFailure(table, column, row)),
               stores.getConflictContext());
     }
     return merger;
@@ -114,17 +144,24 @@ final class ChangeWriter implements AutoCloseable {
   }
 
   private void addDroppedValues(Table table, List<RowState> rows) {
-    droppedValueWrites.add(
-        () -> stores.dropped.storeValues(table, rows, stores.clock.getEpochMillis()));
+    pendingWrites.add(() -> stores.dropped.storeValues(table, rows, stores.clock.getEpochMillis()));
     pendingDroppedBytes += rows.stream().mapToLong(RowState::estimateHeapBytes).sum();
-    if (pendingDroppedBytes > MAX_PENDING_DROPPED_BYTES) {
-      flushDroppedValues();
+    if (!isDeferred && pendingDroppedBytes > MAX_PENDING_DROPPED_BYTES) {
+      runPendingWrites();
     }
   }
 
-  private void flushDroppedValues() {
-    droppedValueWrites.forEach(Runnable::run);
-    droppedValueWrites.clear();
+  private void runOrDefer(Runnable write) {
+    if (isDeferred) {
+      pendingWrites.add(write);
+    } else {
+      write.run();
+    }
+  }
+
+  private void runPendingWrites() {
+    pendingWrites.forEach(Runnable::run);
+    pendingWrites.clear();
     pendingDroppedBytes = 0;
   }
 

@@ -9,6 +9,7 @@ import io.syncline.storage.row.SpillBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -20,8 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** The rows of some batches, decompressed and grouped by table, in bounded memory. */
-final class DecodedBatches implements AutoCloseable {
+/**
+ * The rows of some batches, decompressed and grouped by table, in bounded memory. The result does
+ * not depend on the timing of the executor. Used by one thread at a time.
+ */
+public final class DecodedBatches implements AutoCloseable {
   private static final long MAX_HEAP_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
   private static final long TASK_BYTES = 1 << 20;
@@ -31,40 +35,43 @@ final class DecodedBatches implements AutoCloseable {
   private final Executor executor;
   private final long maxHeapBytes;
   private final SortedMap<Integer, TableInput> inputsByTableId = new TreeMap<>();
+  private final IdentityHashMap<Batch, Integer> indexesByBatch = new IdentityHashMap<>();
+  private final BitSet selectedIndexes = new BitSet();
   private final Deque<Task> tasks = new ArrayDeque<>();
-  private List<Chunk> pendingChunks = new ArrayList<>();
+  private List<IndexedChunk> pendingChunks = new ArrayList<>();
   private long pendingByteCount;
   private long inFlightByteCount;
 
   private record Task(
       CompletableFuture<Map<Integer, TableInput.BlockBuilder>> blocks, long byteCount) {}
 
+  private record IndexedChunk(int batchIndex, Chunk chunk) {}
+
   /**
-   * Reads {@code batches} on the calling thread and decompresses them in parallel. The result does
-   * not depend on the threads' timing.
+   * Decompresses on {@code executor}, and may create a temporary file in {@code spillDirectory}.
    */
-  DecodedBatches(List<Batch> batches, MergeStores stores) {
-    this(
-        batches,
-        stores.executors.compute(),
-        stores.database.getFile().toAbsolutePath().resolveSibling(""),
-        MAX_HEAP_BYTES);
+  public DecodedBatches(Executor executor, Path spillDirectory) {
+    this(executor, spillDirectory, MAX_HEAP_BYTES);
   }
 
-  DecodedBatches(List<Batch> batches, Executor executor, Path spillDirectory, long maxHeapBytes) {
+  DecodedBatches(Executor executor, Path spillDirectory, long maxHeapBytes) {
     buffer = new SpillBuffer(spillDirectory, maxHeapBytes);
     this.executor = executor;
     this.maxHeapBytes = maxHeapBytes;
-    try {
-      batches.forEach(batch -> batch.forEachChunk(this::addChunk));
-      Map<Integer, TableInput.BlockBuilder> lastBlocks = decodeChunks(pendingChunks);
-      pendingChunks.clear();
-      collectTasks(0);
-      addBlocks(lastBlocks);
-    } catch (RuntimeException | Error e) {
-      buffer.close();
-      throw e;
-    }
+  }
+
+  /** Reads {@code batch} and starts decompressing it, unless it was added before. */
+  public void addBatch(Batch batch) {
+    getOrAddIndex(batch);
+  }
+
+  /** Makes the tables yield the rows of exactly {@code batches}. Call it once, before any fold. */
+  void selectBatches(List<Batch> batches) {
+    batches.forEach(batch -> selectedIndexes.set(getOrAddIndex(batch)));
+    Map<Integer, TableInput.BlockBuilder> lastBlocks = decodeChunks(pendingChunks);
+    pendingChunks.clear();
+    collectTasks(0);
+    addBlocks(lastBlocks);
   }
 
   /** Returns the buffer, which may also hold what is derived from the rows. */
@@ -85,11 +92,21 @@ final class DecodedBatches implements AutoCloseable {
         (tableId, input) -> input.foldRows(catalog.getTable(tableId), maxHeapBytes / 2, consumer));
   }
 
-  private void addChunk(Chunk chunk) {
-    pendingChunks.add(chunk);
+  private int getOrAddIndex(Batch batch) {
+    int newIndex = indexesByBatch.size();
+    Integer index = indexesByBatch.putIfAbsent(batch, newIndex);
+    if (index != null) {
+      return index;
+    }
+    batch.forEachChunk(chunk -> addChunk(newIndex, chunk));
+    return newIndex;
+  }
+
+  private void addChunk(int batchIndex, Chunk chunk) {
+    pendingChunks.add(new IndexedChunk(batchIndex, chunk));
     pendingByteCount += chunk.estimateSectionBytes();
     if (pendingByteCount >= TASK_BYTES) {
-      List<Chunk> chunks = pendingChunks;
+      List<IndexedChunk> chunks = pendingChunks;
       tasks.add(
           new Task(
               CompletableFuture.supplyAsync(() -> decodeChunks(chunks), executor),
@@ -112,17 +129,19 @@ final class DecodedBatches implements AutoCloseable {
   private void addBlocks(Map<Integer, TableInput.BlockBuilder> blocks) {
     blocks.forEach(
         (tableId, block) ->
-            inputsByTableId.computeIfAbsent(tableId, TableInput::new).addBlock(block, buffer));
+            inputsByTableId
+                .computeIfAbsent(tableId, unused -> new TableInput(tableId, selectedIndexes))
+                .addBlock(block, buffer));
   }
 
-  private static Map<Integer, TableInput.BlockBuilder> decodeChunks(List<Chunk> chunks) {
+  private static Map<Integer, TableInput.BlockBuilder> decodeChunks(List<IndexedChunk> chunks) {
     Map<Integer, TableInput.BlockBuilder> blocks = new HashMap<>();
     ByteWriter scratch = new ByteWriter();
-    for (Chunk chunk : chunks) {
-      for (Section section : chunk.decodeSections()) {
+    for (IndexedChunk indexed : chunks) {
+      for (Section section : indexed.chunk().decodeSections()) {
         blocks
             .computeIfAbsent(section.getTableId(), tableId -> new TableInput.BlockBuilder())
-            .addSection(section, scratch);
+            .addSection(indexed.batchIndex(), section, scratch);
       }
     }
     return blocks;

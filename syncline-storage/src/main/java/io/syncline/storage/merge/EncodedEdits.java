@@ -35,8 +35,10 @@ final class EncodedEdits implements AutoCloseable {
    */
   private static final long TARGET_BATCH_BYTES = 1 << 20;
 
-  /** A seal transaction ends with the first batch at or after this many edits. */
+  /** A seal transaction ends with the first batch at or after this many edits, or encoded bytes. */
   private static final long TARGET_TRANSACTION_EDIT_COUNT = 100_000;
+
+  private static final long TARGET_TRANSACTION_BYTES = 8 << 20;
 
   /** The stores of one connection that encoding reads. */
   record Source(Database database, Outbox outbox, ReplicaSchema schema, int siteId) {}
@@ -102,7 +104,10 @@ final class EncodedEdits implements AutoCloseable {
             .outbox()
             .readEdits(position, maxSequence, catalog)
             .setRowClocks(new RowClocks(source.database())::findClock)) {
-      while (cursor.hasNext() && (builder != null || editCount < TARGET_TRANSACTION_EDIT_COUNT)) {
+      while (cursor.hasNext()
+          && (builder != null
+              || (editCount < TARGET_TRANSACTION_EDIT_COUNT
+                  && spool.getSize() < TARGET_TRANSACTION_BYTES))) {
         List<UnsealedEdit> edits = new ArrayList<>();
         long byteCount = readTransaction(cursor, edits);
         if (isCancelled.getAsBoolean()) {

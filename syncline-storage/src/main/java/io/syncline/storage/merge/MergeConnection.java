@@ -20,8 +20,6 @@ final class MergeConnection implements AutoCloseable {
 
   private static final String TRANSACTION_COUNT = "merge_transaction_count";
 
-  static final long MMAP_BYTES = 1L << 40;
-
   private final Database database;
   private final TriggerFilter triggerFilter;
 
@@ -45,12 +43,21 @@ final class MergeConnection implements AutoCloseable {
 
   /** Returns a value that changes with the schema, the row clocks and each merge or seal. */
   String readChangeToken() {
+    return readChangeToken(0);
+  }
+
+  /** Returns the token that the next transaction starts with, unless another one precedes it. */
+  String predictChangeToken() {
+    return readChangeToken(1);
+  }
+
+  private String readChangeToken(int addedTransactionCount) {
     return database.callInSnapshot(
         () ->
             Text.format(
                 "%d %d %s",
                 database.readSchemaCookie(),
-                new Metadata(database).getLong(TRANSACTION_COUNT),
+                new Metadata(database).getLong(TRANSACTION_COUNT) + addedTransactionCount,
                 new RowClockStore(database).readChangeToken()));
   }
 

@@ -93,6 +93,11 @@ final class MergeStores {
     }
   }
 
+  DecodedBatches createDecodedBatches() {
+    return new DecodedBatches(
+        executors.compute(), database.getFile().toAbsolutePath().resolveSibling(""));
+  }
+
   ConflictDetector.Context getConflictContext() {
     return new ConflictDetector.Context(siteId, clock);
   }

@@ -54,11 +54,9 @@ final class MergeTransaction {
         });
   }
 
-  /** Returns the batches that {@link #selectApplicableBatches} would hold, and writes nothing. */
-  List<Batch> listInapplicableBatches(List<Batch> batches) {
-    List<Batch> inapplicable = new ArrayList<>();
-    selectBatches(batches, held -> inapplicable.add(held.batch()));
-    return inapplicable;
+  /** Like {@link #selectApplicableBatches}, but only reports the batches that it would hold. */
+  List<Batch> previewSelection(List<Batch> batches, Consumer<Batch> inapplicableListener) {
+    return selectBatches(batches, held -> inapplicableListener.accept(held.batch()));
   }
 
   private List<Batch> selectBatches(List<Batch> batches, Consumer<HeldBatch> holder) {
@@ -132,8 +130,9 @@ final class MergeTransaction {
   }
 
   private void writeRows(List<Batch> batches) {
-    try (DecodedBatches decoded = new DecodedBatches(batches, stores);
+    try (DecodedBatches decoded = stores.createDecodedBatches();
         ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+      decoded.selectBatches(batches);
       writer.prepareMerge();
       decoded.foldRows(
           catalog,

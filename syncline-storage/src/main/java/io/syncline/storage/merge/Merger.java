@@ -15,12 +15,11 @@ import io.syncline.storage.sqlite.StorageException;
 import io.syncline.storage.wal.WalManager;
 import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +28,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
 public final class Merger implements AutoCloseable {
@@ -47,6 +47,9 @@ public final class Merger implements AutoCloseable {
   private final Set<Integer> liveSiteIds = new HashSet<>();
 
   private int liveSchemaVersion;
+
+  /** What the caller of the running merge has decoded, until a page merge takes it. */
+  private @Nullable DecodedBatches prefetched;
 
   /**
    * Batches to merge, each site's in chain order.
@@ -115,8 +118,14 @@ public final class Merger implements AutoCloseable {
     return new Sealer(stores, clockCheck).sealEdits(preparer);
   }
 
-  public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    return mergeInOrder(new Request(sortChains(batches), streamOffsets, false));
+  public MergeResult mergeBatches(
+      List<Batch> batches, Map<Long, Long> streamOffsets, @Nullable DecodedBatches decoded) {
+    prefetched = decoded;
+    try {
+      return mergeInOrder(new Request(sortChains(batches), streamOffsets, false));
+    } finally {
+      prefetched = null;
+    }
   }
 
   public MergeResult replayBatches() {
@@ -142,16 +151,18 @@ public final class Merger implements AutoCloseable {
 
   /** Puts each site's batches in chain order, and keeps the order in which the sites alternate. */
   private static List<Batch> sortChains(List<Batch> batches) {
-    Map<Integer, Deque<Batch>> chains = new HashMap<>();
-    batches.stream()
-        .sorted(Comparator.comparingLong(batch -> batch.header().sequence()))
-        .forEachOrdered(
-            batch ->
-                chains
-                    .computeIfAbsent(batch.header().siteId(), siteId -> new ArrayDeque<>())
-                    .add(batch));
+    Map<Integer, List<Batch>> chains = new HashMap<>();
+    for (Batch batch : batches) {
+      chains.computeIfAbsent(batch.header().siteId(), siteId -> new ArrayList<>()).add(batch);
+    }
+    Map<Integer, Iterator<Batch>> cursors = new HashMap<>();
+    chains.forEach(
+        (siteId, chain) -> {
+          chain.sort(Comparator.comparingLong(batch -> batch.header().sequence()));
+          cursors.put(siteId, chain.iterator());
+        });
     return batches.stream()
-        .map(batch -> Objects.requireNonNull(chains.get(batch.header().siteId())).remove())
+        .map(batch -> Objects.requireNonNull(cursors.get(batch.header().siteId())).next())
         .toList();
   }
 
@@ -174,19 +185,28 @@ public final class Merger implements AutoCloseable {
   /** Returns why the SQL writer must take over, or empty if the request is done. */
   private Optional<String> tryPageWriter(Request request, MergeResult result) {
     try {
-      List<Batch> inapplicable =
+      List<Batch> inapplicable = new ArrayList<>();
+      List<Batch> applicable =
           request.isReplay()
-              ? List.of()
+              ? request.batches()
               : stores.database.callInSnapshot(
-                  () -> new MergeTransaction(stores).listInapplicableBatches(request.batches()));
+                  () ->
+                      new MergeTransaction(stores)
+                          .previewSelection(request.batches(), inapplicable::add));
       if (!inapplicable.isEmpty()) {
         mergeWithSql(
             new Request(inapplicable, Map.of(), false), "the edits cannot apply yet", result);
       }
-      updateUnsealedIndex();
-      WalManager walManager = scheduler.getWalManager();
-      walManager.limitSize(countEdits(request.batches()) / EDITS_PER_FRAME);
-      result.addResult(walManager.callBeforeCheckpoint(() -> mergeWithPages(request, result)));
+      try (DecodedBatches decoded =
+          prefetched != null ? prefetched : stores.createDecodedBatches()) {
+        prefetched = null;
+        applicable.forEach(decoded::addBatch); // Overlaps the previous merge's checkpoint.
+        updateUnsealedIndex();
+        WalManager walManager = scheduler.getWalManager();
+        walManager.limitSize(countEdits(applicable) / EDITS_PER_FRAME);
+        result.addResult(
+            walManager.callBeforeCheckpoint(() -> mergeWithPages(request, decoded, result)));
+      }
       return Optional.empty();
     } catch (SynclineException e) {
       if (!(e instanceof PageWriteAbortedException) && !isCausedByBatch(e)) {
@@ -197,7 +217,8 @@ public final class Merger implements AutoCloseable {
   }
 
   /** Adds batches that it holds to {@code heldResult}, because they stay held after an abort. */
-  private MergeResult mergeWithPages(Request request, MergeResult heldResult) {
+  private MergeResult mergeWithPages(
+      Request request, DecodedBatches decoded, MergeResult heldResult) {
     List<Batch> batches = new ArrayList<>();
     PageMerge.Precondition precondition =
         stores.connection.callInTransaction(
@@ -223,10 +244,9 @@ public final class Merger implements AutoCloseable {
           stores.applied.advanceVector(request.streamOffsets());
         };
     long maxClock = batches.stream().mapToLong(batch -> batch.header().maxClock()).max().orElse(0);
-    try (DecodedBatches decoded = new DecodedBatches(batches, stores)) {
-      new PageMerge(stores, precondition, decoded)
-          .mergeBatches(pageWriter, maxClock, bookkeeping, transaction.getResult());
-    }
+    decoded.selectBatches(batches);
+    new PageMerge(stores, precondition, decoded)
+        .mergeBatches(pageWriter, maxClock, bookkeeping, transaction.getResult());
     return transaction.getResult();
   }
 

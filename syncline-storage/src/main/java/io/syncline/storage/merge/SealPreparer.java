@@ -6,12 +6,12 @@ import io.syncline.storage.capture.ReadPosition;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a large outbox on a thread and a connection of its own, without the write lock. The
- * sealed batches do not depend on that thread's timing. Confined to the thread of its {@link
- * Database}.
+ * Encodes a large outbox on another thread and connection, without the write lock. The sealed
+ * batches do not depend on that thread's timing. Confined to the thread of its {@link Database}.
  */
 public final class SealPreparer implements AutoCloseable {
   /** Fewer outbox records are encoded in less time than a connection takes to open. */
@@ -22,13 +22,20 @@ public final class SealPreparer implements AutoCloseable {
   private final ReplicaSchema schema;
   private final int siteId;
   private final Clock clock;
+  private final Executor executor;
   private @Nullable CompletableFuture<EncodedEdits> result;
   private CompletableFuture<Void> readerClosed = CompletableFuture.completedFuture(null);
   private long maxSequence;
   private volatile boolean isCancelled;
 
   public SealPreparer(
-      Database database, Outbox outbox, ReplicaSchema schema, int siteId, Clock clock) {
+      Database database,
+      Outbox outbox,
+      ReplicaSchema schema,
+      int siteId,
+      Clock clock,
+      Executor executor) {
+    this.executor = executor;
     this.database = database;
     this.outbox = outbox;
     this.schema = schema;
@@ -45,20 +52,28 @@ public final class SealPreparer implements AutoCloseable {
     if (outbox.countRecordsAfter(result != null ? maxSequence : 0) < MIN_RECORD_COUNT) {
       return;
     }
-    close();
-    CompletableFuture<Long> reconciledSequence = new CompletableFuture<>();
-    CompletableFuture<EncodedEdits> encoded = new CompletableFuture<>();
-    readerClosed =
-        CompletableFuture.runAsync(
-            () -> runReader(sealedPosition, reconciledSequence, encoded),
-            task -> new Thread(task, "syncline-seal").start());
+    // The reconciliation seldom appends an edit, so the encoding does not wait for it.
+    maxSequence = outbox.getLastSequence();
+    startReader(sealedPosition);
+    long encodedSequence = maxSequence;
     try {
       database.runWithoutFsync(() -> database.runInTransaction(this::reconcileOutbox));
-      reconciledSequence.complete(maxSequence);
-      result = encoded;
-    } finally {
-      reconciledSequence.cancel(false);
+    } catch (RuntimeException | Error e) {
+      close();
+      throw e;
     }
+    if (maxSequence != encodedSequence) {
+      startReader(sealedPosition);
+    }
+  }
+
+  private void startReader(@Nullable ReadPosition sealedPosition) {
+    close();
+    long sequence = maxSequence;
+    CompletableFuture<EncodedEdits> encoded = new CompletableFuture<>();
+    readerClosed =
+        CompletableFuture.runAsync(() -> runReader(sealedPosition, sequence, encoded), executor);
+    result = encoded;
   }
 
   public boolean isEncoding() {
@@ -74,14 +89,15 @@ public final class SealPreparer implements AutoCloseable {
   }
 
   private void reconcileOutbox() {
-    outbox.reconcileRows(schema.getCatalog());
-    maxSequence = outbox.getLastSequence();
+    if (outbox.reconcileRows(schema.getCatalog()) > 0) {
+      maxSequence = outbox.getLastSequence();
+    }
   }
 
-  /** Opens the connection during the reconciliation, and closes it after passing the result on. */
+  /** Closes its connection after passing the result on. */
   private void runReader(
       @Nullable ReadPosition sealedPosition,
-      CompletableFuture<Long> reconciledSequence,
+      long sequence,
       CompletableFuture<EncodedEdits> encoded) {
     try (Database reader = Database.openReadOnly(database.getFile())) {
       EncodedEdits.Source source =
@@ -90,8 +106,6 @@ public final class SealPreparer implements AutoCloseable {
               new Outbox(reader, siteId, clock),
               new ReplicaSchema(reader, siteId, clock),
               siteId);
-      source.schema().getCatalog(); // Makes SQLite parse the schema.
-      long sequence = reconciledSequence.join();
       encoded.complete(reader.callInSnapshot(() -> encodeEdits(source, sealedPosition, sequence)));
     } catch (RuntimeException | Error e) {
       encoded.completeExceptionally(e);

@@ -15,9 +15,20 @@ import org.slf4j.LoggerFactory;
 final class Sealer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sealer.class);
 
+  /** The row clocks of larger batches might not fit the heap. */
+  private static final long MAX_RESOLVED_BYTES = 32 << 20;
+
   private final MergeStores stores;
   private final SealedBatches sealedBatches;
   private final Runnable clockCheck;
+
+  /** The row clocks of prepared batches, valid while the replica has {@code changeToken}. */
+  private record ResolvedRows(String changeToken, ChangeWriter writer) implements AutoCloseable {
+    @Override
+    public void close() {
+      writer.close();
+    }
+  }
 
   Sealer(MergeStores stores, Runnable clockCheck) {
     this.stores = stores;
@@ -42,20 +53,52 @@ final class Sealer {
 
   /** A {@code local_*} trigger or schema drift can fail the refresh, and roll the seal back. */
   private EncodedEdits commitOldestEdits(@Nullable EncodedEdits prepared) {
-    try {
-      return stores.connection.callInTransaction(true, () -> sealAndRefreshRows(prepared));
+    try (ResolvedRows resolved = resolveRows(prepared)) {
+      return stores.connection.callInTransaction(
+          true, () -> sealAndRefreshRows(prepared, resolved));
     } catch (SynclineException e) {
       if (!Merger.isCausedByBatch(e)) {
         throw e;
       }
       // The edits must leave the site regardless. Every merge refreshes these rows first.
       LOGGER.warn("sealing edits without refreshing their rows: {}", e.getMessage());
-      return stores.connection.callInTransaction(true, () -> sealOldestEdits(null));
+      return stores.connection.callInTransaction(true, () -> sealOldestEdits(null, null));
     }
   }
 
-  private EncodedEdits sealAndRefreshRows(@Nullable EncodedEdits prepared) {
-    EncodedEdits sealed = sealOldestEdits(prepared);
+  /** Does, without the write lock, what takes longest in storing {@code prepared}. */
+  private @Nullable ResolvedRows resolveRows(@Nullable EncodedEdits prepared) {
+    if (prepared == null
+        || prepared.getBatches().stream()
+                .mapToLong(batch -> batch.header().decodedByteCount())
+                .sum()
+            > MAX_RESOLVED_BYTES) {
+      return null;
+    }
+    return stores.database.callInSnapshot(
+        () -> {
+          String changeToken = stores.connection.predictChangeToken();
+          ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog(), true);
+          try {
+            writeRows(prepared, writer);
+          } catch (RuntimeException e) {
+            writer.close();
+            throw e;
+          }
+          return new ResolvedRows(changeToken, writer);
+        });
+  }
+
+  private void writeRows(EncodedEdits encoded, ChangeWriter writer) {
+    try (DecodedBatches decoded = stores.createDecodedBatches()) {
+      decoded.selectBatches(encoded.getBatches());
+      decoded.foldRows(stores.schema.getCatalog(), writer::writeSealedRows);
+    }
+  }
+
+  private EncodedEdits sealAndRefreshRows(
+      @Nullable EncodedEdits prepared, @Nullable ResolvedRows resolved) {
+    EncodedEdits sealed = sealOldestEdits(prepared, resolved);
     if (stores.database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_shadowed)") != 0) {
       try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
         writer.prepareMerge();
@@ -65,33 +108,39 @@ final class Sealer {
   }
 
   /** Stores {@code prepared} if nothing has invalidated it, and otherwise encodes the edits now. */
-  private EncodedEdits sealOldestEdits(@Nullable EncodedEdits prepared) {
+  private EncodedEdits sealOldestEdits(
+      @Nullable EncodedEdits prepared, @Nullable ResolvedRows resolved) {
     Catalog catalog = stores.schema.getCatalog();
     stores.outbox.reconcileRows(catalog);
     if (prepared != null
         && prepared.getPredecessor().equals(sealedBatches.getChainHead())
         && stores.outbox.revalidatePosition(prepared.getPosition())) {
-      storeBatches(prepared, catalog);
+      boolean isResolved =
+          resolved != null && resolved.changeToken().equals(stores.connection.readChangeToken());
+      storeBatches(prepared, isResolved ? resolved : null);
       return prepared;
     }
     EncodedEdits.Source source =
         new EncodedEdits.Source(stores.database, stores.outbox, stores.schema, stores.siteId);
     try (EncodedEdits encoded = new EncodedEdits(source, null)) {
       encoded.encodeEdits(source, stores.outbox.getLastSequence(), () -> false);
-      storeBatches(encoded, catalog);
+      storeBatches(encoded, null);
       return encoded;
     }
   }
 
   /** Removes the edits first, so that the batches and the row clocks reuse their pages. */
-  private void storeBatches(EncodedEdits encoded, Catalog catalog) {
+  private void storeBatches(EncodedEdits encoded, @Nullable ResolvedRows resolved) {
     clockCheck.run();
     stores.outbox.removeThrough(encoded.getLastSequence(), encoded.getLastClock());
     stores.raiseMaxClock(encoded.getLastClock());
-    try (DecodedBatches decoded = new DecodedBatches(encoded.getBatches(), stores);
-        ChangeWriter writer = new ChangeWriter(stores, catalog)) {
-      decoded.foldRows(catalog, writer::writeSealedRows);
-      writer.flushWrites();
+    if (resolved != null) {
+      resolved.writer().flushWrites();
+    } else {
+      try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
+        writeRows(encoded, writer);
+        writer.flushWrites();
+      }
     }
     stores.missed.checkBatches(encoded.getBatches(), stores.schema);
     stores.applied.recordApplied(encoded.getBatches());

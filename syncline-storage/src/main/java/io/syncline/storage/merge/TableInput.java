@@ -8,17 +8,19 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.row.SpillBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The changes of one merge to one table, decompressed and not yet folded. Each block holds
- * sections, each as its first key and its packed form, both preceded by their length. Used by one
- * thread at a time.
+ * The changes of one merge to one table, decompressed and not yet folded. A block has, per section,
+ * the index of its batch, and then its first key and its packed form, both preceded by their
+ * length. Used by one thread at a time.
  */
 final class TableInput {
   private final int tableId;
+  private final BitSet selectedBatchIndexes;
   private final Deque<SpillBuffer.Block> blocks = new ArrayDeque<>();
   private long rowCount;
   private long byteCount;
@@ -29,10 +31,11 @@ final class TableInput {
     private int rowCount;
 
     /** Overwrites {@code scratch}. */
-    void addSection(Section section, ByteWriter scratch) {
+    void addSection(int batchIndex, Section section, ByteWriter scratch) {
       if (section.getRowCount() > 0) {
         scratch.clear();
         section.pack(scratch);
+        writer.writeVarint(batchIndex);
         writer.writeSizedBytes(section.readFirstKey().getBytes());
         writer.writeSizedBytes(scratch);
         rowCount += section.getRowCount();
@@ -40,7 +43,8 @@ final class TableInput {
     }
   }
 
-  TableInput(int tableId) {
+  TableInput(int tableId, BitSet selectedBatchIndexes) {
+    this.selectedBatchIndexes = selectedBatchIndexes;
     this.tableId = tableId;
   }
 
@@ -82,9 +86,12 @@ final class TableInput {
       ByteReader reader = new ByteReader(blocks.remove().takeBytes());
       takenCount += reader.getRemaining();
       while (reader.hasRemaining()) {
+        boolean isSelected = selectedBatchIndexes.get(reader.readInt("batchIndex"));
         RowKey firstKey = RowKey.fromBytes(reader.readSizedBytes());
-        sections.add(
-            new TableFolder.Cursor(firstKey, reader.readSlice(reader.readInt("sectionLength"))));
+        ByteReader packedSection = reader.readSlice(reader.readInt("sectionLength"));
+        if (isSelected) {
+          sections.add(new TableFolder.Cursor(firstKey, packedSection));
+        }
       }
     }
     return sections;

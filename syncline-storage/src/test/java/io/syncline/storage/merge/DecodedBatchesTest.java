@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DecodedBatchesTest {
   @TempDir Path directory;
   private final List<Batch> batches = new ArrayList<>();
+  private final List<Batch> decodedAhead = new ArrayList<>();
   private Catalog catalog;
 
   @BeforeEach
@@ -69,7 +70,8 @@ class DecodedBatchesTest {
   }
 
   @Test
-  void foldsLargeAndSmallBatchesInKeyOrder() {
+  void foldsOnlySelectedBatchesInKeyOrder() {
+    decodedAhead.addAll(List.of(batches.remove(0), batches.get(2), batches.remove(0)));
     Map<Integer, List<RowState>> expectedRows = new TreeMap<>();
     batches.forEach(
         batch ->
@@ -86,7 +88,9 @@ class DecodedBatchesTest {
   private List<TableChanges> foldRows(long maxHeapBytes) {
     List<TableChanges> blocks = new ArrayList<>();
     try (DecodedBatches decoded =
-        new DecodedBatches(batches, StorageExecutors.PARALLEL.compute(), directory, maxHeapBytes)) {
+        new DecodedBatches(StorageExecutors.PARALLEL.compute(), directory, maxHeapBytes)) {
+      decodedAhead.forEach(decoded::addBatch);
+      decoded.selectBatches(batches);
       decoded.foldRows(catalog, blocks::add);
     }
     return blocks;

@@ -1,5 +1,6 @@
 package io.syncline.sync.device;
 
+import io.syncline.sync.protocol.BatchPrefetch;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StoredRange;
@@ -31,6 +32,7 @@ final class PartRequester {
     this.link = link;
     this.backlogByteCount = backlogByteCount;
     startPart(services.getSettings().firstPartEditCount());
+    services.getApplier().startPrefetch(() -> new BatchPrefetch(services));
   }
 
   long getReceivedByteCount() {
@@ -49,6 +51,7 @@ final class PartRequester {
 
   void recordRange(StoredRange range, boolean isPartEnd) {
     receivedByteCount += range.byteCount();
+    services.getApplier().recordPulledEdits(range.editCount());
     if (progress != null) {
       progress.recordRange(range);
       if (isPartEnd) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +24,9 @@ public final class Applier {
   private static final long EDITS_PER_COMPACTION_STEP = 16_000;
 
   private static final int MAX_FINAL_COMPACTION_STEP_COUNT = 64;
+
+  /** Lets the last tasks of a round precede the compaction that its merge has made due. */
+  private static final long COMPACTION_DELAY_MILLIS = 200;
 
   private final LogService log;
   private final StorageWorker<Replica> replica;
@@ -110,6 +114,24 @@ public final class Applier {
             });
   }
 
+  /**
+   * Lets the next merge take the batches of a prefetch, unless an earlier one is still waiting for
+   * it.
+   */
+  public void startPrefetch(Supplier<BatchPrefetch> factory) {
+    if (stepper.getPrefetch().get() == null && !isClosed) {
+      stepper.getPrefetch().set(factory.get());
+    }
+  }
+
+  /** Call it after the log has stored {@code editCount} more edits of a pull. */
+  public void recordPulledEdits(long editCount) {
+    BatchPrefetch prefetch = stepper.getPrefetch().get();
+    if (prefetch != null) {
+      prefetch.recordEdits(editCount);
+    }
+  }
+
   /** Starts steps, which continue until one finds nothing to do. */
   public void requestStep() {
     isRequested = true;
@@ -166,18 +188,21 @@ public final class Applier {
       requestStep();
     }
     if (!isCompacting && !isClosed && waiters.isEmpty()) {
-      compactRowClocks();
+      isCompacting = true;
+      replica.getEventLoop().schedule(COMPACTION_DELAY_MILLIS, this::compactRowClocks);
     }
   }
 
   /** Alternates with merges on the replica's worker, until no compaction is due. */
   private void compactRowClocks() {
-    isCompacting = true;
+    if (isClosed) {
+      return;
+    }
     Futures.handleOutcome(
         replica.submit(Replica::compactRowClocks),
         hasProgress -> {
-          isCompacting = false;
-          if (hasProgress && !isClosed) {
+          isCompacting = hasProgress;
+          if (hasProgress) {
             compactRowClocks();
           }
         },

@@ -3,6 +3,7 @@ package io.syncline.sync.protocol;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.ByteSource;
+import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.LogReader;
 import io.syncline.storage.log.LoggedBatch;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The logged batches of one merge transaction. The first ones stay on the heap, and later large
- * ones are read from the log again when the merge needs them. Confined to the log's thread.
+ * ones are read from the log again when the merge needs them. Used by one thread at a time.
  */
 final class BatchSelection {
   private static final int MAX_BATCH_COUNT = 150_000;
@@ -28,9 +29,6 @@ final class BatchSelection {
   /** Large values make a transaction slower than its edit count predicts. */
   private static final long MAX_BYTES_PER_EDIT = 24;
 
-  private final LogReader reader;
-  private final long maxEditCount;
-  private final long maxByteCount;
   private final List<Batch> batches = new ArrayList<>();
   private final Map<Long, Long> startOffsets = new HashMap<>();
   private final Map<Long, Long> endOffsets = new TreeMap<>();
@@ -39,11 +37,25 @@ final class BatchSelection {
   private long retainedByteCount;
   private @Nullable LoggedBatch reloadedBatch;
 
-  BatchSelection(LogReader reader, List<Interval> intervals, long maxEditCount) {
-    this.reader = reader;
-    this.maxEditCount = maxEditCount;
-    maxByteCount = Math.max(MAX_RETAINED_BYTES, maxEditCount * MAX_BYTES_PER_EDIT);
-    intervals.forEach(interval -> startOffsets.put(interval.streamId(), interval.startOffset()));
+  /** Returns a cursor over the batches in {@code intervals} that follow the selected ones. */
+  BatchCursor openCursor(LogReader reader, List<Interval> intervals) {
+    List<Interval> remaining = new ArrayList<>();
+    for (Interval interval : intervals) {
+      remaining.add(
+          interval.skipTo(endOffsets.getOrDefault(interval.streamId(), interval.startOffset())));
+    }
+    remaining.forEach(interval -> startOffsets.put(interval.streamId(), interval.startOffset()));
+    return reader.openBatchCursor(remaining);
+  }
+
+  long getEditCount() {
+    return editCount;
+  }
+
+  /** Returns whether {@link #addBatch} would keep all of {@code logged} on the heap. */
+  boolean canRetain(LoggedBatch logged) {
+    long size = logged.encoded().getSize();
+    return size < MIN_RELOADED_BATCH_BYTES || retainedByteCount + size <= RELOAD_THRESHOLD_BYTES;
   }
 
   List<Batch> getBatches() {
@@ -60,13 +72,14 @@ final class BatchSelection {
   }
 
   /**
-   * Takes the next batch of a cursor over the constructor's intervals. Returns false, without
-   * adding it, if the batch is not the first and exceeds a limit.
+   * Takes the next batch of the cursor on {@code reader}. Returns false, without adding it, if the
+   * batch is not the first and exceeds a limit.
    */
-  boolean addBatch(LoggedBatch logged) {
+  boolean addBatch(LoggedBatch logged, LogReader reader, long maxEditCount) {
     long size = logged.encoded().getSize();
     boolean isFull =
-        byteCount + size > maxByteCount
+        (byteCount + size > MAX_RETAINED_BYTES
+                && (byteCount + size) / MAX_BYTES_PER_EDIT > maxEditCount)
             || retainedByteCount >= MAX_RETAINED_BYTES
             || batches.size() == MAX_BATCH_COUNT;
     if (isFull && !batches.isEmpty()) {
@@ -76,8 +89,8 @@ final class BatchSelection {
     if (editCount + batch.header().editCount() > maxEditCount && !batches.isEmpty()) {
       return false;
     }
-    if (retainedByteCount >= RELOAD_THRESHOLD_BYTES && size >= MIN_RELOADED_BATCH_BYTES) {
-      batch = releaseBody(batch, logged);
+    if (!canRetain(logged)) {
+      batch = releaseBody(batch, logged, reader);
     } else {
       retainedByteCount += size;
     }
@@ -95,16 +108,16 @@ final class BatchSelection {
         logged.streamId(), startOffsets.getOrDefault(logged.streamId(), 0L), logged.endOffset());
   }
 
-  private Batch releaseBody(Batch batch, LoggedBatch logged) {
+  private Batch releaseBody(Batch batch, LoggedBatch logged, LogReader reader) {
     Interval interval = getInterval(logged);
     long size = logged.encoded().getSize();
     ByteSource encoded =
-        ByteSource.of(size, (offset, length) -> reloadBatch(interval).read(offset, length));
+        ByteSource.of(size, (offset, length) -> reloadBatch(interval, reader).read(offset, length));
     return new Batch(batch.header(), batch.hash(), encoded.skip(size - batch.body().getSize()));
   }
 
   /** Returns the only whole batch in {@code interval}. */
-  private ByteSource reloadBatch(Interval interval) {
+  private ByteSource reloadBatch(Interval interval, LogReader reader) {
     LoggedBatch batch = reloadedBatch;
     if (batch == null
         || batch.streamId() != interval.streamId()

@@ -7,16 +7,19 @@ import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.LogReader;
 import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.merge.DecodedBatches;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.site.Site;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ final class MergeStepper implements AutoCloseable {
   /** Streams whose next batch this release cannot read, and why. The other streams go on. */
   private final Map<Long, UnreadableBatch> blockedStreams = new TreeMap<>();
 
+  private final AtomicReference<@Nullable BatchPrefetch> prefetch = new AtomicReference<>();
   private @Nullable StreamLog log;
   private @Nullable FleetView installedView;
   private boolean isReplayTurn;
@@ -72,6 +76,11 @@ final class MergeStepper implements AutoCloseable {
     this.logOpener = logOpener;
   }
 
+  /** Returns the prefetch that the next merge takes. Thread-safe. */
+  AtomicReference<@Nullable BatchPrefetch> getPrefetch() {
+    return prefetch;
+  }
+
   /** Runs the pending migrations and one transaction; a merge only if {@code canMerge}. */
   Step runStep(Replica replica, boolean canMerge) {
     installControlRecords(replica);
@@ -90,23 +99,35 @@ final class MergeStepper implements AutoCloseable {
   }
 
   private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
-    BatchSelection selection = selectBatches(unapplied, replica.getMaxMergeEditCount());
-    FileWarnings.checkForOtherCopy(
-        replica.getDatabase(),
-        replica.getSiteId(),
-        selection.getBatches(),
-        site.getClock().getEpochMillis());
-    if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
-      return createStep(replica, new MergeResult(), 0, isReplayDone ? List.of() : null);
+    long maxEditCount = replica.getMaxMergeEditCount();
+    try (BatchPrefetch taken = prefetch.getAndSet(null)) {
+      Optional<BatchSelection> prefetched =
+          taken == null ? Optional.empty() : taken.takeSelection(unapplied, maxEditCount);
+      BatchSelection selection = prefetched.orElseGet(BatchSelection::new);
+      selectBatches(selection, unapplied, maxEditCount);
+      DecodedBatches decoded =
+          taken != null && prefetched.isPresent() ? taken.getDecodedBatches() : null;
+
+      FileWarnings.checkForOtherCopy(
+          replica.getDatabase(),
+          replica.getSiteId(),
+          selection.getBatches(),
+          site.getClock().getEpochMillis());
+      if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
+        return createStep(replica, new MergeResult(), 0, isReplayDone ? List.of() : null);
+      }
+      MergeResult merged =
+          replica.mergeBatches(selection.getBatches(), selection.getEndOffsets(), decoded);
+      return createStep(replica, merged, selection.getByteCount(), isReplayDone ? unapplied : null);
     }
-    MergeResult merged = replica.mergeBatches(selection.getBatches(), selection.getEndOffsets());
-    return createStep(replica, merged, selection.getByteCount(), isReplayDone ? unapplied : null);
   }
 
   @Override
   public void close() {
-    if (log != null) {
-      log.close();
+    try (BatchPrefetch unused = prefetch.getAndSet(null)) {
+      if (log != null) {
+        log.close();
+      }
     }
   }
 
@@ -128,14 +149,15 @@ final class MergeStepper implements AutoCloseable {
     return unapplied;
   }
 
-  private BatchSelection selectBatches(List<Interval> unapplied, long maxEditCount) {
-    BatchSelection selection = new BatchSelection(getLog().getReader(), unapplied, maxEditCount);
-    BatchCursor cursor = getLog().getReader().openBatchCursor(unapplied);
+  private void selectBatches(
+      BatchSelection selection, List<Interval> unapplied, long maxEditCount) {
+    LogReader reader = getLog().getReader();
+    BatchCursor cursor = selection.openCursor(reader, unapplied);
     for (LoggedBatch logged = cursor.readNextBatch();
         logged != null;
         logged = cursor.readNextBatch()) {
       try {
-        if (!selection.addBatch(logged)) {
+        if (!selection.addBatch(logged, reader, maxEditCount)) {
           break;
         }
       } catch (MalformedDataException e) {
@@ -148,7 +170,6 @@ final class MergeStepper implements AutoCloseable {
         cursor.skipStream(logged.streamId());
       }
     }
-    return selection;
   }
 
   private Step createStep(

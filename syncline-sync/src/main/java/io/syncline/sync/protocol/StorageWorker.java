@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.SynclineException;
+import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Worker;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,10 @@ public final class StorageWorker<R> {
    */
   public void executeAhead(Consumer<R> task) {
     Futures.handleOutcome(execute(task), unused -> {}, failure -> {});
+  }
+
+  EventLoop getEventLoop() {
+    return worker.getEventLoop();
   }
 
   int getQueuedTaskCount() {

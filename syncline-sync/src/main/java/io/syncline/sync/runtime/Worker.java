@@ -15,6 +15,10 @@ public final class Worker implements Executor {
     this.eventLoop = eventLoop;
   }
 
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
   /** Runs a task whose outcome nobody awaits. */
   @Override
   public void execute(Runnable task) {

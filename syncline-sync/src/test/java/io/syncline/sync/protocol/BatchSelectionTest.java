@@ -72,12 +72,12 @@ class BatchSelectionTest {
 
   private BatchSelection selectBatches(long maxEditCount) {
     List<Interval> intervals = List.of(new Interval(STREAM_ID, 0, 2 * BATCH_COUNT));
-    BatchSelection selection = new BatchSelection(log.getReader(), intervals, maxEditCount);
-    BatchCursor cursor = log.getReader().openBatchCursor(intervals);
+    BatchSelection selection = new BatchSelection();
+    BatchCursor cursor = selection.openCursor(log.getReader(), intervals);
     LoggedBatch batch;
     do {
       batch = cursor.readNextBatch();
-    } while (batch != null && selection.addBatch(batch));
+    } while (batch != null && selection.addBatch(batch, log.getReader(), maxEditCount));
     return selection;
   }
 
