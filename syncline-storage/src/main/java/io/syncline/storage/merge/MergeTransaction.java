@@ -6,6 +6,8 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.collection.CollectionCuts;
+import io.syncline.storage.row.Horizon;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,7 +63,8 @@ final class MergeTransaction {
 
   private List<Batch> selectBatches(List<Batch> batches, Consumer<HeldBatch> holder) {
     List<Batch> applicable = new ArrayList<>(batches.size());
-    Set<Hash> selectedHashes = new HashSet<>();
+    Set<Hash> selectedHashes = new HashSet<>(2 * batches.size());
+    Horizon horizon = Horizon.readHorizon(stores.database);
 
     for (Batch batch : stores.applied.selectUnapplied(batches)) {
       BatchHeader header = batch.header();
@@ -71,7 +74,7 @@ final class MergeTransaction {
       boolean isPredecessorSelected = selectedHashes.contains(header.predecessor());
       boolean isBlocked = !isPredecessorSelected && !stores.applied.isPredecessorApplied(header);
       boolean isFit = header.requiredVersion() <= catalog.getVersion();
-      if (isFit && !isBlocked) {
+      if (isFit && !isBlocked && !horizon.excludesBatch(batch)) {
         applicable.add(batch);
         selectedHashes.add(batch.hash());
       } else {
@@ -116,6 +119,7 @@ final class MergeTransaction {
     stores.missed.checkBatches(batches, stores.schema);
     stores.applied.recordApplied(batches);
     new UnverifiedBatches(stores.database).recordApplied(batches);
+    new CollectionCuts(stores.database).recordApplied(batches);
     boolean hasHeldBatches = !stores.held.isEmpty();
     long maxClock = 0;
     for (Batch batch : batches) {

@@ -7,6 +7,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.page.PageWriter;
+import io.syncline.storage.page.PlanTooLargeException;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
@@ -72,6 +73,10 @@ public final class Merger implements AutoCloseable {
                 isReplay));
         start = end;
       } while (start < batches.size());
+    }
+
+    void forEachHalf(Consumer<Request> consumer) {
+      forEachPart(remaining -> Math.min(remaining.size(), (batches.size() + 1) / 2), consumer);
     }
   }
 
@@ -172,14 +177,19 @@ public final class Merger implements AutoCloseable {
 
   private MergeResult mergeInOrder(Request request) {
     MergeResult result = new MergeResult();
-    request.forEachPart(
-        PlanMemory::countFittingBatches,
-        part ->
-            selector
-                .findSqlWriterReason(part.batches())
-                .or(() -> tryPageWriter(part, result))
-                .ifPresent(reason -> mergeWithSql(part, reason, result)));
+    request.forEachPart(PlanMemory::countFittingBatches, part -> mergePart(part, result));
     return result;
+  }
+
+  private void mergePart(Request part, MergeResult result) {
+    try {
+      selector
+          .findSqlWriterReason(part.batches())
+          .or(() -> tryPageWriter(part, result))
+          .ifPresent(reason -> mergeWithSql(part, reason, result));
+    } catch (PlanTooLargeException e) {
+      part.forEachHalf(half -> mergePart(half, result));
+    }
   }
 
   /** Returns why the SQL writer must take over, or empty if the request is done. */
@@ -209,7 +219,8 @@ public final class Merger implements AutoCloseable {
       }
       return Optional.empty();
     } catch (SynclineException e) {
-      if (!(e instanceof PageWriteAbortedException) && !isCausedByBatch(e)) {
+      boolean canSplit = e instanceof PlanTooLargeException && request.batches().size() > 1;
+      if (canSplit || (!(e instanceof PageWriteAbortedException) && !isCausedByBatch(e))) {
         throw e;
       }
       return Optional.of("the page writer aborted: " + e.getMessage());
@@ -306,9 +317,7 @@ public final class Merger implements AutoCloseable {
                 transaction ->
                     transaction.holdFailedBatch(batches.get(0), String.valueOf(e.getMessage()))));
       } else {
-        request.forEachPart(
-            remaining -> Math.min(remaining.size(), (batches.size() + 1) / 2),
-            half -> mergeOrSplit(half, reason, result));
+        request.forEachHalf(half -> mergeOrSplit(half, reason, result));
       }
     }
   }
@@ -358,7 +367,7 @@ public final class Merger implements AutoCloseable {
     Set<Hash> selectedHashes = new HashSet<>();
     List<Batch> selected = new ArrayList<>();
     for (Batch batch : batches) {
-      if (stores.held.contains(batch.hash())
+      if (stores.held.isHeldWithHistory(batch.hash())
           && (selectedHashes.contains(batch.header().predecessor())
               || stores.applied.isPredecessorApplied(batch.header()))) {
         selected.add(batch);
