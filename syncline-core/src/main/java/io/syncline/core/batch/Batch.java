@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The unit of replication. The encoding is the header, then the body: chunks, each preceded by its
@@ -54,6 +55,11 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
 
   /** Passes each chunk, still compressed, to {@code consumer}. */
   public void forEachChunk(Consumer<Chunk> consumer) {
+    forEachChunkLoader(loader -> consumer.accept(loader.get()));
+  }
+
+  /** Passes, for each chunk, a function that reads it from the body at every call. */
+  public void forEachChunkLoader(Consumer<Supplier<Chunk>> consumer) {
     for (long offset = 0; offset < body.getSize() && !isEnvelope(); ) {
       byte[] prefix =
           body.read(offset, (int) Math.min(MAX_LENGTH_PREFIX_BYTES, body.getSize() - offset));
@@ -65,7 +71,8 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
             Text.format(
                 "truncated batch: chunkLength=%d, remaining=%d", length, body.getSize() - offset));
       }
-      consumer.accept(new Chunk(header, body.read(offset, length)));
+      long chunkOffset = offset;
+      consumer.accept(() -> new Chunk(header, body.read(chunkOffset, length)));
       offset += length;
     }
   }

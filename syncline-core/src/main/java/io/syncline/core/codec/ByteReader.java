@@ -118,6 +118,18 @@ public final class ByteReader {
     writer.writeBytes(buffer, position, limit - position);
   }
 
+  /** Returns the array that this reader reads. Callers must not modify it. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  /** Consumes {@code length} bytes, and returns their offset in {@link #getBuffer}. */
+  public int skipBytes(int length) {
+    checkRemaining(length);
+    position += length;
+    return position - length;
+  }
+
   /** Returns an independent reader of the remaining bytes, without copying. */
   public ByteReader createCopy() {
     return new ByteReader(buffer, position, limit);

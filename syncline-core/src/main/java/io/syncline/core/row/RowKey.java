@@ -172,10 +172,8 @@ public final class RowKey implements Comparable<RowKey> {
 
   private static Value readComponent(ByteReader reader) {
     int tag = reader.readByte();
-    if (Math.abs(tag - ZERO_TAG) <= Long.BYTES) {
-      int byteCount = Math.abs(tag - ZERO_TAG);
-      long signBits = tag < ZERO_TAG && byteCount < Long.BYTES ? -1L << (8 * byteCount) : 0;
-      return Value.ofInteger(signBits | reader.readFixed(byteCount));
+    if (isIntegerTag(tag)) {
+      return Value.ofInteger(readInteger(tag, reader));
     } else if (tag == REAL_TAG) {
       return Value.ofReal(Double.longBitsToDouble(reader.readFixed(Long.BYTES)));
     } else if (tag != TEXT_TAG && tag != BLOB_TAG) {
@@ -188,6 +186,18 @@ public final class RowKey implements Comparable<RowKey> {
     }
     content = Arrays.copyOf(content, length);
     return tag == TEXT_TAG ? Value.ofText(content) : Value.ofBlob(content);
+  }
+
+  /** Returns whether the component that starts with the byte {@code tag} is an integer. */
+  public static boolean isIntegerTag(int tag) {
+    return Math.abs(tag - ZERO_TAG) <= Long.BYTES;
+  }
+
+  /** Reads the rest of an integer component. */
+  public static long readInteger(int tag, ByteReader reader) {
+    int byteCount = Math.abs(tag - ZERO_TAG);
+    long signBits = tag < ZERO_TAG && byteCount < Long.BYTES ? -1L << (8 * byteCount) : 0;
+    return signBits | reader.readFixed(byteCount);
   }
 
   private static boolean skipEscape(ByteReader reader) {

@@ -25,11 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +54,13 @@ final class PageMerge {
   private final Queue<Runnable> deferredSql = new ConcurrentLinkedQueue<>();
 
   private final Queue<Database> idleReaders = new ConcurrentLinkedQueue<>();
+
+  /**
+   * Once the tables are resolved, guards {@link #rowClocks} and the merge connection against
+   * planning threads.
+   */
+  private final Object resolutionLock = new Object();
+
   private PageInternalRowWriter outboxRows;
   private long reconciledSequence;
   private UnsealedRows.@Nullable Mark resolvedMark;
@@ -98,20 +104,19 @@ final class PageMerge {
   void mergeBatches(
       PageWriter pageWriter, long maxClock, Runnable bookkeeping, MergeResult result) {
     WalInspector inspector = stores.scheduler.getWalManager().getInspector();
+    List<List<TableInput>> groups = PlanMemory.groupTables(decoded.getTables());
     try (PageTransaction transaction = pageWriter.beginTransaction(this::indexUnsealedEdits)) {
       transaction.skipFinalSync(); // The log keeps the batches until Replica.makeDurable.
+      transaction.setMaxRetainedRowCount(PlanMemory.getMaxRetainedRowCount(groups.size()));
       if (!stores.outbox.isEmpty()) {
         transaction.expectClientCommits();
       }
-      for (List<TableInput> group : PlanMemory.groupTables(decoded.getTables())) {
+      for (List<TableInput> group : groups) {
         if (!writersByTableId.isEmpty()) {
           transaction.awaitRows();
         }
         resolveTables(new ConcurrentLinkedQueue<>(group), transaction, result);
       }
-      PageInternalRowWriter clockRows = new PageInternalRowWriter(internalTables, buffer);
-      rowClocks.writeChanges(clockRows);
-      clockRows.submitRows(transaction);
       recordBookkeeping(bookkeeping, transaction);
       PageCommit commit =
           transaction.commit(
@@ -120,6 +125,8 @@ final class PageMerge {
                 stores.database.callInSnapshot(() -> rebaseRows(maxClock, transaction));
               });
       inspector.trustFrames(precedingFrameCount + commit.frameCount());
+    } finally {
+      closeReaders();
     }
   }
 
@@ -135,16 +142,11 @@ final class PageMerge {
   private void resolveTables(
       Queue<TableInput> inputs, PageTransaction transaction, MergeResult result) {
     TaskPool tasks = new TaskPool(stores.executors.compute(), 1);
-    try {
-      for (int index = 0; index < stores.executors.parallelism(); index++) {
-        submitNextTable(
-            inputs, tasks, (input, reader) -> resolveTable(input, reader, transaction, result));
-      }
-      tasks.awaitTasks();
-    } finally {
-      idleReaders.forEach(Database::close);
-      idleReaders.clear();
+    for (int index = 0; index < stores.executors.parallelism(); index++) {
+      submitNextTable(
+          inputs, tasks, (input, reader) -> resolveTable(input, reader, transaction, result));
     }
+    tasks.awaitTasks();
   }
 
   /**
@@ -156,15 +158,24 @@ final class PageMerge {
     if (input != null) {
       tasks.submitTask(
           () -> {
-            Database reader = Objects.requireNonNullElseGet(idleReaders.poll(), this::openReader);
-            try {
-              resolver.accept(input, reader);
-            } finally {
-              idleReaders.add(reader);
-            }
+            useReader(reader -> resolver.accept(input, reader));
             submitNextTable(inputs, tasks, resolver);
           });
     }
+  }
+
+  private void useReader(Consumer<Database> work) {
+    Database reader = Objects.requireNonNullElseGet(idleReaders.poll(), this::openReader);
+    try {
+      work.accept(reader);
+    } finally {
+      idleReaders.add(reader);
+    }
+  }
+
+  private void closeReaders() {
+    idleReaders.forEach(Database::close);
+    idleReaders.clear();
   }
 
   /** It sees only Syncline's own tables, and the change token covers what is read from them. */
@@ -187,7 +198,7 @@ final class PageMerge {
     PageTableWriter writer =
         table.isDropped() ? null : PageTableWriter.openTable(table, transaction, buffer);
     if (writer != null) {
-      writer.assumeUpdatedRows();
+      writer.assumeUpdatedRows(changes -> resolveMissingRows(table, changes, transaction));
     }
     try (TableMerger merger =
         writer == null ? null : createMerger(table, reader, writer, internalRows)) {
@@ -205,14 +216,16 @@ final class PageMerge {
               result.addChangedKeys(changes);
             }
           });
-      if (merger != null && writer != null) {
+      if (merger != null) {
         merger.finishTable();
-        writersByTableId.put(table.getId(), writer);
-        writer.submitRows(transaction);
       }
     }
     internalRows.submitRows(transaction);
     internalWriters.add(internalRows);
+    if (writer != null) {
+      writersByTableId.put(table.getId(), writer);
+      writer.submitRows(transaction);
+    }
   }
 
   private TableMerger createMerger(
@@ -233,9 +246,14 @@ final class PageMerge {
         internalTables.values().stream()
             .filter(table -> !table.name().equals("_syncline_commit_point"))
             .toList();
-    try (SqlChangeRecorder recorder = new SqlChangeRecorder(stores.database, tables)) {
+    SqlChangeRecorder recorder;
+    synchronized (resolutionLock) {
+      submitClocks(transaction);
+      recorder = new SqlChangeRecorder(stores.database, tables);
+    }
+    try {
       transaction.awaitRows();
-      resolveMissingRows(transaction);
+      closeReaders();
       long droppedCount =
           internalWriters.stream()
               .mapToLong(rows -> rows.countNewRows(DroppedValues.DROPPED_TABLE))
@@ -245,14 +263,27 @@ final class PageMerge {
       recorder
           .recordChanges(() -> deferredSql.forEach(Runnable::run))
           .forEach(transaction::putRows);
+    } finally {
+      synchronized (resolutionLock) {
+        recorder.close();
+      }
     }
   }
 
-  private void resolveMissingRows(PageTransaction transaction) {
-    Map<Integer, List<RowKey>> keysByTableId = new TreeMap<>();
-    writersByTableId.forEach(
-        (tableId, writer) -> keysByTableId.put(tableId, writer.takeMissingKeys()));
-    resolveRowsAgain(keysByTableId, transaction);
+  private void submitClocks(PageTransaction transaction) {
+    PageInternalRowWriter clockRows = new PageInternalRowWriter(internalTables, buffer);
+    rowClocks.writeChanges(clockRows);
+    clockRows.submitRows(transaction);
+  }
+
+  /** The first rebase submits their clocks. */
+  private void resolveMissingRows(
+      Table table, List<RowState> changes, PageTransaction transaction) {
+    PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables, buffer);
+    synchronized (resolutionLock) {
+      useReader(reader -> resolveChanges(table, changes, reader, internalRows, transaction));
+    }
+    internalRows.submitRows(transaction);
   }
 
   /** Accounts for the commits of applications since the previous call. */
@@ -285,14 +316,10 @@ final class PageMerge {
     keysByTableId.forEach(
         (tableId, keys) -> {
           PageTableWriter planned = writersByTableId.get(tableId);
-          List<RowState> changes =
-              planned == null
-                  ? List.of()
-                  : keys.stream()
-                      .flatMap(key -> Stream.ofNullable(planned.findChange(key)))
-                      .toList();
+          List<RowState> changes = planned == null ? List.of() : planned.findChanges(keys);
           if (!changes.isEmpty()) {
-            resolveChanges(catalog.getTable(tableId), changes, internalRows, transaction);
+            resolveChanges(
+                catalog.getTable(tableId), changes, stores.database, internalRows, transaction);
           }
         });
     rowClocks.writeChanges(internalRows);
@@ -302,11 +329,12 @@ final class PageMerge {
   private void resolveChanges(
       Table table,
       List<RowState> changes,
+      Database reader,
       InternalRowWriter internalRows,
       PageTransaction transaction) {
-    RowClocks.Cursor storedClocks = new RowClocks(stores.database).openCursor(table);
+    RowClocks.Cursor storedClocks = new RowClocks(reader).openCursor(table);
     PageTableWriter writer = PageTableWriter.openTable(table, transaction, buffer);
-    try (TableMerger merger = createMerger(table, stores.database, writer, internalRows)) {
+    try (TableMerger merger = createMerger(table, reader, writer, internalRows)) {
       changes.forEach(
           change ->
               merger.resolveRow(change, storedClocks.findClock(change.key()), stores.unsealedRows));

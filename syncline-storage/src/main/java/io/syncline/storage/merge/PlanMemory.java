@@ -37,6 +37,14 @@ final class PlanMemory {
     return countBatchesWithin(MAX_PLAN_BYTES, List.of(batch)) == 1;
   }
 
+  /**
+   * Returns the rows whose plans the page writer may keep, so that it need not repeat them after an
+   * application's commit.
+   */
+  static long getMaxRetainedRowCount(int groupCount) {
+    return MAX_GROUP_BYTES / PLAN_BYTES_PER_ROW / (groupCount == 1 ? 1 : 4);
+  }
+
   /** Returns groups of tables that can be planned at once, each with its largest table first. */
   static List<List<TableInput>> groupTables(Collection<TableInput> inputs) {
     List<TableInput> remaining = new ArrayList<>(inputs);

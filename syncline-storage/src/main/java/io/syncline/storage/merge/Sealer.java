@@ -7,6 +7,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.SealedBatches;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,18 +76,24 @@ final class Sealer {
             > MAX_RESOLVED_BYTES) {
       return null;
     }
-    return stores.database.callInSnapshot(
-        () -> {
-          String changeToken = stores.connection.predictChangeToken();
-          ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog(), true);
-          try {
-            writeRows(prepared, writer);
-          } catch (RuntimeException e) {
-            writer.close();
-            throw e;
-          }
-          return new ResolvedRows(changeToken, writer);
-        });
+    return stores
+        .database
+        .<Optional<ResolvedRows>>callInSnapshot(
+            () -> {
+              if (!prepared.getPredecessor().equals(sealedBatches.getChainHead())) {
+                return Optional.empty();
+              }
+              String changeToken = stores.connection.predictChangeToken();
+              ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog(), true);
+              try {
+                writeRows(prepared, writer);
+              } catch (RuntimeException e) {
+                writer.close();
+                throw e;
+              }
+              return Optional.of(new ResolvedRows(changeToken, writer));
+            })
+        .orElse(null);
   }
 
   private void writeRows(EncodedEdits encoded, ChangeWriter writer) {

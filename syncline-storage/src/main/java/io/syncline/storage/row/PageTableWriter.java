@@ -6,7 +6,6 @@ import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Value;
-import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.page.PageTransaction;
@@ -17,9 +16,10 @@ import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +33,12 @@ public final class PageTableWriter implements TableWriter, RowChanges {
   private static final RowOperation.Kind[] KINDS = RowOperation.Kind.values();
   private static final int NO_OPERATION = KINDS.length;
 
+  // A value starts with one of these varints, or with BYTES_TAG + 2 * length + (isText ? 0 : 1).
+  private static final int NULL_TAG = 0;
+  private static final int INTEGER_TAG = 1;
+  private static final int REAL_TAG = 2;
+  private static final int BYTES_TAG = 4;
+
   private final Table table;
   private final StoredRows storedRows;
   private final int[] columnIndexesById;
@@ -41,6 +47,8 @@ public final class PageTableWriter implements TableWriter, RowChanges {
 
   /** The rows that an UPDATE has not found. Null unless updated rows are assumed to exist. */
   private volatile @Nullable Set<RowKey> missingKeys;
+
+  private Consumer<List<RowState>> missingRowListener = changes -> {};
 
   /** {@code storedRows} shows the table without this writer's operations. */
   private PageTableWriter(Table table, StoredRows storedRows, SpillBuffer buffer) {
@@ -76,18 +84,23 @@ public final class PageTableWriter implements TableWriter, RowChanges {
         buffer);
   }
 
-  /** Saves a read of each updated row. {@link #takeMissingKeys} must follow the planning. */
-  public void assumeUpdatedRows() {
+  /**
+   * Saves a read of each updated row. {@code listener} receives, on a planning thread and in key
+   * order, the changes whose row is missing.
+   */
+  public void assumeUpdatedRows(Consumer<List<RowState>> listener) {
     missingKeys = ConcurrentHashMap.newKeySet();
+    missingRowListener = listener;
   }
 
-  /**
-   * Returns the sorted keys for which the assumption was wrong. From now on, a missing row aborts.
-   */
-  public List<RowKey> takeMissingKeys() {
-    List<RowKey> keys = Objects.requireNonNull(missingKeys).stream().sorted().toList();
+  /** From now on, a missing row aborts. */
+  @Override
+  public void finishPlanning() {
+    Set<RowKey> keys = missingKeys;
     missingKeys = null;
-    return keys;
+    if (keys != null && !keys.isEmpty()) {
+      missingRowListener.accept(findChanges(keys.stream().sorted().toList()));
+    }
   }
 
   @Override
@@ -129,7 +142,7 @@ public final class PageTableWriter implements TableWriter, RowChanges {
       Value value = cell.value();
       if (value != null) {
         record.writeVarint(columnIndexesById[cell.columnId()] + 1);
-        ValueCodec.writeValue(value, record);
+        writeValue(value, record);
         if (sharedCount < changedCells.size()
             && changedCells.get(sharedCount) == cell
             && cell.timestamp().clock() != 0) {
@@ -144,11 +157,15 @@ public final class PageTableWriter implements TableWriter, RowChanges {
   /** Passes the operations to {@code transaction}. No row may be written afterwards. */
   public void submitRows(PageTransaction transaction) {
     records.finishRecords();
-    transaction.putRows(this);
+    transaction.putLastRows(this);
   }
 
-  /** Returns the change that was written for {@code key}, or null if there was none. */
-  public @Nullable RowState findChange(RowKey key) {
+  /** Returns the changes that were written for any of {@code keys}. */
+  public List<RowState> findChanges(List<RowKey> keys) {
+    return keys.stream().flatMap(key -> Stream.ofNullable(findChange(key))).toList();
+  }
+
+  private @Nullable RowState findChange(RowKey key) {
     int low = 0;
     for (int high = records.getRecordCount(); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -169,7 +186,7 @@ public final class PageTableWriter implements TableWriter, RowChanges {
     reader.readByte();
     Map<Integer, Value> valuesByColumnId = new HashMap<>();
     for (int index = readColumnIndex(reader); index >= 0; index = readColumnIndex(reader)) {
-      valuesByColumnId.put(table.getCellColumns().get(index).id(), ValueCodec.readValue(reader));
+      valuesByColumnId.put(table.getCellColumns().get(index).id(), readValue(reader));
     }
     RowState change = RowClockCodec.readRecord(table, key, new ByteReader(reader.readSizedBytes()));
     return change.withCells(
@@ -208,15 +225,25 @@ public final class PageTableWriter implements TableWriter, RowChanges {
   }
 
   @Override
+  public long getIntegerKey(int rowIndex) {
+    ByteReader reader = records.openRecord(rowIndex);
+    reader.readInt("keyLength");
+    int tag = reader.readByte();
+    return RowKey.isIntegerTag(tag)
+        ? RowKey.readInteger(tag, reader)
+        : RowChanges.super.getIntegerKey(rowIndex);
+  }
+
+  @Override
   public void resolveRow(int rowIndex, RowEditor row) {
     ByteReader reader = records.openRecord(rowIndex);
-    reader.readSlice(reader.readInt("keyLength"));
+    reader.skipBytes(reader.readInt("keyLength"));
     int kindIndex = reader.readByte();
     if (kindIndex == NO_OPERATION) {
       return;
     }
     for (int index = readColumnIndex(reader); index >= 0; index = readColumnIndex(reader)) {
-      row.setValue(index, ValueCodec.readValue(reader));
+      copyValue(reader, index, row);
     }
     switch (KINDS[kindIndex]) {
       case UPSERT -> row.insertRow();
@@ -226,6 +253,51 @@ public final class PageTableWriter implements TableWriter, RowChanges {
           recordMissingRow(rowIndex);
         }
       }
+    }
+  }
+
+  private static void writeValue(Value value, ByteWriter record) {
+    if (value instanceof Value.IntegerValue integer) {
+      record.writeByte(INTEGER_TAG);
+      record.writeSignedVarint(integer.value());
+    } else if (value instanceof Value.BytesValue bytes) {
+      record.writeVarint(
+          BYTES_TAG + 2L * bytes.getBytes().length + (value instanceof Value.TextValue ? 0 : 1));
+      record.writeBytes(bytes.getBytes());
+    } else if (value instanceof Value.RealValue real) {
+      record.writeByte(REAL_TAG);
+      record.writeFixed(Double.doubleToRawLongBits(real.value()), Long.BYTES);
+    } else {
+      record.writeByte(NULL_TAG);
+    }
+  }
+
+  private static Value readValue(ByteReader reader) {
+    int tag = reader.readInt("valueTag");
+    if (tag < BYTES_TAG) {
+      return readScalar(tag, reader);
+    }
+    byte[] bytes = reader.readBytes((tag - BYTES_TAG) / 2);
+    return tag % 2 == 0 ? Value.ofText(bytes) : Value.ofBlob(bytes);
+  }
+
+  private static Value readScalar(int tag, ByteReader reader) {
+    return switch (tag) {
+      case INTEGER_TAG -> Value.ofInteger(reader.readSignedVarint());
+      case REAL_TAG -> Value.ofReal(Double.longBitsToDouble(reader.readFixed(Long.BYTES)));
+      default -> Value.NULL;
+    };
+  }
+
+  private static void copyValue(ByteReader reader, int columnIndex, RowEditor row) {
+    int tag = reader.readInt("valueTag");
+    if (tag == INTEGER_TAG) {
+      row.setInteger(columnIndex, reader.readSignedVarint());
+    } else if (tag >= BYTES_TAG) {
+      int size = (tag - BYTES_TAG) / 2;
+      row.setBytes(columnIndex, tag % 2 == 0, reader.getBuffer(), reader.skipBytes(size), size);
+    } else {
+      row.setValue(columnIndex, readScalar(tag, reader));
     }
   }
 
