@@ -45,10 +45,8 @@ final class Span {
   /** Returns the last regression that can be the step, or else the latest possible position. */
   private Gap locateBackwardStep(long stepMillis) {
     // A routine adjustment does not locate a step of another magnitude.
-    long minRegressionMillis = Math.min(stepMillis / 100, StepSolver.MATCH_TOLERANCE_MILLIS);
-    return gaps.stream()
-        .filter(gap -> gap.backwardStepMillis > minRegressionMillis)
-        .reduce((earlier, later) -> later)
-        .orElse(getLastGap());
+    long minRegressionMillis =
+        Math.min(stepMillis / Gap.MAGNITUDE_RATIO, StepSolver.MATCH_TOLERANCE_MILLIS);
+    return Gap.findLastBackwardStep(gaps, minRegressionMillis + 1).orElse(getLastGap());
   }
 }

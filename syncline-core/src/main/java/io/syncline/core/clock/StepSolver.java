@@ -58,7 +58,11 @@ final class StepSolver {
     } else {
       // A clock that was set back can pass a check although it is now slow.
       unassignedMillis -= Math.max(0, endErrorMillis - end.offsetMillis());
+      closeGapsOfSlowPeriods(endErrorMillis);
       assignForwardSteps(endErrorMillis);
+      if (unassignedMillis < 0 && endErrorMillis < -MAX_SKEW_MILLIS) {
+        assignBackwardStep(-unassignedMillis); // The sizes matched only within the tolerance.
+      }
       // No gap can contain the rest, so the clock already had it at the first check.
       startErrorMillis += isChecked ? Math.max(0, unassignedMillis) : 0;
       roundUpUnmeasuredErrors();
@@ -68,7 +72,8 @@ final class StepSolver {
 
   /**
    * Only a certainly slow edit moves forward. A gap of at least half the error can be a rough
-   * correction, unless the uptime or the closing check shows that the error outlasted it.
+   * correction, unless the uptime or the closing check shows that the error outlasted it. A slow
+   * period whose start no reading shows can have begun at the end of its span.
    */
   private List<ClockCorrection> listCorrections(boolean isChecked) {
     List<ClockCorrection> corrections = new ArrayList<>();
@@ -80,22 +85,54 @@ final class StepSolver {
     long doubtMillis = 0;
     for (Span span : spans) {
       boolean canHaveStep = !span.isMeasured || span.observedStepMillis > 0;
+      boolean isSlowPeriodHidden = false;
       for (Gap gap : span.gaps) {
         long slowMillis = -errorMillis - doubtMillis;
-        boolean isSlow = isChecked && slowMillis > MAX_SKEW_MILLIS;
+        boolean isSlow = isChecked && !isSlowPeriodHidden && slowMillis > MAX_SKEW_MILLIS;
         corrections.add(
             new ClockCorrection(gap.sequence, isSlow ? -slowMillis : Math.max(0, errorMillis)));
-        if (isSlow
+        isSlowPeriodHidden =
+            gap.backwardStepMillis > 0
+                ? errorMillis + gap.wallMillis >= -MAX_SKEW_MILLIS
+                : isSlowPeriodHidden;
+        errorMillis += gap.forwardStepMillis - gap.backwardStepMillis;
+        if (errorMillis >= 0
+            || (gap.sequence >= lastStepSequence && gap.backwardStepMillis > MAX_SKEW_MILLIS)) {
+          doubtMillis = 0;
+        } else if (isSlow
             && canHaveStep
-            && gap.sequence < lastStepSequence
-            && gap.getCapacityMillis() >= slowMillis / 2) {
+            && gap.sequence <= lastStepSequence
+            && gap.wallMillis >= slowMillis / 2) {
           doubtMillis += gap.getCapacityMillis();
         }
-        errorMillis += gap.forwardStepMillis - gap.backwardStepMillis;
-        doubtMillis = errorMillis >= 0 || gap.sequence >= lastStepSequence ? 0 : doubtMillis;
       }
     }
     return corrections;
+  }
+
+  /** A slow period that one gap can have ended, or begun, contains no smaller forward step. */
+  private void closeGapsOfSlowPeriods(long endErrorMillis) {
+    long minStepMillis = -startErrorMillis / 2;
+    if (startErrorMillis < -MAX_SKEW_MILLIS && findFirstSpan(-startErrorMillis).isPresent()) {
+      closeGaps(
+          gaps.stream()
+              .takeWhile(gap -> gap.wallMillis < minStepMillis && gap.backwardStepMillis == 0)
+              .toList());
+    }
+    if (endErrorMillis < -MAX_SKEW_MILLIS) {
+      findLastGap(
+              gap -> Math.abs(gap.wallMillis) >= -endErrorMillis / 2 || gap.backwardStepMillis > 0)
+          .filter(gap -> gap.backwardStepMillis >= -endErrorMillis / 2)
+          .ifPresent(gap -> closeGaps(gaps.subList(gaps.indexOf(gap) + 1, gaps.size())));
+    }
+  }
+
+  /** Exempts each measured span that {@code period} contains, whose uptime shows its steps. */
+  private void closeGaps(List<Gap> period) {
+    period.forEach(gap -> gap.isClosed = true);
+    spans.stream()
+        .filter(span -> span.isMeasured && span.gaps.stream().allMatch(gap -> gap.isClosed))
+        .forEach(span -> span.gaps.forEach(gap -> gap.isClosed = false));
   }
 
   /** An error lasts until the clock is seen to go back. */
@@ -112,7 +149,7 @@ final class StepSolver {
   private void assignBackwardStep(long stepMillis) {
     long remainingMillis = stepMillis;
     long minVisibleMillis = Math.min(stepMillis, MAX_SKEW_MILLIS);
-    Optional<Gap> visible = findLastGap(gap -> gap.backwardStepMillis >= minVisibleMillis);
+    Optional<Gap> visible = Gap.findLastBackwardStep(gaps, minVisibleMillis);
     if (visible.isPresent()) {
       long errorMillis =
           startErrorMillis
@@ -276,8 +313,18 @@ final class StepSolver {
       selected.add(gap);
       millis += gap.getCapacityMillis();
     }
-    selected.sort(Comparator.comparingLong(gap -> gap.sequence));
     long remainingMillis = stepMillis;
+    Gap largest = selected.get(0);
+    long surplusMillis = stepMillis - largest.getCapacityMillis();
+    if (selected.size() > 1 && surplusMillis < stepMillis / Gap.MAGNITUDE_RATIO) {
+      // The surplus is a second step, and the size of the first says nothing about it.
+      long unassignedBeforeMillis = unassignedMillis;
+      distributeStep(
+          candidates.stream().filter(gap -> !gap.equals(largest)).toList(), surplusMillis);
+      addForwardStep(largest, stepMillis - (unassignedBeforeMillis - unassignedMillis));
+      return;
+    }
+    selected.sort(Comparator.comparingLong(gap -> gap.sequence));
     for (Gap gap : selected.subList(0, selected.size() - 1)) {
       remainingMillis -= gap.getCapacityMillis();
       addForwardStep(gap, gap.getCapacityMillis());

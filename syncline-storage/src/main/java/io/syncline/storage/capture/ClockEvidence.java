@@ -159,11 +159,11 @@ final class ClockEvidence {
   /** Applies the stored events and the present time to the outbox. Needs a read snapshot. */
   List<ClockCorrection> computeCorrections(EditTimes editTimes) {
     editTimes.readNewTimes(database);
-    ClockHistory history =
-        editTimes.createHistory(
-            database.queryList(SELECT_SQL + "ORDER BY sequence, id", ClockEvidence::readEvent));
-    history.addEvent(new ClockEvent(getLastSequence(), Kind.READING, ClockSample.read(clock), 0));
-    return new RestampedRanges(database).overrideCorrections(history.computeCorrections());
+    List<ClockEvent> events =
+        database.queryList(SELECT_SQL + "ORDER BY sequence, id", ClockEvidence::readEvent);
+    events.add(new ClockEvent(getLastSequence(), Kind.READING, ClockSample.read(clock), 0));
+    return new RestampedRanges(database)
+        .overrideCorrections(editTimes.createHistory(events).computeCorrections());
   }
 
   long getLastSequence() {

@@ -47,23 +47,39 @@ final class EditTimes {
     }
   }
 
-  /** Returns the history of these times and of {@code events}, which are in sequence order. */
+  /**
+   * Returns the history of these times and of {@code events}, in sequence order. The last event
+   * follows every edit.
+   */
   ClockHistory createHistory(List<ClockEvent> events) {
     ClockHistory history = new ClockHistory();
-    Deque<ClockEvent> remainingEvents = new ArrayDeque<>(events);
-    for (Run run : runs) {
-      for (long sequence = run.firstSequence; sequence <= run.lastSequence; ) {
-        while (!remainingEvents.isEmpty() && remainingEvents.getFirst().sequence() < sequence) {
-          history.addEvent(remainingEvents.removeFirst());
-        }
-        history.addEditTime(sequence, run.wallMillis);
-        // Repeating a time changes the history only after an event.
-        sequence =
-            remainingEvents.isEmpty() ? Long.MAX_VALUE : remainingEvents.getFirst().sequence() + 1;
+    Deque<Run> remainingRuns = new ArrayDeque<>(runs);
+    List<ClockEvent> postponedEvents = new ArrayList<>();
+    long lastEditSequence = 0;
+    for (ClockEvent event : events) {
+      while (!remainingRuns.isEmpty()
+          && remainingRuns.getFirst().firstSequence <= event.sequence()) {
+        Run run = remainingRuns.removeFirst();
+        moveEvents(postponedEvents, run.firstSequence - 1, history);
+        history.addEditTime(run.firstSequence, run.wallMillis);
+        lastEditSequence = run.lastSequence;
+      }
+      // A repair continues a run after the event with an old time, which is no reading of the
+      // clock.
+      postponedEvents.add(event);
+      if (event.sequence() >= lastEditSequence) {
+        moveEvents(postponedEvents, event.sequence(), history);
       }
     }
-    remainingEvents.forEach(history::addEvent);
     return history;
+  }
+
+  private static void moveEvents(List<ClockEvent> events, long sequence, ClockHistory history) {
+    events.forEach(
+        event ->
+            history.addEvent(
+                new ClockEvent(sequence, event.kind(), event.sample(), event.offsetMillis())));
+    events.clear();
   }
 
   private void addTime(long sequence, long wallMillis) {

@@ -223,6 +223,79 @@ class RestampingTest {
     assertThat(sealEdits()).isEqualTo(trueMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-2 * HOUR, 2 * HOUR})
+  void movesNoEditForwardThatPrecedesAHiddenSecondError(long firstErrorMillis) {
+    clock.setError(firstErrorMillis);
+    outbox.recordClockRefusal(firstErrorMillis, true);
+    clock.setError(0);
+    commitEdit();
+    clock.advanceTime(8 * HOUR);
+    clock.setError(-HOUR);
+    outbox.recordClockRefusal(-HOUR, true);
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void attributesPauseToTheCorrectionOfYearsInsteadOfALaterSmallOne() {
+    clock.setError(YEAR_2099_ERROR);
+    outbox.recordClockRefusal(YEAR_2099_ERROR, true);
+    clock.setError(0);
+    clock.suspendMachine(8 * HOUR);
+    commitEdit();
+    clock.setError(HOUR);
+    commitEdit();
+    clock.setError(0);
+
+    List<Long> stampedMillis = sealEdits();
+
+    assertNoEditIsLate(stampedMillis, "two fast periods");
+    assertThat(stampedMillis.get(0)).isGreaterThanOrEqualTo(trueMillis.get(0) - HOUR);
+  }
+
+  @Test
+  void movesEditOf1970ByItsMeasuredErrorDespiteALaterForwardStep() {
+    clock.setError(-clock.getTrueMillis());
+    outbox.recordClockRefusal(clock.getError(), true);
+    clock.advanceTime(DAY);
+    commitEdit();
+    clock.setError(0);
+    commitEdit();
+    setErrorAndSample(4 * MINUTE);
+    setErrorAndSample(0);
+
+    assertThat(sealEdits().get(0)).isEqualTo(trueMillis.get(0));
+  }
+
+  @Test
+  void movesEditOf1970ByItsMeasuredErrorDespiteAnEarlierSlowPeriod() {
+    clock.setError(-HOUR);
+    outbox.recordClockRefusal(-HOUR, true);
+    clock.setError(0);
+    commitEdit();
+    clock.setError(-clock.getTrueMillis());
+    commitEditAfter(3_000);
+    clock.advanceTime(8 * HOUR);
+    outbox.recordClockRefusal(clock.getError(), true);
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void takesNoRepairThatIsAppendedAfterACheckForABackwardStep() {
+    commitEdit();
+    site.execute("INSERT INTO job VALUES('other'); UPDATE OR REPLACE job SET rowid = 1");
+    clock.advanceTime(DAY);
+    outbox.recordClockAccepted(0);
+    site.database.runInTransaction(
+        () -> assertThat(outbox.reconcileRows(site.getCatalog())).isOne());
+
+    assertThat(sealEdits()).hasSize(3).containsOnly(trueMillis.get(0));
+  }
+
   @Test
   void usesEvidenceOfFormatVersion1() {
     commitEdit();
@@ -692,7 +765,11 @@ class RestampingTest {
   }
 
   private void commitEdit() {
-    clock.advanceTime(MINUTE);
+    commitEditAfter(MINUTE);
+  }
+
+  private void commitEditAfter(long delayMillis) {
+    clock.advanceTime(delayMillis);
     trueMillis.add(clock.getTrueMillis());
     site.execute(Text.format("INSERT INTO job VALUES('%d')", clock.getTrueMillis()));
   }
