@@ -119,7 +119,8 @@ final class ClockRestorer {
   private boolean isApplied(@Nullable Timestamp time) {
     return time != null
         && time.clock() < horizon.clock()
-        && time.clock() <= appliedClocks.getOrDefault(time.siteId(), -1L);
+        && (time.clock() <= appliedClocks.getOrDefault(time.siteId(), -1L)
+            || SnapshotRecovery.isRecoveryTime(time));
   }
 
   private static boolean hasSameValue(@Nullable Cell local, Cell source) {

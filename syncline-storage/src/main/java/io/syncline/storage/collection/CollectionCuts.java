@@ -99,6 +99,11 @@ public final class CollectionCuts {
     new HeldBatches(database).clearRestorations();
   }
 
+  /** Makes every other replica count as having what this one has collected. */
+  void clearCut() {
+    storeCheckpoints(List.of(new Checkpoint(Horizon.MAXIMUM, new VersionVector())));
+  }
+
   /** Call before the applied vector is lowered. */
   void clearCheckpoints() {
     storeCheckpoints(List.of());

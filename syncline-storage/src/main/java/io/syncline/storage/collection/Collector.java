@@ -29,7 +29,7 @@ public final class Collector {
 
   private static final String ADVANCE_MILLIS = "collection_millis";
   private static final String HISTORY_MILLIS = "history_millis";
-  private static final String MAX_CLOCK = "max_clock";
+  static final String MAX_CLOCK = "max_clock";
 
   private final Database database;
   private final ReplicaSchema schema;

@@ -14,6 +14,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.row.RowClockRecords;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;

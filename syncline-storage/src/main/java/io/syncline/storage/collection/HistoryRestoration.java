@@ -14,6 +14,7 @@ import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockRecords;
 import io.syncline.storage.row.RowClockStore;
@@ -230,7 +231,7 @@ public final class HistoryRestoration {
       }
     }
     int maxByteCount = writer.getSize() + HistoryQuery.TARGET_BYTE_COUNT;
-    try (RowStateReader states = new RowStateReader(database, outbox, catalog, List.of())) {
+    try (RowStateReader states = new RowStateReader(database)) {
       for (RowReference row : remainingRows) {
         if (queriedRows.size() == HistoryQuery.MAX_ROW_COUNT || writer.getSize() >= maxByteCount) {
           return;
@@ -247,10 +248,10 @@ public final class HistoryRestoration {
    * order.
    */
   private RowClocks restoreClocks(Map<RowReference, byte[]> records) {
-    RowClocks clocks = new RowClocks(database);
+    ClockUpdates updates = new ClockUpdates(database);
     discardStaleSelection();
     if (selection == null) {
-      return clocks;
+      return updates.finishClocks();
     }
     Catalog catalog = schema.getCatalog();
 
@@ -259,7 +260,7 @@ public final class HistoryRestoration {
             Horizon.readHorizon(database),
             new AppliedBatches(database).getMaxClocks(),
             heldDeletes);
-    Map<Integer, RowClocks.Cursor> cursors = new TreeMap<>();
+
     try (RowStateReader states = new RowStateReader(database, outbox, catalog, records.keySet())) {
       records.forEach(
           (row, record) -> {
@@ -278,14 +279,11 @@ public final class HistoryRestoration {
             RowState restored =
                 isDeletedSinceQuery ? local : restorer.restoreClock(table, local, source);
             if (!restored.equals(local)) {
-              cursors
-                  .computeIfAbsent(table.getId(), tableId -> clocks.openCursor(table, database))
-                  .putClock(restored, !restored.isVisible() || states.isShadowed(row));
+              updates.putClock(table, restored, !restored.isVisible() || states.isShadowed(row));
             }
           });
     }
-    cursors.values().forEach(RowClocks.Cursor::finish);
-    return clocks;
+    return updates.finishClocks();
   }
 
   private void recordRestoration(Selection selected, boolean isComplete) {

@@ -14,7 +14,10 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -30,6 +33,8 @@ public final class ContentScanner {
    * What an entry counts for beyond its bytes, so that a byte limit also bounds time and memory.
    */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private static final int PART_BYTES = 4 << 20;
 
   private final Database database;
   private final long collectedClock;
@@ -68,7 +73,7 @@ public final class ContentScanner {
       for (boolean isClockScan : new boolean[] {false, true}) {
         int startOrder = start.compareScan(table, isClockScan);
         int endOrder = end.compareScan(table, isClockScan);
-        if (startOrder > 0 || endOrder < 0) {
+        if (startOrder > 0 || endOrder < 0 || (isClockScan && collectedClock == Long.MAX_VALUE)) {
           continue;
         }
         RowKey afterKey = startOrder == 0 ? start.key() : RowKey.MINIMUM;
@@ -162,5 +167,40 @@ public final class ContentScanner {
 
   private static String joinColumns(List<Column> columns, Function<Column, String> formatter) {
     return columns.stream().map(formatter).collect(Collectors.joining(", "));
+  }
+
+  /**
+   * Passes, a part at a time, the rows that differ between two files at one schema version. Both
+   * are on a read snapshot. It stops after {@code byteLimit} bytes of {@code database}.
+   */
+  public static void forEachDifferingPart(
+      Database database,
+      Database other,
+      Catalog catalog,
+      ScanPosition start,
+      long byteLimit,
+      Consumer<Set<RowReference>> consumer) {
+    ScanPosition position = start;
+    for (long remaining = byteLimit;
+        remaining > 0 && !position.equals(ScanPosition.END);
+        remaining -= PART_BYTES) {
+      Set<Entry> entries = new HashSet<>();
+      ScanPosition end =
+          new ContentScanner(database, Long.MAX_VALUE, entries::add)
+              .scanRange(catalog, position, ScanPosition.END, PART_BYTES);
+      Set<RowReference> rows = new TreeSet<>();
+      new ContentScanner(
+              other,
+              Long.MAX_VALUE,
+              entry -> {
+                if (!entries.remove(entry)) {
+                  rows.add(entry.row());
+                }
+              })
+          .scanRange(catalog, position, end, Long.MAX_VALUE);
+      entries.forEach(entry -> rows.add(entry.row()));
+      consumer.accept(rows);
+      position = end;
+    }
   }
 }

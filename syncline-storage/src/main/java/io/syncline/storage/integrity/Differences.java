@@ -83,7 +83,7 @@ public final class Differences {
         .map(
             first ->
                 Text.format(
-                    "this site differs from a depot in %s, first in table %s at key %s, and no log or other site shows which is right; see the view syncline_differences, then run 'syncline compare DIR --keep site' or '--keep depot'",
+                    "this site differs from a depot in %s (first in table %s at key %s), and no log or other site shows which is right; see the view syncline_differences, then run 'syncline compare DIR --keep site' or '--keep depot'",
                     formatRowCount(rows.size()),
                     catalog.getTable(first.tableId()).getName(),
                     first.key()));

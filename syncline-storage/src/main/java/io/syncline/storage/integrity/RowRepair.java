@@ -16,6 +16,11 @@ public record RowRepair(
     REPLACE,
     /** Records this site's version as a new edit. */
     REPLICATE,
+    /**
+     * Undoes what a snapshot did to the row by storing {@code other}, and lists the row as
+     * unresolved.
+     */
+    RESTORE,
     /** Lists the row as unresolved. */
     LIST,
     /** Removes the row from the unresolved ones. */

@@ -103,6 +103,14 @@ public final class RowRepairer {
         recordEdit(compared, repair.other());
         differences.removeUnresolved(compared.getReference());
       }
+      case RESTORE -> {
+        RowVersion restored = Objects.requireNonNull(repair.other());
+        replaceRow(compared, restored);
+        differences.addDifference(
+            new RowRepair(RowRepair.Action.LIST, restored, compared, repair.otherSiteName()),
+            false,
+            stores.clock.getEpochMillis());
+      }
       case LIST -> differences.addDifference(repair, false, stores.clock.getEpochMillis());
       case UNLIST -> differences.removeUnresolved(compared.getReference());
     }

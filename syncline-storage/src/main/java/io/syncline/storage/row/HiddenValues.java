@@ -17,6 +17,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +32,27 @@ import org.jspecify.annotations.Nullable;
  * expression with one source is evaluated again only when that source gets a newer value.
  */
 public final class HiddenValues {
+  /** Storing this many bytes of clocks holds the write lock for about 10 ms. */
+  private static final int STEP_BYTES = 2 << 20;
+
+  private static final int CLOCK_BYTES_PER_ROW = 16;
+
   private final Table table;
+
   private final RowClocks clocks;
   private final List<Column> sources;
   private final BitSet jointlyReadIds = new BitSet();
+  private final Function<RowClocks, RowClocks.Cursor> cursorOpener;
   private RowClocks.Cursor cursor;
+  private long savedByteCount;
 
-  private HiddenValues(Database database, Table previous, Table table) {
+  private HiddenValues(
+      Database database,
+      Table previous,
+      Table table,
+      Function<RowClocks, RowClocks.Cursor> cursorOpener) {
     this.table = table;
+    this.cursorOpener = cursorOpener;
     BitSet readIds = new BitSet();
     for (Column column : table.getLineage().getDerivedColumns()) {
       BitSet ids = new BitSet();
@@ -51,17 +68,70 @@ public final class HiddenValues {
     sources =
         previous.getCellColumns().stream().filter(column -> readIds.get(column.id())).toList();
     clocks = new RowClocks(database);
-    cursor = clocks.openCursor(table);
+    cursor = cursorOpener.apply(clocks);
   }
 
   /** Call in the migration's transaction, while the stored table still matches {@code previous}. */
   public static void saveValues(Database database, Table previous, Table table) {
-    HiddenValues values = new HiddenValues(database, previous, table);
+    HiddenValues values =
+        new HiddenValues(database, previous, table, clocks -> clocks.openCursor(table));
     if (!values.sources.isEmpty()) {
       database.forEachRow(values.formatQuery(previous), values::saveRow);
       values.cursor.finish();
       values.clocks.flushBlocks();
     }
+  }
+
+  /**
+   * Does the work of {@link #saveValues} before the migration, in short transactions. The saved
+   * values have no effect if the migration does not follow. Call it outside a transaction.
+   *
+   * @return what to run in the migration's transaction; it repeats the work if another connection
+   *     has changed the clocks
+   */
+  public static Runnable saveValuesInSteps(
+      Database database, Table previous, Table table, Consumer<Runnable> transactionRunner) {
+    RowClockStore store = new RowClockStore(database);
+    String[] changeToken = {store.readChangeToken()};
+    BooleanSupplier isUnchanged = () -> changeToken[0].equals(store.readChangeToken());
+    // The previous version keeps the clocks of the columns that the migration drops.
+    Supplier<HiddenValues> stepFactory =
+        () ->
+            new HiddenValues(
+                database, previous, table, clocks -> clocks.openCursor(previous, database));
+    HiddenValues plan = stepFactory.get();
+    if (!plan.sources.isEmpty()
+        && (!plan.jointlyReadIds.isEmpty() || store.getByteCount(previous) > 0)) {
+      try (Database reader = Database.openReadOnly(database.getFile());
+          Statement rows = reader.prepare(plan.formatQuery(previous))) {
+        for (boolean hasMoreRows = true; hasMoreRows; ) {
+          HiddenValues step = stepFactory.get();
+          hasMoreRows =
+              database.callInSnapshot(() -> isUnchanged.getAsBoolean() && step.saveRows(rows));
+          transactionRunner.accept(
+              () -> {
+                if (isUnchanged.getAsBoolean()) {
+                  step.clocks.flushBlocks();
+                  changeToken[0] = store.readChangeToken();
+                }
+              });
+        }
+      }
+    }
+    return () -> {
+      if (!isUnchanged.getAsBoolean()) {
+        saveValues(database, previous, table);
+      }
+    };
+  }
+
+  /** Saves the rows of one step, and returns whether {@code rows} can have more. */
+  private boolean saveRows(Statement rows) {
+    while (savedByteCount < STEP_BYTES && rows.step()) {
+      saveRow(rows);
+    }
+    cursor.finish();
+    return savedByteCount >= STEP_BYTES;
   }
 
   private String formatQuery(Table previous) {
@@ -91,11 +161,16 @@ public final class HiddenValues {
     RowKey key = RowKey.of(table, keyValues);
     if (!cursor.isBefore(key)) { // SQL orders reals among the integers, and RowKey after them.
       cursor.finish();
-      cursor = clocks.openCursor(table);
+      cursor = cursorOpener.apply(clocks);
     }
     RowState clock = cursor.findClock(key);
     if (clock != null || !jointlyReadIds.isEmpty()) {
-      cursor.putClock(addValues(key, clock, row), true);
+      RowState saved = addValues(key, clock, row);
+      cursor.putClock(saved, true);
+      savedByteCount += CLOCK_BYTES_PER_ROW + key.getBytes().length;
+      for (Cell cell : saved.cells()) {
+        savedByteCount += cell.value() == null ? 0 : cell.value().getByteCount();
+      }
     }
   }
 

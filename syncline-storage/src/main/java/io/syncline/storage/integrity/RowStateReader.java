@@ -1,4 +1,4 @@
-package io.syncline.storage.collection;
+package io.syncline.storage.integrity;
 
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -6,7 +6,6 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.EditCursor;
 import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowValues;
 import io.syncline.storage.row.TableRows;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the merged states of rows, with their values. Use it on one snapshot, in ascending row
  * order.
  */
-final class RowStateReader implements AutoCloseable {
+public final class RowStateReader implements AutoCloseable {
   private final Database database;
   private final RowClocks clocks;
   private final Set<RowReference> shadowedRows;
@@ -31,8 +30,8 @@ final class RowStateReader implements AutoCloseable {
 
   private record OpenTable(int tableId, RowClocks.Cursor clocks, TableRows rows) {}
 
-  /** Can read {@code rows} only. */
-  RowStateReader(Database database, Outbox outbox, Catalog catalog, Collection<RowReference> rows) {
+  /** Ignores unsealed edits. */
+  public RowStateReader(Database database) {
     this.database = database;
     clocks = new RowClocks(database);
     shadowedRows =
@@ -40,6 +39,12 @@ final class RowStateReader implements AutoCloseable {
             database.queryList(
                 "SELECT table_id, row_key FROM _syncline_shadowed",
                 row -> new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1)))));
+  }
+
+  /** Also reads the unsealed edits of {@code rows}. */
+  public RowStateReader(
+      Database database, Outbox outbox, Catalog catalog, Collection<RowReference> rows) {
+    this(database);
     if (!outbox.isEmpty()) {
       Set<RowReference> selectedRows = new HashSet<>(rows);
       try (EditCursor edits = outbox.readEdits(catalog)) {
@@ -54,20 +59,20 @@ final class RowStateReader implements AutoCloseable {
     }
   }
 
-  boolean isShadowed(RowReference row) {
+  public boolean isShadowed(RowReference row) {
     return shadowedRows.contains(row);
   }
 
-  @Nullable RowState findUnsealedEdits(RowReference row) {
+  public @Nullable RowState findUnsealedEdits(RowReference row) {
     return unsealedEdits.get(row);
   }
 
-  boolean containsRow(Table table, RowKey key) {
+  public boolean containsRow(Table table, RowKey key) {
     return openTable(table).rows.containsRow(key);
   }
 
   /** Unless the row is shadowed, the values are those after its unsealed edits. */
-  RowState readState(Table table, RowKey key) {
+  public RowState readState(Table table, RowKey key) {
     OpenTable opened = openTable(table);
     RowState clock = opened.clocks.findClock(key);
     return clock != null && isShadowed(new RowReference(table.getId(), key))

@@ -1,0 +1,197 @@
+package io.syncline.storage;
+
+import io.syncline.core.Clock;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.collection.Collector;
+import io.syncline.storage.integrity.ContentScanner;
+import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowRepair;
+import io.syncline.storage.integrity.RowStateReader;
+import io.syncline.storage.integrity.RowVersion;
+import io.syncline.storage.integrity.ScanPosition;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a snapshot from silently overwriting the last intact copy of a value. Two values with one
+ * timestamp show that either the snapshot or this site is damaged, but not which.
+ */
+final class SnapshotCrossCheck {
+  /** A join checks a sample, because a whole check takes as long as the load. */
+  private static final long JOIN_BYTE_LIMIT = 4 << 20;
+
+  private static final int ROWS_PER_TRANSACTION = 32;
+  private static final int MAX_ROW_COUNT = 10_000;
+  private static final String SNAPSHOT_NAME = "a snapshot";
+
+  private final Replica replica;
+  private final Database database;
+  private final Catalog catalog;
+  private final Clock clock;
+
+  /** This site's cells of which the snapshot has another value. */
+  private final Map<RowReference, List<Cell>> disputedCells = new TreeMap<>();
+
+  /** Use an instance for one load. */
+  SnapshotCrossCheck(Replica replica, Clock clock) {
+    this.replica = replica;
+    this.clock = clock;
+    database = replica.getDatabase();
+    catalog = replica.getSchema().getCatalog();
+  }
+
+  /** Runs {@code join}, and keeps this site's disputed values until a comparison decides. */
+  MergeResult checkJoin(Path snapshotFile, Supplier<MergeResult> join) {
+    boolean isSampled = database.getFile().toFile().length() > JOIN_BYTE_LIMIT;
+    int tableId = isSampled ? 1 + replica.getSiteId() % Math.max(1, catalog.getTables().size()) : 0;
+    findDisputes(
+        snapshotFile,
+        new ScanPosition(tableId, false, RowKey.MINIMUM),
+        isSampled ? JOIN_BYTE_LIMIT : Long.MAX_VALUE);
+    MergeResult result = join.get();
+    forEachRepairGroup(repairs -> replica.getRepairer().applyRepairs(repairs));
+    return result;
+  }
+
+  /**
+   * Runs {@code rebuild}, and only lists the disputed values, because a revoked depot can have
+   * forged them.
+   */
+  MergeResult checkRebuild(Path snapshotFile, Supplier<MergeResult> rebuild) {
+    findDisputes(snapshotFile, ScanPosition.START, Long.MAX_VALUE);
+    MergeResult result = rebuild.get();
+    forEachRepairGroup(
+        repairs -> database.runInTransaction(() -> repairs.forEach(this::listReplacedRow)));
+    return result;
+  }
+
+  private void listReplacedRow(RowRepair undo) {
+    new Differences(database)
+        .addDifference(
+            new RowRepair(
+                RowRepair.Action.REPLACE,
+                Objects.requireNonNull(undo.other()),
+                undo.compared(),
+                SNAPSHOT_NAME),
+            true,
+            clock.getEpochMillis());
+  }
+
+  private void findDisputes(Path snapshotFile, ScanPosition start, long byteLimit) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      ReplicaSchema schema = replica.getSchema();
+      ReplicaSchema snapshotSchema = new ReplicaSchema(snapshot, replica.getSiteId(), clock);
+      int version = catalog.getVersion();
+      if (version == 0
+          || snapshotSchema.getVersion() != version
+          || snapshotSchema.getSchemaHash(version) != schema.getSchemaHash(version)
+          || !schema.findDrift().isEmpty()) {
+        return;
+      }
+      replica.runWithoutFsync(() -> replica.getOutbox().reconcileRows(catalog));
+      database.callInSnapshot(
+          () -> {
+            // Otherwise a collected timestamp can be that of an edit which only one side has.
+            if (new Collector(database, schema, replica.getOutbox(), clock)
+                    .chooseSnapshotMode(snapshot)
+                != Collector.SnapshotMode.REPLACE) {
+              snapshot.callInSnapshot(
+                  () -> {
+                    ContentScanner.forEachDifferingPart(
+                        database,
+                        snapshot,
+                        catalog,
+                        start,
+                        byteLimit,
+                        rows -> compareRows(snapshot, rows));
+                    return true;
+                  });
+            }
+            return true;
+          });
+    }
+  }
+
+  private void compareRows(Database snapshot, Set<RowReference> rows) {
+    try (RowStateReader states = new RowStateReader(database, replica.getOutbox(), catalog, rows);
+        RowStateReader snapshotStates = new RowStateReader(snapshot)) {
+      for (RowReference row : rows) {
+        if (disputedCells.size() < MAX_ROW_COUNT && states.findUnsealedEdits(row) == null) {
+          Table table = catalog.getTable(row.tableId());
+          RowState other = snapshotStates.readState(table, row.key());
+          List<Cell> cells =
+              states.readState(table, row.key()).cells().stream()
+                  .filter(
+                      cell ->
+                          isDisputed(
+                              table.getColumn(cell.columnId()),
+                              cell,
+                              other.findCell(cell.columnId())))
+                  .toList();
+          if (!cells.isEmpty()) {
+            disputedCells.put(row, cells);
+          }
+        }
+      }
+    }
+  }
+
+  /** A timestamp with site id 0, other than time zero, is only a bound. */
+  private static boolean isDisputed(Column column, Cell cell, @Nullable Cell other) {
+    return other != null
+        && !column.isDropped()
+        && column.derivation() == null
+        && cell.timestamp().equals(other.timestamp())
+        && (cell.timestamp().siteId() != 0 || cell.timestamp().clock() == 0)
+        && !Objects.equals(cell.value(), other.value());
+  }
+
+  /** Passes the repairs that would put the disputed values back. */
+  private void forEachRepairGroup(Consumer<List<RowRepair>> consumer) {
+    List<RowRepair> repairs = new ArrayList<>();
+    disputedCells.forEach(
+        (row, cells) -> {
+          Table table = catalog.getTable(row.tableId());
+          RowVersion loaded =
+              database.callInSnapshot(() -> RowVersion.readVersion(database, table, row.key()));
+          if (loaded.values() != null) {
+            List<Value> values = new ArrayList<>(loaded.values());
+            cells.forEach(
+                cell ->
+                    values.set(
+                        table.getCellColumns().indexOf(table.getColumn(cell.columnId())),
+                        cell.requireValue()));
+            if (!values.equals(loaded.values())) {
+              repairs.add(
+                  new RowRepair(
+                      RowRepair.Action.RESTORE,
+                      loaded,
+                      new RowVersion(table, row.key(), loaded.clock(), values),
+                      SNAPSHOT_NAME));
+            }
+          }
+        });
+    for (int start = 0; start < repairs.size(); start += ROWS_PER_TRANSACTION) {
+      consumer.accept(
+          repairs.subList(start, Math.min(repairs.size(), start + ROWS_PER_TRANSACTION)));
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.syncline.storage.collection;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.Text;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.integrity.ContentScanner;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowStateReader;
+import io.syncline.storage.integrity.ScanPosition;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a site join a snapshot that has collected the clocks of edits which the site has lost. Their
+ * timestamps then exist nowhere, so each difference that they explain is dated just before the
+ * snapshot's horizon, with site id 0.
+ */
+public final class SnapshotRecovery {
+  private final Database database;
+  private final Database snapshot;
+  private final Outbox outbox;
+  private final Catalog catalog;
+  private final Map<Integer, Long> snapshotClocks;
+  private final Timestamp recoveryTime;
+
+  private SnapshotRecovery(Database database, Outbox outbox, Catalog catalog, Database snapshot) {
+    this.database = database;
+    this.outbox = outbox;
+    this.catalog = catalog;
+    this.snapshot = snapshot;
+    snapshotClocks = new AppliedBatches(snapshot).getMaxClocks();
+    recoveryTime = new Timestamp(Horizon.readHorizon(snapshot).clock() - 1, 0);
+  }
+
+  /**
+   * Changes {@code snapshotFile} in place, unless {@code database} has all that it has collected.
+   */
+  public static void dateCollectedEdits(
+      Path snapshotFile, Database database, Outbox outbox, Catalog catalog) {
+    try (Database snapshot = Database.createWithRollbackJournal(snapshotFile)) {
+      database.callInSnapshot(
+          () -> {
+            if (Horizon.readHorizon(snapshot).clock() > 0
+                && !HistorySource.readSource(database).coversCut(snapshot)) {
+              snapshot.runInTransaction(
+                  new SnapshotRecovery(database, outbox, catalog, snapshot)::dateEdits);
+            }
+            return true;
+          });
+    }
+  }
+
+  /** Returns whether {@code time} can be one that this class has assigned. */
+  static boolean isRecoveryTime(Timestamp time) {
+    return time.siteId() == 0 && (time.clock() & Timestamp.MAX_COUNTER) == Timestamp.MAX_COUNTER;
+  }
+
+  private void dateEdits() {
+    int version = HistorySource.readSource(snapshot).schemaVersion();
+    if (version != catalog.getVersion()) {
+      throw new SynclineException(
+          Text.format(
+              "the snapshot has schemaVersion=%d, and this site %d; sync the snapshot's site, and write the snapshot again",
+              version, catalog.getVersion()));
+    }
+    ContentScanner.forEachDifferingPart(
+        snapshot, database, catalog, ScanPosition.START, Long.MAX_VALUE, this::dateRows);
+    new CollectionCuts(snapshot).clearCut();
+  }
+
+  private void dateRows(Set<RowReference> rows) {
+    ClockUpdates updates = new ClockUpdates(snapshot);
+    try (RowStateReader siteStates = new RowStateReader(database, outbox, catalog, rows);
+        RowStateReader states = new RowStateReader(snapshot)) {
+      for (RowReference row : rows) {
+        Table table = catalog.getTable(row.tableId());
+        RowState dated =
+            dateRow(states.readState(table, row.key()), siteStates.readState(table, row.key()));
+        updates.putClock(table, dated, !dated.isVisible());
+      }
+    }
+    updates.finishClocks().flushBlocks();
+  }
+
+  private RowState dateRow(RowState row, RowState siteRow) {
+    if (!row.isVisible()) {
+      return siteRow.isVisible() && isSuperseded(siteRow.insertTime()) && row.deleteTime() == null
+          ? row.join(RowState.ofDelete(row.key(), recoveryTime))
+          : row;
+    } else if (!siteRow.isVisible() && !isSuperseded(siteRow.deleteTime())) {
+      return row;
+    }
+    List<Cell> cells = new ArrayList<>(row.cells());
+    cells.replaceAll(
+        cell -> {
+          Cell siteCell = siteRow.findCell(cell.columnId());
+          boolean isLost =
+              siteCell == null
+                  || (isSuperseded(siteCell.timestamp())
+                      && !Objects.equals(siteCell.value(), cell.value()));
+          return isLost && cell.timestamp().clock() == 0
+              ? new Cell(cell.columnId(), recoveryTime, cell.value())
+              : cell;
+        });
+    boolean isInsertLost = !siteRow.isVisible() && Timestamp.ZERO.equals(row.insertTime());
+    return row.withCells(cells).withInsertTime(isInsertLost ? recoveryTime : row.insertTime());
+  }
+
+  /**
+   * Returns whether the snapshot had merged the write at {@code time}, so that what it shows
+   * instead is later.
+   */
+  private boolean isSuperseded(@Nullable Timestamp time) {
+    return time == null
+        || time.siteId() == 0
+        || time.clock() <= snapshotClocks.getOrDefault(time.siteId(), 0L);
+  }
+}
