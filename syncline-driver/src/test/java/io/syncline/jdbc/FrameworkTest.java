@@ -22,12 +22,16 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import javax.sql.DataSource;
 import org.flywaydb.core.Flyway;
 import org.hibernate.SessionFactory;
 import org.hibernate.annotations.DynamicUpdate;
 import org.hibernate.cfg.Configuration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.springframework.boot.autoconfigure.jdbc.DataSourceAutoConfiguration;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.context.ConfigurableApplicationContext;
 
 @Timeout(120)
 class FrameworkTest extends FleetTestBase {
@@ -42,6 +46,21 @@ class FrameworkTest extends FleetTestBase {
     String title = "pump";
     String state = "open";
     int hours;
+  }
+
+  @Test
+  void startsSpringBootWithOnlyTheUrl() throws SQLException {
+    try (ConfigurableApplicationContext context =
+            new SpringApplicationBuilder(DataSourceAutoConfiguration.class)
+                .properties(
+                    "spring.datasource.url=" + url,
+                    "spring.main.banner-mode=off",
+                    "logging.level.root=error")
+                .run();
+        Connection connection = context.getBean(DataSource.class).getConnection()) {
+      assertThat(queryColumn(connection, "SELECT schema_version FROM syncline_status"))
+          .containsExactly("1");
+    }
   }
 
   @Test

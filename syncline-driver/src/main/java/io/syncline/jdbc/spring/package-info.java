@@ -1,0 +1,2 @@
+/** The plugin that Flyway loads if an application has both on its class path. */
+package io.syncline.jdbc.spring;
