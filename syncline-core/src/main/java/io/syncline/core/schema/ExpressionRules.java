@@ -7,6 +7,7 @@ import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +43,9 @@ public final class ExpressionRules {
           "trim",
           "upper");
 
+  private static final String FALLIBLE_PROBLEM =
+      " raises an error on some values, so the result depends on a site's rows";
+
   private final TableDefinition table;
   private final Predicate<String> canHoldReal;
 
@@ -73,7 +77,7 @@ public final class ExpressionRules {
     // about a combination of values that only a merge produces.
     if (hasOlderRows || countStoredInputs(expression) > 1) {
       findFallibleOperation(
-              expandGeneratedColumns(expression, ExpressionRules::removeGuardedBranch),
+              expandGeneratedColumns(expression, ExpressionRules::removeGuardedBranches),
               hasOlderRows)
           .map(operation -> createFallibleObstacle(object, operation))
           .ifPresent(obstacles::add);
@@ -88,10 +92,15 @@ public final class ExpressionRules {
         .count();
   }
 
+  /** Returns whether {@code obstacle} reports an expression that fails on some values. */
+  public static boolean isFallibleExpression(Obstacle obstacle) {
+    return obstacle.problem().endsWith(FALLIBLE_PROBLEM);
+  }
+
   private static Obstacle createFallibleObstacle(String object, String operation) {
     return new Obstacle(
         object,
-        operation + " raises an error on some values, so the result depends on a site's rows",
+        operation + FALLIBLE_PROBLEM,
         "guard JSON as in CASE WHEN json_valid(c) THEN c ->> 'a' END, use substr() for dates, or compute it in a view");
   }
 
@@ -157,22 +166,29 @@ public final class ExpressionRules {
         "typeof", "sign", "char", "date", "time", "datetime", "strftime", "unixepoch");
   }
 
-  /** Removes the result of {@code CASE WHEN json_valid(c) THEN} if that result reads only c. */
-  private static List<Token> removeGuardedBranch(List<Token> expression) {
-    TokenCursor cursor = new TokenCursor(expression);
-    if (!cursor.skipIfAt("CASE", "WHEN", "json_valid") || !cursor.isAt("(")) {
-      return expression;
+  /** Removes each result of {@code CASE WHEN json_valid(c) THEN} that reads only c. */
+  private static List<Token> removeGuardedBranches(List<Token> expression) {
+    List<Token> result = new ArrayList<>();
+    for (TokenCursor cursor = new TokenCursor(expression); cursor.hasNext(); ) {
+      if (!cursor.isAt("CASE", "WHEN", "json_valid", "(")) {
+        result.add(cursor.readToken());
+        continue;
+      }
+      cursor.skipPast("json_valid");
+      List<Token> argument = cursor.readGroup();
+      result.addAll(argument);
+      List<Token> branch =
+          cursor.skipIfAt("THEN") ? cursor.readUntil("CASE", "WHEN", "ELSE", "END") : List.of();
+      boolean isGuarded =
+          Expressions.findColumnNames(argument).containsAll(Expressions.findColumnNames(branch))
+              && Collections.indexOfSubList(listWords(branch), listWords(argument)) >= 0;
+      result.addAll(isGuarded ? List.of() : branch);
     }
-    List<Token> argument = cursor.readGroup();
-    if (argument.size() != 1 || !cursor.skipIfAt("THEN")) {
-      return expression;
-    }
-    List<Token> rest = cursor.getRemainingTokens();
-    List<Token> branch =
-        rest.stream().takeWhile(token -> !token.matchesAny("WHEN", "ELSE", "END")).toList();
-    return Expressions.findColumnNames(argument).containsAll(Expressions.findColumnNames(branch))
-        ? rest.subList(branch.size(), rest.size())
-        : expression;
+    return result;
+  }
+
+  private static List<String> listWords(List<Token> tokens) {
+    return tokens.stream().map(token -> SqlText.foldCase(token.getName())).toList();
   }
 
   private static Optional<String> findFallibleOperation(List<Token> tokens, boolean hasOlderRows) {

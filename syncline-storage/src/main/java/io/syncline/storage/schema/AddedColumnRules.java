@@ -60,11 +60,7 @@ final class AddedColumnRules {
           "NOT NULL without a default fails on a site whose table has rows",
           Text.format("give %s a literal DEFAULT, or remove NOT NULL", column.name()));
 
-    } else if (hasCheckOnOtherColumns()) {
-      findings.addObstacle(
-          "a CHECK that reads other columns holds or fails depending on a site's rows",
-          Text.format("check only %s, or add the CHECK by rebuilding the table", column.name()));
-    } else {
+    } else if (!hasCheckOnOtherColumns()) {
       checkDefault(tableName);
     }
   }

@@ -42,7 +42,8 @@ final class CatalogTableBuilder {
   private final Map<Intermediate, Integer> intermediateIds = new HashMap<>();
 
   /** A value between two statements, with the stored columns whose timestamps it passes on. */
-  private record Intermediate(ValueLineage value, Set<Integer> replacedIds) {}
+  private record Intermediate(
+      ValueLineage value, Value.@Nullable StorageClass strictType, Set<Integer> replacedIds) {}
 
   CatalogTableBuilder(
       TableSuccession.Successor successor,
@@ -174,8 +175,7 @@ final class CatalogTableBuilder {
     ValueLineage.Expression expression =
         stored == null
             ? value.getExpression()
-            : ValueLineage.Expression.ofInput(
-                new ValueLineage.Input(stored.name(), Collation.BINARY, value));
+            : ValueLineage.Expression.ofInput(ValueLineage.Input.ofCopy(stored.name(), value));
     List<Derivation.Source> sources = new ArrayList<>();
     for (ValueLineage.Input input : expression.inputs()) {
       Set<Integer> inputReplacedIds = new TreeSet<>(input.source().getStoredColumnIds());
@@ -190,12 +190,15 @@ final class CatalogTableBuilder {
     return new Derivation(info.name(), expression.sql(), sources);
   }
 
+  /** An intermediate has its column's constraints, so a late value that breaks one is listed. */
   private int resolveId(ValueLineage.Input input, Set<Integer> replacedIds) {
     Column stored = input.source().getStoredColumn();
-    if (stored != null) {
+    ColumnInfo holder = input.column();
+    Value.StorageClass strictType = holder == null ? null : holder.findStrictType();
+    if (stored != null && (strictType == null || strictType == stored.strictType())) {
       return stored.id();
     }
-    Intermediate intermediate = new Intermediate(input.source(), replacedIds);
+    Intermediate intermediate = new Intermediate(input.source(), strictType, replacedIds);
     Integer id = intermediateIds.get(intermediate);
     if (id == null) {
       Derivation derivation = createDerivation(input.source(), replacedIds);
@@ -206,8 +209,8 @@ final class CatalogTableBuilder {
                   input.name(),
                   input.source().getAffinity(),
                   Collation.BINARY,
-                  null,
-                  false,
+                  strictType,
+                  holder != null && holder.isNotNull() && !canCopyNull(input.source()),
                   Value.NULL,
                   version,
                   version)

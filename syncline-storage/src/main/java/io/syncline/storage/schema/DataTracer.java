@@ -4,7 +4,6 @@ import static io.syncline.core.sql.SqlText.isSameName;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.Text;
-import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.CopyStatement;
 import io.syncline.core.sql.Expressions;
@@ -196,7 +195,7 @@ final class DataTracer {
             previous == null
                 ? ValueLineage.Expression.NULL
                 : ValueLineage.Expression.ofInput(
-                    new ValueLineage.Input(column.name(), Collation.BINARY, previous.value())));
+                    ValueLineage.Input.ofCopy(column.name(), previous.value())));
     boolean isResidual = transform.isEmpty() || expressions.readsResidual(tokens);
     if (isResidual) {
       footprint.addReads(source, tokens);

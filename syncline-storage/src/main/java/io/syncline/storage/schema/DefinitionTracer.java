@@ -85,7 +85,8 @@ final class DefinitionTracer {
           ReferenceRules.findQuotedReferences(draft.getDatabase(), removed.name()));
     }
     // Any other form changes a constraint, which SQLite checks against the rows.
-    return newName.isEmpty() && added == null && removed == null;
+    return (newName.isEmpty() && added == null && removed == null)
+        || statement.containsSequence("CHECK");
   }
 
   private void traceAddedColumn(TableLineage table, ColumnInfo column) {

@@ -77,9 +77,15 @@ final class DraftObjects {
         .findFirst();
   }
 
-  /** Must be called after each DDL statement. */
+  /** Must be called after each DDL statement. Every virtual table is local, with its storage. */
   void invalidateObjects() {
     objects = null;
+    if (database.queryLong("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND rootpage = 0")
+        != 0) {
+      database.forEachRow(
+          "SELECT name FROM pragma_table_list WHERE type = 'shadow'",
+          row -> markUnreplicated(row.getString(0)));
+    }
   }
 
   Collection<TableLineage> getLineages() {

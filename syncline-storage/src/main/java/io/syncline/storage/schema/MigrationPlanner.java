@@ -69,7 +69,20 @@ public final class MigrationPlanner implements AutoCloseable {
     Findings findings = new Findings();
     MigrationPlan plan = null;
     try {
-      plan = planScript(name, sql, findings);
+      MigrationScript script = new MigrationScript(sql);
+      findings.addObstacles(script.findLexicalObstacle().stream().toList());
+      if (!findings.hasObstacles()) {
+        Migration.Header header =
+            new Migration.Header(
+                name, clock.getEpochMillis(), false, script.getHash(), previousHash);
+        ScriptFixes fixes = new ScriptFixes(script, catalog);
+        fixes.localizeVirtualTables(siteSchema);
+        plan = planScript(header, fixes, findings);
+        if (fixes.guardJsonReads(findings.getObstacles())) {
+          findings = new Findings();
+          plan = planScript(header, fixes, findings);
+        }
+      }
     } catch (SqlSyntaxException e) {
       findings.addObstacles(
           List.of(new Obstacle("file", String.valueOf(e.getMessage()), "correct the text")));
@@ -110,18 +123,16 @@ public final class MigrationPlanner implements AutoCloseable {
   }
 
   /** Returns null if a statement cannot run. */
-  private @Nullable MigrationPlan planScript(String name, String sql, Findings findings) {
-    MigrationScript script = new MigrationScript(sql);
-    findings.addObstacles(script.findLexicalObstacle().stream().toList());
-    if (findings.hasObstacles()) {
-      return null;
-    }
-    long epochMillis = clock.getEpochMillis();
+  private @Nullable MigrationPlan planScript(
+      Migration.Header header, ScriptFixes fixes, Findings findings) {
+    MigrationScript script = fixes.getScript();
+    fixes.getWarnings().forEach(findings::addWarning);
     List<String> localNames = new ArrayList<>(unreplicatedTables);
+    localNames.addAll(fixes.getMaintainedTables());
     localNames.addAll(
         script.findAliases(table -> SqlText.isLocalName(table) || catalog.hasLocalObject(table)));
     SchemaDraft.Settings settings =
-        new SchemaDraft.Settings(localNames, epochMillis, script.canRebuildTable());
+        new SchemaDraft.Settings(localNames, header.createdAtMillis(), script.canRebuildTable());
     try (SchemaDraft draft = new SchemaDraft(siteSchema, catalog, settings, findings);
         Database nextSchema = DeclaredSchema.copyIntoMemory(siteSchema)) {
       boolean hasRun =
@@ -138,7 +149,7 @@ public final class MigrationPlanner implements AutoCloseable {
       TargetSchema target = draft.finishSchema();
       Migration migration =
           new Migration(
-              new Migration.Header(name, epochMillis, false, script.getHash(), previousHash),
+              header,
               new StepPlanner(nextSchema, catalog, target, findings)
                   .planSteps(draft.getLocalStatements()),
               target.catalog(),
@@ -146,7 +157,9 @@ public final class MigrationPlanner implements AutoCloseable {
       checkSize(migration, findings);
       MigrationPlan.DataScript dataScript =
           new MigrationPlan.DataScript(
-              sql, target.listWrittenTables(), draft.getFootprint().getColumnIdsByTableId());
+              script.getText(),
+              target.listWrittenTables(),
+              draft.getFootprint().getColumnIdsByTableId());
       return new MigrationPlan(
           migration,
           draft.dependsOnRows() ? dataScript : null,

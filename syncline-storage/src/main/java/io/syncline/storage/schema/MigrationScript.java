@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,10 @@ final class MigrationScript {
     this.text = text;
     SqlScript.scanStatements(text, this::scanToken, this::endStatement);
     hash = Hash.fromBytes(digest.digest());
+  }
+
+  String getText() {
+    return text;
   }
 
   /** Returns a hash that comments and whitespace do not affect. */
@@ -112,10 +117,32 @@ final class MigrationScript {
     return aliases;
   }
 
-  private Stream<SqlStatement> streamStatements(String keyword) {
+  /** Returns this script with the result of {@code rewriter} for each CREATE, ALTER and DROP. */
+  MigrationScript rewriteDefinitions(Function<SqlStatement, String> rewriter) {
+    StringBuilder result = new StringBuilder();
+    int offset = 0;
+    for (SqlScript.Span span : spans) {
+      if (startsWith(span, "CREATE") || startsWith(span, "ALTER") || startsWith(span, "DROP")) {
+        SqlStatement statement = parseEntry(span).parsed();
+        String sql = rewriter.apply(statement);
+        if (!sql.equals(statement.getSql())) {
+          result.append(text, offset, span.start()).append(sql);
+          offset = span.end();
+        }
+      }
+    }
+    return offset == 0 ? this : new MigrationScript(result + text.substring(offset));
+  }
+
+  /** Returns the statements that start with {@code keyword}. */
+  Stream<SqlStatement> streamStatements(String keyword) {
     return spans.stream()
-        .filter(span -> text.regionMatches(true, span.start(), keyword, 0, keyword.length()))
+        .filter(span -> startsWith(span, keyword))
         .map(span -> parseEntry(span).parsed());
+  }
+
+  private boolean startsWith(SqlScript.Span span, String keyword) {
+    return text.regionMatches(true, span.start(), keyword, 0, keyword.length());
   }
 
   private Entry parseEntry(SqlScript.Span span) {

@@ -107,7 +107,7 @@ final class RowExpressions {
     }
     inputs.put(
         column.name(),
-        new ValueLineage.Input(column.name(), table.getCollation(column.name()), source));
+        new ValueLineage.Input(column.name(), table.getCollation(column.name()), source, column));
     return quoteIdentifier(column.name());
   }
 

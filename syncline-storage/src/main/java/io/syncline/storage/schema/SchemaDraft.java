@@ -2,6 +2,7 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.ExpressionRewrites;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlSyntaxException;
 import io.syncline.core.sql.SqlText;
@@ -57,7 +58,7 @@ final class SchemaDraft implements AutoCloseable {
   boolean applyStatement(MigrationScript.Entry entry) {
     try {
       return switch (ScriptSession.classifyStatement(entry.parsed())) {
-        case EXECUTE -> executeStatement(entry);
+        case EXECUTE -> executeStatement(makePortable(entry));
         case SKIP -> {
           findings.addLineEffect(
               entry.line(), "not run; it changes neither the schema nor the data");
@@ -119,6 +120,18 @@ final class SchemaDraft implements AutoCloseable {
   public void close() {
     evaluator.close();
     database.close();
+  }
+
+  private MigrationScript.Entry makePortable(MigrationScript.Entry entry) {
+    String sql =
+        entry.getKind().isDefinition()
+            ? ExpressionRewrites.replaceSubsecondModifiers(entry.parsed())
+            : entry.sql();
+    if (sql.equals(entry.sql())) {
+      return entry;
+    }
+    findings.addNote("The schema stores 'subsec' as an equivalent that works in SQLite 3.40.");
+    return new MigrationScript.Entry(sql, entry.line(), SqlStatement.parse(sql), false);
   }
 
   private boolean executeStatement(MigrationScript.Entry entry) {

@@ -20,10 +20,17 @@ final class ShippedObjects {
 
   /** Empties the unreplicated tables that a snapshot keeps because they are not named local_*. */
   static void clearTables(Database database, Catalog catalog) {
-    catalog.getLocalObjectNames().stream()
-        .flatMap(name -> SchemaObject.find(database, "table", name).stream())
-        .filter(table -> !table.isLocal())
-        .forEach(table -> database.executeScript("DELETE FROM " + quoteIdentifier(table.name())));
+    for (String name : catalog.getLocalObjectNames()) {
+      SchemaObject table =
+          SchemaObject.find(database, "table", name).filter(found -> !found.isLocal()).orElse(null);
+      if (table != null && table.parseSql().getKind() == StatementKind.CREATE_VIRTUAL_TABLE) {
+        table.drop(database);
+        database.executeScript(table.sql());
+      } else if (table != null
+          && database.queryLong("SELECT type = 'table' FROM pragma_table_list(?)", name) != 0) {
+        database.executeScript("DELETE FROM " + quoteIdentifier(name));
+      }
+    }
   }
 
   /**

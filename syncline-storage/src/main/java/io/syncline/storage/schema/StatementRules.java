@@ -48,11 +48,11 @@ final class StatementRules {
               name, newName),
           Text.format("create %s and fill it with INSERT ... SELECT", newName));
     }
-    if (statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE && !SqlText.isLocalName(name)) {
+    if (statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE && !draft.isLocal(name)) {
       return refuseStatement(
           "a virtual table cannot have the triggers that capture edits",
           Text.format(
-              "name it local_%s, and name the triggers that fill it local_* too; each site then maintains its own",
+              "fill it from a replicated table by triggers in the same migration; or pass --unreplicated %s and name the triggers that fill it local_*. Each site then maintains its own",
               name));
     }
     if (createsKeylessHistoryTable(statement)) {

@@ -145,7 +145,7 @@ final class TableSuccession {
             "table %s has no primary key and no UNIQUE constraint on NOT NULL columns, so sites cannot identify its rows",
             name),
         Text.format(
-            "declare one; or pass --unreplicated %s, and each site keeps its own rows in it",
+            "declare one, for example with CREATE UNIQUE INDEX at the end of the file; or pass --unreplicated %s, and each site keeps its own rows in it",
             name));
   }
 }

@@ -22,8 +22,21 @@ final class ValueLineage {
   private final List<Input> inputs;
   private final Set<Integer> storedColumnIds = new TreeSet<>();
 
-  /** A value that an expression reads under {@code name}. */
-  record Input(String name, Collation collation, ValueLineage source) {}
+  /**
+   * A value that an expression reads under {@code name}.
+   *
+   * @param column the column that holds it, whose constraints a late value can break; null for a
+   *     mere copy
+   */
+  record Input(
+      String name,
+      Collation collation,
+      ValueLineage source,
+      TableInfo.@Nullable ColumnInfo column) {
+    static Input ofCopy(String name, ValueLineage source) {
+      return new Input(name, Collation.BINARY, source, null);
+    }
+  }
 
   /** Deterministic SQL that reads only {@code inputs}, by their quoted names. */
   record Expression(String sql, List<Input> inputs) {

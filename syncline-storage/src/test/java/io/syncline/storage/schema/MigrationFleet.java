@@ -9,6 +9,9 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchValidator;
 import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlScript;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.StatementKind;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.sqlite.Database;
@@ -78,9 +81,21 @@ final class MigrationFleet implements Clock, AutoCloseable {
         assertThat(replica.getSchema().findDrift()).isEmpty();
       }
     }
-    plain.executeScript(sql + "\n; PRAGMA foreign_keys = OFF; PRAGMA legacy_alter_table = OFF");
+    runFile(plain, sql);
     syncAll();
     return description;
+  }
+
+  /** Runs a migration file on plain SQLite, in a transaction if it starts by ending its tool's. */
+  static void runFile(Database database, String sql) {
+    boolean expectsTransaction =
+        SqlScript.splitStatements(sql).stream()
+            .map(SqlStatement::getKind)
+            .filter(kind -> kind == StatementKind.BEGIN || kind == StatementKind.COMMIT)
+            .limit(1)
+            .anyMatch(StatementKind.COMMIT::equals);
+    database.executeScript(expectsTransaction ? "BEGIN;" + sql + "\n; COMMIT" : sql);
+    database.executeScript("PRAGMA foreign_keys = OFF; PRAGMA legacy_alter_table = OFF");
   }
 
   void syncAll() {

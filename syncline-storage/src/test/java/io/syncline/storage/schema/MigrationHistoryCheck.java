@@ -82,7 +82,8 @@ final class MigrationHistoryCheck {
       fleet.editRows(fleet.laptop, joinEdits(workload.lateEdits().stream()));
       fleet.migrate(sql, System.getProperty("syncline.unreplicated", "").split(",", -1));
       assertThat(fleet.replicas.stream().map(Replica::computeDigest).distinct()).hasSize(1);
-      secondRun.executeScript(joinEdits(workload.lateEdits().stream()) + sql);
+      secondRun.executeScript(joinEdits(workload.lateEdits().stream()));
+      MigrationFleet.runFile(secondRun, sql);
       if (hasSameRows(fleet.plain, secondRun, Set.of())) {
         return Outcome.EXACT;
       }
@@ -90,12 +91,12 @@ final class MigrationHistoryCheck {
       listedRows.retainAll(findListedRows(fleet.headquarters));
       withoutListedEdits.executeScript(
           joinEdits(
-                  workload.lateEdits().stream()
-                      .filter(
-                          edit ->
-                              !listedRows.contains(
-                                  new RowId(edit.table().getId(), edit.key().getValues()))))
-              + sql);
+              workload.lateEdits().stream()
+                  .filter(
+                      edit ->
+                          !listedRows.contains(
+                              new RowId(edit.table().getId(), edit.key().getValues())))));
+      MigrationFleet.runFile(withoutListedEdits, sql);
       return hasSameRows(withoutListedEdits, secondRun, listedRows)
           ? Outcome.LISTED
           : Outcome.SILENTLY_WRONG;
@@ -111,11 +112,11 @@ final class MigrationHistoryCheck {
         String rowSql =
             joinEdits(generator.insertRows(tables, attempt < SEED_COUNT / 2 ? 4 : 2).stream());
         try (Database withoutLateEdits = DeclaredSchema.copyIntoMemory(trial)) {
-          withoutLateEdits.executeScript(sql);
+          MigrationFleet.runFile(withoutLateEdits, sql);
         }
         List<RowGenerator.GeneratedEdit> lateEdits = generator.changeRows(tables);
         lateEdits.addAll(generator.insertRows(tables, 1));
-        trial.executeScript(sql);
+        MigrationFleet.runFile(trial, sql);
         return new Workload(rowSql, lateEdits);
       } catch (StorageException e) {
         error = e.getMessage();

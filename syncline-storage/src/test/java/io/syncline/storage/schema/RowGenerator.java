@@ -16,7 +16,9 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,6 +31,8 @@ final class RowGenerator {
   private final Database database;
   private final SplittableRandom random;
   private final List<Token> fileTokens;
+  private final boolean hasJsonFile;
+  private final Map<Table, List<Token>> definitionsByTable = new HashMap<>();
 
   /** One statement, and the row that it writes. */
   record GeneratedEdit(String sql, Table table, RowKey key) {}
@@ -40,6 +44,13 @@ final class RowGenerator {
     this.database = database;
     this.random = new SplittableRandom(seed);
     this.fileTokens = Tokenizer.tokenize(fileSql);
+    this.hasJsonFile = usesJson(fileTokens);
+  }
+
+  private static boolean usesJson(List<Token> tokens) {
+    return tokens.stream()
+        .anyMatch(
+            token -> foldCase(token.text()).startsWith("json") || token.matchesAny("->", "->>"));
   }
 
   /** Inserts up to {@code rowCount} rows into each table. */
@@ -158,13 +169,15 @@ final class RowGenerator {
       return chooseItem(parentKeys);
     }
     List<String> literals = findLiteralsAfter(column, fileTokens);
-    literals.addAll(
-        findLiteralsAfter(
-            column,
-            SchemaObject.find(database, "table", table.getName())
-                .orElseThrow()
-                .parseSql()
-                .getTokens()));
+    List<Token> definition =
+        definitionsByTable.computeIfAbsent(
+            table,
+            unused ->
+                SchemaObject.find(database, "table", table.getName())
+                    .orElseThrow()
+                    .parseSql()
+                    .getTokens());
+    literals.addAll(findLiteralsAfter(column, definition));
     if (!literals.isEmpty() && random.nextInt(3) > 0) {
       return chooseItem(literals);
     }
@@ -174,7 +187,7 @@ final class RowGenerator {
       case REAL -> number + ".25";
       case BLOB -> Text.format("x'%08x'", number);
       case TEXT ->
-          fileTokens.stream().anyMatch(token -> foldCase(token.text()).matches("json.*|->>?"))
+          hasJsonFile || usesJson(definition)
               ? "'{\"n\":" + number + "}'"
               : "'Text " + number + "'";
     };

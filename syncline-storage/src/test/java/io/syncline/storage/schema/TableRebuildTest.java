@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.sqlite.SQLiteLimits;
 
 /** Rebuilds and conversions as tools and people write them, with a laptop editing offline. */
@@ -62,6 +63,7 @@ class TableRebuildTest {
         "ALTER TABLE job ADD code TEXT; UPDATE job SET code = 'J' || id; CREATE UNIQUE INDEX job_code ON job(code)",
         "UPDATE job AS j SET (hours, state) = (j.state, hours) WHERE euros IS DISTINCT FROM 20",
         "UPDATE job SET hours = state, state = hours",
+        "ALTER TABLE job ADD parent TEXT CHECK (parent IS NOT id)",
         "UPDATE job SET state = \"closed\" WHERE state = \"done\"; UPDATE job SET euros = -euros WHERE state = 'closed'",
         "UPDATE customer SET name = name || rowid WHERE name = 'cy'",
         "UPDATE job SET hours = date('2020-01-01', '+' || hours || ' days')",
@@ -147,15 +149,47 @@ class TableRebuildTest {
           ALTER TABLE job ADD n TEXT DEFAULT 1.50 => a quoted string => ALTER TABLE job ADD n TEXT DEFAULT '1.50'
           ALTER TABLE job DROP state => drop that index => DROP INDEX job_state; ALTER TABLE job DROP state
           ALTER TABLE customer ADD n DEFAULT (1 + 1) => rebuild the table => CREATE TABLE t(id INTEGER PRIMARY KEY, name TEXT, n DEFAULT (1 + 1)); INSERT INTO t(id, name) SELECT * FROM customer; DROP TABLE customer; ALTER TABLE t RENAME TO customer
-          ALTER TABLE customer ADD n CHECK (n > id) => rebuilding the table => CREATE TABLE t(id INTEGER PRIMARY KEY, name TEXT, n CHECK (n > id)); INSERT INTO t(id, name) SELECT * FROM customer; DROP TABLE customer; ALTER TABLE t RENAME TO customer
-          CREATE INDEX i ON job(state ->> 'a') => json_valid => CREATE INDEX i ON job(CASE WHEN json_valid(state) THEN state ->> 'a' END)
+          CREATE INDEX i ON job(json(state)) => json_valid => CREATE INDEX i ON job(CASE WHEN json_valid(state) THEN json(state) END)
           CREATE INDEX i ON job(euros || '') => in a view => CREATE VIEW v AS SELECT euros || '' FROM job
           CREATE TABLE t AS SELECT id, euros FROM job; DROP TABLE job => declare one => CREATE TABLE t(id TEXT PRIMARY KEY, euros REAL); INSERT INTO t SELECT id, euros FROM job; DROP TABLE job
+          CREATE TABLE t(id TEXT NOT NULL, euros REAL); INSERT INTO t SELECT id, euros FROM job; DROP TABLE job => CREATE UNIQUE INDEX at the end => CREATE TABLE t(id TEXT NOT NULL, euros REAL); INSERT INTO t SELECT id, euros FROM job; DROP TABLE job; CREATE UNIQUE INDEX t_id ON t(id)
+          CREATE UNIQUE INDEX i ON customer(name); ALTER TABLE job ADD n REFERENCES customer(name) => reference the primary key => CREATE UNIQUE INDEX i ON customer(name); ALTER TABLE job ADD n REFERENCES customer(id)
+          CREATE TABLE local_t(a PRIMARY KEY); ALTER TABLE job ADD n REFERENCES local_t => remove the foreign key => CREATE TABLE local_t(a PRIMARY KEY); ALTER TABLE job ADD n
+          ALTER TABLE job ADD n INT DEFAULT 0 CHECK (n > 0) => satisfies the column => ALTER TABLE job ADD n INT DEFAULT 1 CHECK (n > 0)
+          ALTER TABLE job ADD n AS (euros) CHECK (n > 0) => remove the CHECK => ALTER TABLE job ADD n AS (euros)
+          ALTER TABLE job RENAME TO syncline_job => does not start with => ALTER TABLE job RENAME TO synced_job
+          CREATE INDEX i ON job(date(hours)) => substr() => CREATE INDEX i ON job(substr(hours, 1, 10))
+          CREATE INDEX i ON job(state) WHERE rowid > 1 => use the key column => CREATE INDEX i ON job(state) WHERE id > 'j1'
+          CREATE VIEW v AS SELECT concat(id, state) FROM job => functions of SQLite 3.40 => CREATE VIEW v AS SELECT id || state FROM job
+          CREATE VIEW v AS SELECT group_concat(id ORDER BY id), 1_000 FROM job => order in a subquery => CREATE VIEW v AS SELECT group_concat(id), 1000 FROM (SELECT id FROM job ORDER BY id)
+          CREATE TEMP TABLE tag AS SELECT id FROM job => rename it => CREATE TEMP TABLE job_id AS SELECT id FROM job
+          BEGIN; UPDATE job SET euros = euros * 2 => add COMMIT => BEGIN; UPDATE job SET euros = euros * 2; COMMIT
+          UPDATE job SET euros = euros * ? => a literal => UPDATE job SET euros = euros * 2
+          CREATE TABLE local_t(a); CREATE TRIGGER g AFTER DELETE ON job BEGIN DELETE FROM local_t; END => name it local_* => CREATE TABLE local_t(a); CREATE TRIGGER local_g AFTER DELETE ON job BEGIN DELETE FROM local_t; END
           CREATE TABLE t(id INTEGER PRIMARY KEY CHECK (id < 9)) => INT PRIMARY KEY => CREATE TABLE t(id INT PRIMARY KEY CHECK (id < 9))
           """)
   void losesNoLateEditAfterPrintedFix(String refusedSql, String expectedFix, String fixedSql) {
     assertThatThrownBy(() -> fleet.migrate(refusedSql)).hasMessageContaining(expectedFix);
     givesResultOfPlainSqliteWithoutEdits(fixedSql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE meter SET n = note; UPDATE meter SET n = n + 1",
+        "UPDATE meter SET n = nullif(note, 'many'); UPDATE meter SET n = ifnull(n, 0) + 1",
+        "CREATE TABLE t(id TEXT PRIMARY KEY, n INT NOT NULL) STRICT; INSERT INTO t SELECT id, note FROM meter; UPDATE t SET n = n + 1; DROP TABLE meter; ALTER TABLE t RENAME TO meter"
+      })
+  void listsLateValueOnWhichAnEarlierStatementFails(String sql) {
+    fleet.migrate(
+        "CREATE TABLE meter(id TEXT PRIMARY KEY, note TEXT, n INT NOT NULL) STRICT; INSERT INTO meter VALUES ('a', '1', 0), ('b', '2', 0)");
+    fleet.laptop.getDatabase().executeScript("UPDATE meter SET note = iif(id = 'a', 'many', '7')");
+
+    fleet.migrate(sql);
+
+    assertEverySiteHas("SELECT n FROM meter WHERE id = 'b'", "8");
+    assertThat(MigrationFleet.listMissedEdits(fleet.headquarters)).hasSize(1);
+    assertThat(MigrationFleet.listMissedEdits(fleet.laptop)).hasSize(1);
   }
 
   @Test
@@ -273,6 +307,59 @@ class TableRebuildTest {
         "DROP TABLE local_search; DROP TRIGGER local_search_insert; DROP TRIGGER local_search_update;"
             + "ALTER TABLE customer RENAME name TO title");
     assertEverySiteHas("SELECT name FROM sqlite_schema WHERE name LIKE 'local%'");
+  }
+
+  @Test
+  void maintainsFullTextIndexThatIsNotNamedLocal() {
+    fleet.migrate(
+        """
+        CREATE VIRTUAL TABLE search USING fts5(state, content='job');
+        CREATE TRIGGER job_insert AFTER INSERT ON job BEGIN
+          INSERT INTO search(rowid, state) VALUES (new.rowid, new.state); END;
+        CREATE TRIGGER job_delete AFTER DELETE ON job BEGIN
+          INSERT INTO search(search, rowid, state) VALUES ('delete', old.rowid, old.state); END;
+        CREATE TRIGGER job_update AFTER UPDATE ON job BEGIN
+          INSERT INTO search(search, rowid, state) VALUES ('delete', old.rowid, old.state);
+          INSERT INTO search(rowid, state) VALUES (new.rowid, new.state); END;
+        INSERT INTO search(search) VALUES ('rebuild');
+        """);
+    assertThat(fleet.joinFromSnapshot().getSchema().findDrift()).isEmpty();
+
+    assertEverySiteHas(
+        "SELECT id FROM job WHERE rowid IN (SELECT rowid FROM search('new'))", "'j2'", "'j4'");
+    assertEverySiteHas("INSERT INTO search(search, rank) VALUES ('integrity-check', 1)");
+    fleet.migrate(
+        "DROP TABLE search; DROP TRIGGER job_insert; DROP TRIGGER IF EXISTS job_delete; DROP TRIGGER job_update");
+    assertEverySiteHas("SELECT name FROM sqlite_schema WHERE sql LIKE '%search%'");
+  }
+
+  @Test
+  void acceptsJsonExpressionsOnRowsThatAreNotJson() {
+    fleet.editRows(fleet.headquarters, "UPDATE job SET hours = '[7]' WHERE id = 'j2'");
+    fleet.laptop.getDatabase().executeScript("UPDATE job SET hours = 'many' WHERE id = 'j1'");
+
+    String plan =
+        fleet.migrate(
+            "ALTER TABLE job ADD n AS (hours -> '$' ->> 0); CREATE INDEX i ON job(state, json_extract(CAST(hours AS TEXT), '$[0]'))");
+
+    assertThat(plan).contains("job gets the guard", "i gets the guard");
+    assertEverySiteHas("SELECT hours, n FROM job", "'many',NULL", "'[7]',7", "'4',NULL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "datetime('now', 'subsec')",
+        "time('subsec', '+1 hour')",
+        "date('SUBSEC')",
+        "unixepoch('subsecond')",
+        "cast(unixepoch(datetime('now', 'subsec'), 'subsec') * 1000 AS integer)"
+      })
+  void storesPortableEquivalentOfSubsecondModifier(String expression) {
+    fleet.migrate("CREATE VIEW v(at) AS SELECT " + expression);
+
+    assertEverySiteHas("SELECT quote(at) = quote(" + expression + ") FROM v", "1");
+    assertEverySiteHas("SELECT name FROM sqlite_schema WHERE sql LIKE '%subsec%'");
   }
 
   @Test

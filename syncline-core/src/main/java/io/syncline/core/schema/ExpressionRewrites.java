@@ -1,0 +1,114 @@
+package io.syncline.core.schema;
+
+import io.syncline.core.sql.Expressions;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.sql.TokenEditor;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Applies the fixes of {@link PortabilityRules} and {@link ExpressionRules} that keep every value.
+ */
+public final class ExpressionRewrites {
+  private ExpressionRewrites() {}
+
+  /** Returns {@code statement} with SQLite 3.40's equivalent of each 'subsec' modifier. */
+  public static String replaceSubsecondModifiers(SqlStatement statement) {
+    TokenEditor editor = new TokenEditor(statement);
+    List<Token> tokens = statement.getTokens();
+    for (int index = 0; index + 2 < tokens.size(); index++) {
+      if (tokens.get(index).matchesAny("date", "time", "datetime", "julianday", "unixepoch")
+          && tokens.get(index + 1).matches("(")
+          && !tokens.get(index + 2).matches(")")) {
+        replaceSubsecondModifier(editor, readCall(tokens, index));
+      }
+    }
+    return editor.getSql();
+  }
+
+  /**
+   * Returns {@code statement}, an index or a table definition, in which the indexed or generated
+   * expressions read NULL from a value that is not JSON, and so cannot fail.
+   */
+  public static String guardJsonReads(SqlStatement statement) {
+    TokenEditor editor = new TokenEditor(statement);
+    if (statement.getKind() == StatementKind.CREATE_INDEX) {
+      guardJsonReads(editor, statement.getTokens());
+    } else {
+      Expressions.findCalls(statement.getTokens()).stream()
+          .filter(group -> group.name().equals("as"))
+          .forEach(generated -> guardJsonReads(editor, generated.arguments()));
+    }
+    return editor.getSql();
+  }
+
+  private static void guardJsonReads(TokenEditor editor, List<Token> tokens) {
+    for (int index = 0; index + 2 < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (token.matchesAny("json_extract", "json_type", "json_array_length")
+          && tokens.get(index + 1).matches("(")) {
+        List<Token> call = readCall(tokens, index);
+        addGuard(editor, readArguments(call).get(0), token, call.get(call.size() - 1));
+      } else if (token.isIdentifier()
+          && (index == 0 || !tokens.get(index - 1).matchesAny("||", "->", "->>", "COLLATE"))) {
+        int lastIndex = index;
+        while (lastIndex + 2 < tokens.size()
+            && tokens.get(lastIndex + 1).matchesAny("->", "->>")
+            && List.of(Token.Type.STRING, Token.Type.NUMBER)
+                .contains(tokens.get(lastIndex + 2).type())) {
+          lastIndex += 2;
+        }
+        if (lastIndex > index) {
+          addGuard(editor, List.of(token), token, tokens.get(lastIndex));
+        }
+      }
+    }
+  }
+
+  private static void addGuard(TokenEditor editor, List<Token> document, Token first, Token last) {
+    String guard =
+        document.stream()
+            .map(Token::text)
+            .collect(Collectors.joining(" ", "CASE WHEN json_valid(", ") THEN "));
+    editor.wrapTokens(guard, first, last, " END");
+  }
+
+  private static void replaceSubsecondModifier(TokenEditor editor, List<Token> call) {
+    List<Token> modifiers =
+        readArguments(call).stream()
+            .filter(
+                argument ->
+                    argument.size() == 1 && argument.get(0).text().matches("(?i)'subsec(ond)?'"))
+            .map(argument -> argument.get(0))
+            .toList();
+    for (Token modifier : modifiers) {
+      Token separator = call.get(call.indexOf(modifier) - 1);
+      editor.replaceToken(modifier, separator.matches("(") ? "'now'" : "");
+      editor.replaceToken(separator, separator.matches("(") ? "(" : "");
+    }
+    Token name = call.get(0);
+    if (!modifiers.isEmpty() && name.matches("unixepoch")) {
+      editor.replaceToken(name, "julianday");
+      editor.wrapTokens(
+          "(round((", name, call.get(call.size() - 1), " - 2440587.5) * 86400000) / 1000)");
+    } else if (!modifiers.isEmpty() && name.matchesAny("time", "datetime")) {
+      editor.replaceToken(name, "strftime");
+      editor.replaceToken(
+          call.get(1), name.matches("time") ? "('%H:%M:%f', " : "('%Y-%m-%d %H:%M:%f', ");
+    }
+  }
+
+  /** Returns the function name at {@code index} with its parenthesized arguments. */
+  private static List<Token> readCall(List<Token> tokens, int index) {
+    int argumentTokenCount =
+        new TokenCursor(tokens.subList(index + 1, tokens.size())).readGroup().size();
+    return tokens.subList(index, index + argumentTokenCount + 3);
+  }
+
+  private static List<List<Token>> readArguments(List<Token> call) {
+    return new TokenCursor(call.subList(1, call.size())).readList();
+  }
+}
