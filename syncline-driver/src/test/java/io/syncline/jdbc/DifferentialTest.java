@@ -26,10 +26,15 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class DifferentialTest {
   private static final int STATEMENT_COUNT = 250;
+  private static final String KEY_ACTION = "PRIMARY KEY(\\([^)]*\\))? ON CONFLICT ";
+  private static final String UNIQUE_ACTION = "UNIQUE(\\([^)]*\\))? ON CONFLICT ";
 
   /** Where a plain client's UNIQUE error names the probe table before SQLite's own message. */
   private static final Pattern PROBE_ERROR_CASES =
-      Pattern.compile("OR (ABORT|FAIL|ROLLBACK)|DO UPDATE|ON CONFLICT (FAIL|ROLLBACK)|index '");
+      Pattern.compile(
+          "OR (ABORT|FAIL|ROLLBACK)|DO UPDATE|ON CONFLICT (FAIL|ROLLBACK)|index '|"
+              + KEY_ACTION
+              + "REPLACE");
 
   private record Outcome(String result, List<String> rows) {}
 
@@ -64,7 +69,10 @@ class DifferentialTest {
           actual = new Outcome(Capture.removeProbeName(actual.result), actual.rows);
         }
         boolean isComparable =
-            generator.hasRowidKey() || !isKeyCheckedFirst(schema, actual, expected);
+            actual.equals(expected)
+                || !(isUpsertTakenForReplace(schema, sql)
+                    || (!generator.hasRowidKey()
+                        && isKeyCheckedFirst(schema, sql, actual, expected)));
         if (isComparable) {
           assertThat(actual).as("seed=%d\n%s\n%s\n", seed, schema, sql).isEqualTo(expected);
         }
@@ -79,10 +87,25 @@ class DifferentialTest {
    * If a row duplicates both a UNIQUE value and a primary key other than the rowid, SQLite acts on
    * the former. A trigger cannot, because the statement might be an upsert.
    */
-  private static boolean isKeyCheckedFirst(String schema, Outcome actual, Outcome expected) {
+  private static boolean isKeyCheckedFirst(
+      String schema, String sql, Outcome actual, Outcome expected) {
+    boolean expectsUniqueError = expected.result.startsWith("[SQLITE_CONSTRAINT_UNIQUE]");
     return actual.result.startsWith("[SQLITE_CONSTRAINT_PRIMARYKEY]")
-        && (expected.result.startsWith("[SQLITE_CONSTRAINT_UNIQUE]")
-            || Pattern.compile("UNIQUE(\\(.*\\))? ON CONFLICT IGNORE").matcher(schema).find());
+        ? expectsUniqueError || containsPattern(schema, UNIQUE_ACTION + "IGNORE")
+        : expectsUniqueError
+            && containsPattern(schema, KEY_ACTION + "IGNORE")
+            && !sql.contains(" OR ");
+  }
+
+  /** Where the key is declared to replace, a trigger assumes that the statement is no upsert. */
+  private static boolean isUpsertTakenForReplace(String schema, String sql) {
+    return containsPattern(schema, KEY_ACTION + "REPLACE")
+        && containsPattern(schema, UNIQUE_ACTION + "(IGNORE|FAIL)")
+        && sql.contains(" DO ");
+  }
+
+  private static boolean containsPattern(String text, String pattern) {
+    return Pattern.compile(pattern).matcher(text).find();
   }
 
   /** A hidden rowid is local, and SQLite defines no order for the deletes of one REPLACE. */

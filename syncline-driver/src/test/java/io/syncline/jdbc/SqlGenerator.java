@@ -20,6 +20,7 @@ final class SqlGenerator {
   }
 
   String generateSchema() {
+    String keyAction = chooseOne("", "", generateAction());
     String table =
         Text.format(
             """
@@ -27,7 +28,10 @@ final class SqlGenerator {
               c INT DEFAULT 2 %s %s %s %s) %s;
             """,
             hasRowidKey
-                ? "INTEGER PRIMARY KEY AUTOINCREMENT " + chooseOne("", "", "CHECK (id <> 5)")
+                ? "INTEGER PRIMARY KEY"
+                    + keyAction
+                    + " AUTOINCREMENT "
+                    + chooseOne("", "", "CHECK (id <> 5)")
                 : chooseOne("INT", "TEXT", "TEXT COLLATE NOCASE", "REAL", "") + " NOT NULL",
             chooseOne("INT", "TEXT", "REAL", ""),
             chooseOne("", "NOT NULL", "NOT NULL DEFAULT 1", "CHECK (a < '4')"),
@@ -36,8 +40,9 @@ final class SqlGenerator {
             chooseOne("", generateUnique("")),
             chooseOne("", "NOT NULL ON CONFLICT IGNORE"),
             chooseOne("", "", ", g INT AS (c || length(b)) " + chooseOne("", "STORED") + " UNIQUE"),
-            hasRowidKey ? "" : ", PRIMARY KEY(" + keyColumns + ")",
-            chooseOne("", ", " + generateUnique("(c, b COLLATE NOCASE)")),
+            hasRowidKey ? "" : ", PRIMARY KEY(" + keyColumns + ")" + keyAction,
+            chooseOne("", ", " + generateUnique("(c, b COLLATE NOCASE)"))
+                + chooseOne("", ", CHECK (site)", ", CHECK (coalesce(site, a, b, c))"),
             hasRowidKey ? "" : chooseOne("", "WITHOUT ROWID"));
     return table
         + chooseOne(
@@ -56,7 +61,7 @@ final class SqlGenerator {
         + chooseOne("", generateTriggers());
   }
 
-  /** An UPDATE selects one row, because the order of several depends on the query plan. */
+  /** An UPDATE of several rows selects them by key, so that no query plan changes their order. */
   String generateStatement() {
     String clause =
         chooseOne("", "", "", "OR IGNORE", "OR REPLACE", "OR FAIL", "OR ABORT", "OR ROLLBACK");
@@ -71,6 +76,11 @@ final class SqlGenerator {
         upsert + "NOTHING",
         upsert + "UPDATE SET a = excluded.a, c = excluded.c RETURNING id, a",
         Text.format(update, "a = " + generateNumber()),
+        "UPDATE "
+            + clause
+            + " t SET "
+            + chooseOne("a = 5 - a", "c = c % 4 + 1", "b = " + generateText())
+            + Text.format(" WHERE (%1$s) IN (SELECT %1$s FROM t)", keyColumns),
         Text.format(update, "b = " + generateText() + ", c = " + generateNumber()) + " RETURNING b",
         Text.format(update, "id = " + chooseOne("-1", generateKey()) + ", b = " + generateText()),
         "INSERT INTO child(n, id) VALUES(" + random.nextInt(3) + ", " + generateKey() + ")",
@@ -78,8 +88,12 @@ final class SqlGenerator {
   }
 
   private String generateUnique(String columns) {
+    return "UNIQUE" + columns + generateAction();
+  }
+
+  private String generateAction() {
     String action = chooseOne("", "", "", "", "IGNORE", "REPLACE", "FAIL", "ROLLBACK");
-    return "UNIQUE" + columns + (action.isEmpty() ? "" : " ON CONFLICT " + action);
+    return action.isEmpty() ? "" : " ON CONFLICT " + action;
   }
 
   private String generateTriggers() {

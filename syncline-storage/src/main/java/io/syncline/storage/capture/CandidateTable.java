@@ -16,27 +16,16 @@ import java.util.stream.Collectors;
 
 /**
  * The helper table in which {@link UniqueTriggers} evaluate a row, because NEW and OLD lack the
- * columns' affinities. Row 1 holds the new values and the state of the check, and row 2 the old
- * values of an update.
+ * columns' affinities. Row 1 holds the new values, and row 2 the old values of an update.
  */
 final class CandidateTable {
   static final String ID = "_syncline_id";
-
-  /** Which of the {@link UniqueTriggers} runs. Setting it starts the check. */
-  static final String PHASE = "_syncline_phase";
-
-  static final String IS_UPDATE = "_syncline_is_update";
-
-  /** The 1-based number of the first violated constraint, or 0. */
-  static final String VIOLATION = "_syncline_violation";
-
-  /** The conflict action that applies, in lower case, or NULL without a violation. */
-  static final String ACTION = "_syncline_action";
 
   private final CapturedTable table;
   private final String name;
   private final List<ColumnDefinition> indexedColumns;
   private final List<ColumnDefinition> columns;
+  private final List<Constraint> checks;
   private final boolean isKeyIndexed;
 
   CandidateTable(CapturedTable table, List<UniqueIndex> indexes) {
@@ -49,7 +38,14 @@ final class CandidateTable {
     inputs.forEach(column -> names.add(SqlText.foldCase(column.name())));
     table.table().getKeyColumns().forEach(column -> names.add(SqlText.foldCase(column.name())));
     indexedColumns = findColumns(names);
-    for (Constraint check : table.definition().getConstraints(Constraint.Kind.CHECK)) {
+    checks =
+        table.definition().getConstraints(Constraint.Kind.CHECK).stream()
+            .filter(
+                check ->
+                    !SqlText.getSource(table.definition().sql(), check.operand())
+                        .equals(AssignedKeys.IS_NOT_MARKER))
+            .toList();
+    for (Constraint check : checks) {
       names.addAll(table.definition().findInputColumns(check.operand()));
     }
     columns = findColumns(names);
@@ -70,40 +66,49 @@ final class CandidateTable {
     return isKeyIndexed;
   }
 
+  boolean hasChecks() {
+    return !checks.isEmpty();
+  }
+
+  /** SQLite computes a generated column of NEW only from columns that some trigger reads. */
+  boolean isNeededBy(UniqueIndex index) {
+    return index.findInputColumns().stream()
+        .anyMatch(
+            input ->
+                !index.isPlain()
+                    || isAssignedKey(input)
+                    || input.hasConstraint(Constraint.Kind.GENERATED));
+  }
+
   String createTable() {
     return Text.format(
-        "CREATE TABLE %1$s(%2$s INTEGER PRIMARY KEY,%3$s,%4$s); INSERT INTO %1$s(%2$s) VALUES(1),(2)",
-        name,
-        ID,
-        String.join(",", PHASE, IS_UPDATE, VIOLATION, ACTION),
-        columns.stream().map(this::declareColumn).collect(Collectors.joining(",")));
+        "CREATE TABLE %1$s(%2$s INTEGER PRIMARY KEY,%3$s); INSERT INTO %1$s(%2$s) VALUES(1),(2)",
+        name, ID, columns.stream().map(this::declareColumn).collect(Collectors.joining(",")));
   }
 
-  /** Returns the statement with which a BEFORE trigger stores the key and what the indexes read. */
-  String storeIndexedValues(boolean isInsert) {
-    return updateRow(1, assignColumns(indexedColumns, "NEW", isInsert));
+  /** Returns the statements with which a trigger stores the key and what the indexes read. */
+  List<String> storeIndexedValues(boolean isInsert, boolean isBefore) {
+    String storeNew = updateRow(1, assignColumns(indexedColumns, "NEW", isInsert && isBefore));
+    return isInsert
+        ? List.of(storeNew)
+        : List.of(storeNew, updateRow(2, assignColumns(indexedColumns, "OLD", false)));
   }
 
-  String storeOldValues() {
-    return updateRow(2, assignColumns(columns, "OLD", false));
+  /** Returns the statement with which a BEFORE trigger also stores what the CHECKs read. */
+  String storeCheckedValues(boolean isInsert) {
+    return updateRow(1, assignColumns(columns, "NEW", isInsert));
   }
 
-  /** Returns the statement that stores NEW together with {@code assignments}. */
-  String storeNewValues(boolean isBeforeInsert, String assignments) {
-    return updateRow(1, assignColumns(columns, "NEW", isBeforeInsert) + "," + assignments);
-  }
-
-  String updateState(String assignments) {
-    return updateRow(1, assignments);
-  }
-
-  /** Returns the condition that the candidate {@code alias} passes every CHECK. */
-  String createCheckTest(String alias) {
-    List<String> terms = new ArrayList<>(List.of("1"));
-    for (Constraint check : table.definition().getConstraints(Constraint.Kind.CHECK)) {
-      terms.add("ifnull((" + table.qualifyExpression(check.operand(), alias) + "),1)");
-    }
-    return CapturedTable.joinTerms("AND", terms);
+  /** Returns the condition that the stored new values pass every CHECK. */
+  String createCheckTest() {
+    List<String> terms =
+        checks.stream()
+            .map(check -> "ifnull((" + table.qualifyExpression(check.operand(), "n") + "),1)")
+            .toList();
+    return terms.isEmpty()
+        ? "1"
+        : Text.format(
+            "(SELECT %s FROM %s AS n WHERE %s=1)", CapturedTable.joinTerms("AND", terms), name, ID);
   }
 
   private String updateRow(int id, String assignments) {

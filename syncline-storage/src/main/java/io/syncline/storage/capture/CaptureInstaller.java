@@ -7,7 +7,6 @@ import io.syncline.storage.capture.CapturedTable.RowidKind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
@@ -50,16 +49,18 @@ final class CaptureInstaller {
   void addTable(Table catalogTable) {
     CapturedTable table = CapturedTable.load(database, catalogTable);
     List<UniqueIndex> indexes = UniqueIndex.loadAll(database, table);
-    UniqueTriggers unique = indexes.isEmpty() ? null : new UniqueTriggers(table, indexes);
+    List<Trigger> userTriggers = readUserTriggers(table);
+    UniqueTriggers unique =
+        indexes.isEmpty() ? null : new UniqueTriggers(table, indexes, !userTriggers.isEmpty());
     RowTriggers rowTriggers = new RowTriggers(table);
     List<String> beforeTriggers = createConstraintTriggers(table, unique);
     beforeTriggers.addAll(rowTriggers.createStartTriggers());
-    Collections.reverse(beforeTriggers);
+
     addGeneratedTriggers(table, beforeTriggers);
-    boolean hasUserTriggers = addUserTriggers(table);
+    triggers.addAll(userTriggers);
     if (unique != null) {
       statements.addAll(unique.createTables());
-      addGeneratedTriggers(table, unique.createAfterTriggers(hasUserTriggers));
+      addGeneratedTriggers(table, unique.createAfterTriggers());
     }
     addGeneratedTriggers(table, rowTriggers.createEndTriggers());
     guards.addTable(table, indexes);
@@ -102,27 +103,31 @@ final class CaptureInstaller {
     return result;
   }
 
+  /** Takes {@code definitions} in firing order. */
   private void addGeneratedTriggers(CapturedTable table, List<String> definitions) {
+    int position = triggers.size();
     for (String sql : definitions) {
       MatchResult head = TRIGGER_HEAD.matcher(sql).results().findFirst().orElseThrow();
       String tableName = Objects.requireNonNullElse(head.group(2), table.table().getName());
-      triggers.add(new Trigger(head.group(1), tableName, sql));
+      triggers.add(position, new Trigger(head.group(1), tableName, sql));
     }
   }
 
-  /** Moves the application's triggers, in their present order, and returns whether any exists. */
-  private boolean addUserTriggers(CapturedTable table) {
-    int previousCount = userTriggerRowids.size();
+  /**
+   * Returns the application's triggers in their present order, and notes their rows for removal.
+   */
+  private List<Trigger> readUserTriggers(CapturedTable table) {
+    List<Trigger> userTriggers = new ArrayList<>();
     database.forEachRow(
         "SELECT rowid, name, tbl_name, sql FROM sqlite_schema"
             + " WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE ORDER BY rowid",
         row -> {
           userTriggerRowids.add(row.getLong(0));
           String sql = UserTriggers.addGuards(row.getString(3), table);
-          triggers.add(new Trigger(row.getString(1), row.getString(2), sql));
+          userTriggers.add(new Trigger(row.getString(1), row.getString(2), sql));
         },
         table.table().getName());
-    return userTriggerRowids.size() > previousCount;
+    return userTriggers;
   }
 
   private static void checkKeyDeclaration(CapturedTable table) {

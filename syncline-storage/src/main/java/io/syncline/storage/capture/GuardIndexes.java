@@ -9,6 +9,7 @@ import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Generated partial indexes that are empty between statements.
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
  * <ul>
  *   <li>A <i>blob guard</i> makes incremental blob writes fail, because they fire no trigger.
  *       SQLite refuses them on an indexed column.
- *   <li>A <i>unique guard</i> covers only reserved keys, and raises the error of {@link
+ *   <li>A {@link UniqueGuard} covers only reserved values, and raises the error of {@link
  *       UniqueActions}.
  * </ul>
  *
@@ -28,25 +29,9 @@ final class GuardIndexes {
 
   private static final String TEMPLATE_TABLE = Capture.NAME_PREFIX + "template";
 
-  /** In a run of site id 0, which no site has. A double represents it exactly. */
-  private static final long FIRST_RESERVED_KEY = 0x5AC391E7L << 32;
-
   private record Guard(String name, String tableName, String sql) {}
 
   private final List<Guard> guards = new ArrayList<>();
-
-  /** Returns the literal that the first key column has in the copy {@code copyIndex}, 0 or 1. */
-  static String getReservedKey(UniqueIndex index, int copyIndex) {
-    CapturedTable table = index.table();
-    // SQLite checks the rowid before the guard, and any other key after it.
-    long offset = 2L * index.number() + (table.rowidKind() == RowidKind.KEY ? copyIndex : 0);
-    // Text and blobs have the form of a UUID, which a CHECK on a key is most likely to require.
-    return switch (table.table().getKeyColumns().get(0).affinity()) {
-      case TEXT -> Text.format("'5ac391e7-62d4-4b08-9f1c-%012x'", offset);
-      case BLOB -> Text.format("x'5ac391e762d44b089f1c%012x'", offset);
-      default -> Long.toString(FIRST_RESERVED_KEY + (offset << 32));
-    };
-  }
 
   void addTable(CapturedTable table, List<UniqueIndex> indexes) {
     List<Column> keyColumns = table.table().getKeyColumns();
@@ -60,16 +45,14 @@ final class GuardIndexes {
     }
     for (UniqueIndex index : indexes) {
       if (index.hasOnlyColumns()) {
-        // The unary plus keeps SQLite from matching the condition against bound parameters.
-        String condition =
-            Text.format(
-                "+%s IN (%s,%s)",
-                quoteIdentifier(keyColumns.get(0).name()),
-                getReservedKey(index, 0),
-                getReservedKey(index, 1));
+        String condition = UniqueGuard.of(table, indexes).createMembershipTest("", List.of(index));
         String names =
-            index.definition().terms().stream()
-                .map(term -> quoteIdentifier(term.get(0).getName()))
+            IntStream.range(0, index.collations().size())
+                .mapToObj(
+                    position ->
+                        quoteIdentifier(index.definition().terms().get(position).get(0).getName())
+                            + " COLLATE "
+                            + index.collations().get(position))
                 .collect(Collectors.joining(","));
         String name = "_syncline_unique_guard_" + table.getId() + "_" + index.number();
         addGuard(table, "UNIQUE INDEX", name, names, condition);

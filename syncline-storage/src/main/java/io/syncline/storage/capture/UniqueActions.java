@@ -1,30 +1,28 @@
 package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
-import static io.syncline.storage.capture.CandidateTable.VIOLATION;
 
 import io.syncline.core.Text;
-import io.syncline.core.sql.ColumnDefinition;
-import io.syncline.core.sql.Constraint;
-import io.syncline.core.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * Generates what {@link UniqueTriggers} do about a duplicate: delete it, or raise SQLite's error.
+ * Generates what {@link UniqueTriggers} do about duplicates: delete them, or raise SQLite's error.
+ * A trigger lists the rows in a helper table and then deletes the list, because a DELETE does not
+ * pass the conflict clause on.
  *
  * <p>Only a unique index on the table itself yields SQLite's message and result code. So a failing
- * statement first inserts two copies of its row with the reserved keys of the constraint's guard
- * index (see {@link GuardIndexes}). The second one aborts the statement, which removes the first.
+ * statement puts two rows into the constraint's {@link UniqueGuard}. The second one aborts the
+ * statement, which undoes the first.
  *
- * <p>The application's triggers see neither those copies nor, unless {@code recursive_triggers} is
+ * <p>The application's triggers see neither those writes nor, unless {@code recursive_triggers} is
  * on, the rows that REPLACE deletes. Both are marked by {@code last_insert_rowid()}.
  */
 final class UniqueActions {
-  private static final long COPY_MARKER = AssignedKeys.MARKER_ROWID - 1;
-  static final String IS_NOT_COPY = "last_insert_rowid() <> " + COPY_MARKER;
+  private static final long RAISE_MARKER = AssignedKeys.MARKER_ROWID - 1;
 
+  static final String IS_NOT_RAISING = "last_insert_rowid() <> " + RAISE_MARKER;
   static final String MARKER_TABLE = Capture.NAME_PREFIX + "marker";
   static final String CREATE_MARKER_TABLE =
       "CREATE TABLE " + MARKER_TABLE + "(id INTEGER PRIMARY KEY)";
@@ -36,16 +34,24 @@ final class UniqueActions {
               + " BEGIN INSERT INTO %1$s VALUES(NEW.id + 1); END",
           MARKER_TABLE);
 
+  private static final String SET_RAISE_MARKER =
+      Text.format("REPLACE INTO %s VALUES(%d)", MARKER_TABLE, RAISE_MARKER);
+
+  /** In the list: the number of the constraint whose error to raise, or 0 to delete the row. */
+  private static final String VIOLATION = "_syncline_violation";
+
   private final CapturedTable table;
   private final List<UniqueIndex> indexes;
-  private final String candidateTable;
-  private final String replacedTable;
+  private final boolean hasUserTriggers;
+  private final UniqueGuard guard;
+  private final String listTable;
 
-  UniqueActions(CapturedTable table, List<UniqueIndex> indexes, String candidateTable) {
+  UniqueActions(CapturedTable table, List<UniqueIndex> indexes, boolean hasUserTriggers) {
     this.table = table;
     this.indexes = indexes;
-    this.candidateTable = candidateTable;
-    replacedTable = table.getObjectName("replaced");
+    this.hasUserTriggers = hasUserTriggers;
+    guard = UniqueGuard.of(table, indexes);
+    listTable = table.getObjectName("duplicate");
   }
 
   /** Returns the condition that REPLACE is not deleting from {@code table}. */
@@ -54,7 +60,7 @@ final class UniqueActions {
   }
 
   private static long getReplaceMarker(CapturedTable table) {
-    return COPY_MARKER - 1 - table.getId();
+    return RAISE_MARKER - 1 - table.getId();
   }
 
   List<String> createTables() {
@@ -62,117 +68,167 @@ final class UniqueActions {
     for (UniqueIndex index : indexes) {
       statements.add(
           Text.format(
-              "CREATE TABLE %1$s(%2$s UNIQUE); INSERT INTO %1$s VALUES(1)",
+              "CREATE TABLE %1$s(%2$s UNIQUE,_syncline_flag); INSERT INTO %1$s VALUES(1,0)",
               getProbeTable(index), quoteIdentifier(splitDescription(index).get(1))));
     }
     String keyNames =
         table.table().getKeyColumns().stream()
             .map(column -> quoteIdentifier(column.name()))
             .collect(Collectors.joining(","));
-    statements.add(Text.format("CREATE TABLE %s(%s)", replacedTable, keyNames));
+    statements.add(
+        Text.format(
+            "CREATE TABLE %s(_syncline_position INTEGER PRIMARY KEY,%s,%s)",
+            listTable, VIOLATION, keyNames));
     return statements;
   }
 
-  /** Returns a conflicting insert, which runs if the candidate meets {@code condition}. */
-  String insertProbe(UniqueIndex index, String defaultAction, String condition) {
-    return Text.format(
-        "INSERT OR %s INTO %s SELECT 1 FROM %s WHERE %s",
-        defaultAction, getProbeTable(index), candidateTable, condition);
+  /** Returns a conflicting insert, whose clause is {@code defaultAction} unless it inherits one. */
+  String insertProbe(UniqueIndex index, String defaultAction) {
+    return Text.format("INSERT OR %s INTO %s VALUES(1,0)", defaultAction, getProbeTable(index));
   }
 
-  String listReplacedRows(String keyQuery) {
-    return "INSERT INTO " + replacedTable + " " + keyQuery;
+  /** Returns the statement with which a BEFORE trigger passes {@code value} to an AFTER trigger. */
+  String setProbeFlag(UniqueIndex index, String value) {
+    return "UPDATE " + getProbeTable(index) + " SET _syncline_flag=" + value;
   }
 
-  String deleteReplacedRows() {
-    return "DELETE FROM " + replacedTable;
+  String selectProbeFlag(UniqueIndex index) {
+    return "(SELECT _syncline_flag FROM " + getProbeTable(index) + ")";
   }
 
-  /** Returns a statement that aborts if the candidate, a stored row, meets {@code condition}. */
-  String raiseError(String condition) {
-    return "DELETE FROM " + candidateTable + " WHERE " + condition;
+  /** {@code query} returns NULL, a constraint's number or 0, and then a row's key. */
+  String listRows(String query) {
+    return "INSERT INTO " + listTable + " " + query;
   }
 
-  /** Both are DELETE triggers, because a DELETE does not pass the conflict clause on. */
+  /**
+   * Resolves only the rows of the preceding statement, because RAISE(FAIL) can leave older ones.
+   */
+  String resolveListedRows() {
+    return "DELETE FROM "
+        + listTable
+        + " WHERE changes() AND _syncline_position>last_insert_rowid()-changes()";
+  }
+
   List<String> createHelperTriggers() {
-    String replace =
-        Text.format(
-            """
-            CREATE TRIGGER %1$s_delete BEFORE DELETE ON %1$s BEGIN INSERT INTO %2$s VALUES(1);
-            INSERT INTO %2$s VALUES(%3$d * (SELECT max(id) = 2 FROM %2$s)); DELETE FROM %2$s;
-            DELETE FROM %4$s WHERE %5$s; END""",
-            replacedTable,
-            MARKER_TABLE,
-            getReplaceMarker(table),
-            table.getQuotedName(),
-            table.matchKey(table.getQuotedName(), "OLD"));
-    return List.of(replace, createAbortTrigger());
+    return List.of(
+        createListTrigger("unique_replace", "NOT OLD." + VIOLATION, createReplaceBody()),
+        createListTrigger("unique_raise", "OLD." + VIOLATION, createRaiseBody()));
   }
 
-  /** Returns AFTER triggers that skip the application's, which fire later. */
-  List<String> createSkipTriggers() {
-    List<String> body = List.of("SELECT RAISE(IGNORE)");
-    String isAborting =
-        Text.format("NOT EXISTS(SELECT 1 FROM %s WHERE %s=1)", candidateTable, CandidateTable.ID);
-    String isReplaced =
+  /**
+   * Returns, in firing order, the AFTER triggers that hide these actions from later triggers and
+   * keep the application's rows out of the guards.
+   */
+  List<String> createFilterTriggers() {
+    List<String> skip = List.of("SELECT RAISE(IGNORE)");
+    List<String> triggers = new ArrayList<>();
+    // Storing a copy changes last_insert_rowid().
+    triggers.add(
+        guard.isOnKey()
+            ? table.createTrigger(
+                "skip_raising",
+                "AFTER INSERT",
+                Text.format("EXISTS(SELECT 1 FROM %s WHERE %s)", listTable, VIOLATION),
+                skip)
+            : table.createTrigger(
+                "skip_raising",
+                "AFTER UPDATE OF " + guard.getQuotedName(),
+                "NOT " + IS_NOT_RAISING,
+                skip));
+    if (hasUserTriggers) {
+      String isReplaced =
+          Text.format(
+              "NOT %s AND EXISTS(SELECT 1 FROM %s AS t WHERE %s)",
+              createNotReplacingTest(table), listTable, table.matchKey("t", "OLD"));
+      triggers.add(table.createTrigger("skip_replaced", "AFTER DELETE", isReplaced, skip));
+    }
+    String isReserved = guard.createMembershipTest("NEW.", indexes);
+    List<String> refusal = List.of("SELECT RAISE(ABORT,'Syncline reserves this value')");
+    triggers.add(table.createTrigger("reserved_insert", "AFTER INSERT", isReserved, refusal));
+    triggers.add(
+        table.createTrigger(
+            "reserved_update", "AFTER UPDATE OF " + guard.getQuotedName(), isReserved, refusal));
+    return triggers;
+  }
+
+  private String createListTrigger(String purpose, String condition, List<String> body) {
+    return Text.format(
+        "CREATE TRIGGER %s BEFORE DELETE ON %s WHEN %s BEGIN %s; END",
+        table.getObjectName(purpose), listTable, condition, String.join("; ", body));
+  }
+
+  private List<String> createReplaceBody() {
+    String setMarker =
         Text.format(
-            "NOT %s AND EXISTS(SELECT 1 FROM %s AS t WHERE %s)",
-            createNotReplacingTest(table), replacedTable, table.matchKey("t", "OLD"));
-    return List.of(
-        table.createTrigger("skip_copy", "AFTER INSERT", isAborting, body),
-        table.createTrigger("skip_replaced", "AFTER DELETE", isReplaced, body));
+            "INSERT INTO %1$s VALUES(1); INSERT INTO %1$s VALUES(%2$d * (SELECT max(id) = 2 FROM %1$s)); DELETE FROM %1$s",
+            MARKER_TABLE, getReplaceMarker(table));
+    String delete = "DELETE FROM " + table.getQuotedName() + " WHERE " + matchListedRow();
+    return hasUserTriggers ? List.of(setMarker, delete) : List.of(delete);
   }
 
   /** The probe raises the error if there is no guard index, or a CHECK rejects the reserved key. */
-  private String createAbortTrigger() {
+  private List<String> createRaiseBody() {
     List<String> body = new ArrayList<>();
     if (indexes.stream().anyMatch(UniqueIndex::hasOnlyColumns)) {
-      String setMarker =
-          Text.format("INSERT INTO %1$s VALUES(%2$d); DELETE FROM %1$s", MARKER_TABLE, COPY_MARKER);
-      String isFirstCopy = table.getKeyValues("t").get(0) + "=" + selectReservedKey(0);
-      body.addAll(List.of(setMarker, "INSERT OR IGNORE " + copyRow(0, table.matchKey("t", "OLD"))));
-      body.addAll(
-          List.of(
-              setMarker,
-              "INSERT "
-                  + copyRow(
-                      1,
-                      isFirstCopy
-                          + " COLLATE "
-                          + table.table().getKeyColumns().get(0).keyCollation())));
+      body.addAll(guard.isOnKey() ? copyListedRow() : markListedRow());
     }
+    String isLastRow =
+        "OLD._syncline_position=(SELECT max(_syncline_position) FROM " + listTable + ")";
     for (UniqueIndex index : indexes) {
       body.add(
           Text.format(
-              "INSERT INTO %s SELECT 1 WHERE OLD.%s=%d",
-              getProbeTable(index), VIOLATION, index.number()));
+              "INSERT INTO %s SELECT 1,0 WHERE OLD.%s=%d AND %s",
+              getProbeTable(index), VIOLATION, index.number(), guard.isOnKey() ? "1" : isLastRow));
     }
-    return Text.format(
-        "CREATE TRIGGER %s AFTER DELETE ON %s BEGIN %s; END",
-        table.getObjectName("unique_abort"), candidateTable, String.join("; ", body));
+    return body;
+  }
+
+  private List<String> markListedRow() {
+    return List.of(
+        SET_RAISE_MARKER,
+        Text.format(
+            "UPDATE %s SET %s=%s WHERE %s",
+            table.getQuotedName(),
+            guard.getQuotedName(),
+            selectReservedValue(0),
+            matchListedRow()));
+  }
+
+  private List<String> copyListedRow() {
+    String isFirstCopy =
+        Text.format(
+            "%s=%s COLLATE %s",
+            guard.getQuotedName(), selectReservedValue(0), guard.column().keyCollation());
+    return List.of(
+        SET_RAISE_MARKER,
+        "INSERT OR IGNORE " + copyRow(0, matchListedRow()),
+        SET_RAISE_MARKER,
+        "INSERT " + copyRow(1, isFirstCopy));
   }
 
   private String copyRow(int copyIndex, String condition) {
-    String keyName = table.table().getKeyColumns().get(0).name();
     String otherNames =
-        table.definition().columns().stream()
-            .filter(column -> !column.hasConstraint(Constraint.Kind.GENERATED))
-            .map(ColumnDefinition::name)
-            .filter(name -> !SqlText.isSameName(name, keyName))
-            .map(name -> "," + quoteIdentifier(name))
+        table.table().getLiveColumns().stream()
+            .filter(column -> !column.equals(guard.column()))
+            .map(column -> "," + quoteIdentifier(column.name()))
             .collect(Collectors.joining());
     return Text.format(
-        "INTO %1$s(%2$s%3$s) SELECT %4$s%3$s FROM %1$s AS t WHERE %5$s",
+        "INTO %1$s(%2$s%3$s) SELECT %4$s%3$s FROM %1$s WHERE %5$s",
         table.getQuotedName(),
-        quoteIdentifier(keyName),
+        guard.getQuotedName(),
         otherNames,
-        selectReservedKey(copyIndex),
+        selectReservedValue(copyIndex),
         condition);
   }
 
-  private String selectReservedKey(int copyIndex) {
+  private String matchListedRow() {
+    return table.matchKey(table.getQuotedName(), "OLD");
+  }
+
+  private String selectReservedValue(int copyIndex) {
     return indexes.stream()
-        .map(index -> index.number() + " THEN " + GuardIndexes.getReservedKey(index, copyIndex))
+        .map(index -> index.number() + " THEN " + guard.getReservedValue(index, copyIndex))
         .collect(Collectors.joining(" WHEN ", "CASE OLD." + VIOLATION + " WHEN ", " END"));
   }
 

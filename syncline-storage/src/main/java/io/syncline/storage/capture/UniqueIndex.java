@@ -9,7 +9,6 @@ import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
-import io.syncline.storage.capture.CapturedTable.RowidKind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -66,7 +65,7 @@ record UniqueIndex(
   /** SQLite cannot use a partial index whose condition it does not recognize in a query. */
   private boolean canPrepareLookup(Database database) {
     try {
-      database.prepare(selectDuplicates(table.getQuotedName(), "1")).close();
+      database.prepare(selectMatches("1", table.getQuotedName(), "1")).close();
       return true;
     } catch (StorageException e) {
       if (e.isStatementError()) {
@@ -85,31 +84,22 @@ record UniqueIndex(
     return definition.terms().stream().allMatch(this::isColumn);
   }
 
-  /** Returns a query for the rows that have the indexed values of NEW and may have another key. */
-  String selectDuplicatesOfNew() {
-    String isKeyUnknown =
-        table.rowidKind() == RowidKind.KEY ? new AssignedKeys(table).getAssignmentTest() : "0";
-    return selectMatches(
-        "", "NEW", "(NOT " + table.matchKey("t", "NEW") + " OR " + isKeyUnknown + ")");
+  /** Returns a query on the rows {@code t} that have the indexed values of NEW. */
+  String selectMatchesOfNew(String results, String condition) {
+    return formatLookup(results, "", "NEW", condition);
   }
 
   /**
-   * Returns a query for the keys of the rows that duplicate a row {@code n} of {@code sourceTable}.
+   * Returns a query on the rows {@code t} that duplicate a row {@code n} of {@code sourceTable}.
    */
-  String selectDuplicates(String sourceTable, String condition) {
-    return selectMatches(
-        sourceTable + " AS n CROSS JOIN ", "n", condition + " AND NOT " + table.matchKey("t", "n"));
+  String selectMatches(String results, String sourceTable, String condition) {
+    return formatLookup(results, sourceTable + " AS n CROSS JOIN ", "n", condition);
   }
 
-  private String selectMatches(String join, String alias, String condition) {
+  private String formatLookup(String results, String join, String alias, String condition) {
     return Text.format(
         "SELECT %s FROM %s%s AS t%s WHERE %s AND %s",
-        String.join(",", table.getKeyValues("t")),
-        join,
-        table.getQuotedName(),
-        indexHint,
-        condition,
-        matchRows("t", alias));
+        results, join, table.getQuotedName(), indexHint, condition, matchRows("t", alias));
   }
 
   /** Returns the indexed expressions of the row {@code alias}, each with its collation. */
@@ -139,8 +129,10 @@ record UniqueIndex(
     for (String term : getTerms(alias)) {
       conditions.add(term + " = " + otherTerms.get(conditions.size()));
     }
-    conditions.add(getPredicate(alias));
-    conditions.add(getPredicate(otherAlias));
+    if (!definition.predicate().isEmpty()) {
+      conditions.add(getPredicate(alias));
+      conditions.add(getPredicate(otherAlias));
+    }
     return String.join(" AND ", conditions);
   }
 

@@ -1,11 +1,6 @@
 package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
-import static io.syncline.storage.capture.CandidateTable.ACTION;
-import static io.syncline.storage.capture.CandidateTable.ID;
-import static io.syncline.storage.capture.CandidateTable.IS_UPDATE;
-import static io.syncline.storage.capture.CandidateTable.PHASE;
-import static io.syncline.storage.capture.CandidateTable.VIOLATION;
 import static io.syncline.storage.capture.CapturedTable.joinTerms;
 
 import io.syncline.core.Text;
@@ -15,40 +10,34 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Generates the triggers that enforce a table's UNIQUE constraints on local writes.
+ * Generates the triggers that enforce a table's UNIQUE constraints on local writes. SQLite compiles
+ * them whenever it prepares a write, so each constraint gets only the statements that it needs.
  *
  * <p>A BEFORE trigger can still skip the row, but knows neither its final values nor whether an
  * upsert or another constraint will stop it. An AFTER trigger knows both. So the BEFORE trigger
  * acts only on a row that would otherwise be stored, and the AFTER trigger handles every duplicate
- * that was. Both first look for any duplicate, and only then run the table's shared check.
+ * that was.
  *
- * <p>A trigger cannot read the statement's conflict clause, but its own statements inherit it. The
- * check therefore inserts a conflicting row into a one-row <i>probe</i> table: OR ABORT, OR FAIL
- * and OR ROLLBACK raise an error, OR IGNORE changes no row, and OR REPLACE changes one.
+ * <p>A trigger cannot read the statement's conflict clause, but its own statements inherit it. It
+ * therefore inserts a conflicting row into a one-row <i>probe</i> table: OR ABORT, OR FAIL and OR
+ * ROLLBACK raise an error, OR IGNORE changes no row, and OR REPLACE changes one.
  */
 final class UniqueTriggers {
-  private static final int PHASE_AFTER = 0;
-  private static final int PHASE_BEFORE = 1;
-
-  /** Before an insert whose key is either unassigned or that of the existing row -1. */
-  private static final int PHASE_BEFORE_AMBIGUOUS = 2;
-
   private final CapturedTable table;
   private final List<UniqueIndex> indexes;
   private final CandidateTable candidate;
   private final UniqueActions actions;
 
   /** Takes {@code indexes}, at least one, in the order in which SQLite would check them. */
-  UniqueTriggers(CapturedTable table, List<UniqueIndex> indexes) {
+  UniqueTriggers(CapturedTable table, List<UniqueIndex> indexes, boolean hasUserTriggers) {
     this.table = table;
     this.indexes = indexes;
     candidate = new CandidateTable(table, indexes);
-    actions = new UniqueActions(table, indexes, candidate.getName());
+    actions = new UniqueActions(table, indexes, hasUserTriggers);
   }
 
   /** Returns whether the BEFORE triggers must fire after those of {@link AssignedKeys}. */
@@ -58,195 +47,205 @@ final class UniqueTriggers {
 
   List<String> createTables() {
     List<String> statements = new ArrayList<>(actions.createTables());
-    statements.add(candidate.createTable());
+    if (candidate.hasChecks() || indexes.stream().anyMatch(candidate::isNeededBy)) {
+      statements.add(candidate.createTable());
+    }
     return statements;
   }
 
-  /** Returns the BEFORE triggers in firing order, and the triggers of the helper tables. */
+  /** Returns the BEFORE triggers in firing order, and the triggers of the helper table. */
   List<String> createBeforeTriggers() {
     List<String> triggers = new ArrayList<>(actions.createHelperTriggers());
-    triggers.add(createCheckTrigger());
-    String hasDuplicate =
-        createDuplicateTest(
-            index ->
-                needsCandidate(index)
-                    ? index.selectDuplicates(candidate.getName(), "n." + ID + "=1")
-                    : index.selectDuplicatesOfNew());
-    for (boolean isInsert : List.of(true, false)) {
-      String event = "BEFORE " + getEvent(isInsert);
-      String name = isInsert ? "unique_insert" : "unique_update";
-      if (indexes.stream().anyMatch(this::needsCandidate)) {
-        List<String> store = List.of(candidate.storeIndexedValues(isInsert));
+    for (UniqueIndex index : indexes) {
+      for (boolean isInsert : List.of(true, false)) {
+        String name = "unique_" + index.number() + (isInsert ? "_insert" : "_update");
+        String event = "BEFORE " + getEvent(index, isInsert);
+        String isApplicationWrite = createApplicationWriteTest(isInsert);
+        String hasDuplicate = isApplicationWrite + " AND " + createDuplicateTest(index, isInsert);
+        if (Stream.concat(Stream.of(index), streamPrecedingIndexes(index))
+            .anyMatch(candidate::isNeededBy)) {
+          triggers.add(
+              table.createTrigger(
+                  name + "_store",
+                  event,
+                  isApplicationWrite,
+                  candidate.storeIndexedValues(isInsert, true)));
+        }
+        if (candidate.hasChecks()) {
+          triggers.add(
+              table.createTrigger(
+                  name + "_check",
+                  event,
+                  hasDuplicate,
+                  List.of(candidate.storeCheckedValues(isInsert))));
+        }
         triggers.add(
-            table.createTrigger(name + "_store", event, AssignedKeys.IS_NOT_MARKER, store));
+            table.createTrigger(
+                name,
+                event,
+                hasDuplicate + " AND " + createStorableTest(index, isInsert),
+                createBeforeBody(index, isInsert)));
+        if (isKeyReplacedByDefault()) {
+          String isReplacedDuplicate =
+              createChangeTest(index, isInsert)
+                  + createMatchTest(index, table.matchKey("t", "NEW"));
+          triggers.add(
+              table.createTrigger(
+                  name + "_key",
+                  event,
+                  isApplicationWrite,
+                  List.of(actions.setProbeFlag(index, isReplacedDuplicate))));
+        }
       }
-      List<String> body = startCheck(isInsert, true);
-      body.add(
-          Text.format(
-              "SELECT RAISE(IGNORE) FROM %s WHERE %s='ignore'", candidate.getName(), ACTION));
-      body.add(actions.deleteReplacedRows());
-      String condition =
-          String.join(" AND ", AssignedKeys.IS_NOT_MARKER, hasDuplicate, createNotNullTest());
-      triggers.add(table.createTrigger(name, event, condition, body));
     }
     return triggers;
   }
 
-  /** Returns the AFTER triggers, which must fire before the application's. */
-  List<String> createAfterTriggers(boolean hasUserTriggers) {
-    List<String> triggers = new ArrayList<>();
-    String hasDuplicate =
-        createDuplicateTest(
-            index ->
-                index.isPlain()
-                    ? index.selectDuplicatesOfNew()
-                    : index.selectDuplicates(table.getQuotedName(), table.matchKey("n", "NEW")));
-    for (boolean isInsert : List.of(true, false)) {
-      List<String> body = startCheck(isInsert, false);
-      body.add(actions.raiseError(ACTION + "<>'replace'"));
-      body.add(actions.deleteReplacedRows());
-      String name = isInsert ? "unique_inserted" : "unique_updated";
-      triggers.add(table.createTrigger(name, "AFTER " + getEvent(isInsert), hasDuplicate, body));
-    }
-    if (hasUserTriggers) {
-      triggers.addAll(actions.createSkipTriggers());
-    }
-    return triggers;
-  }
-
-  private List<String> startCheck(boolean isInsert, boolean isBefore) {
-    String phase = Integer.toString(isBefore ? PHASE_BEFORE : PHASE_AFTER);
-    if (isBefore && isInsert && table.rowidKind() == RowidKind.KEY) {
-      phase =
-          Text.format("iif(%s,%d,%d)", createKeyTest("NEW"), PHASE_BEFORE_AMBIGUOUS, PHASE_BEFORE);
-    }
-    List<String> body = new ArrayList<>();
-    if (!isInsert) {
-      body.add(candidate.storeOldValues());
-    }
-    String state = Text.format("%s=%s,%s=%d", PHASE, phase, IS_UPDATE, isInsert ? 0 : 1);
-    body.add(candidate.storeNewValues(isBefore && isInsert, state));
-    return body;
-  }
-
-  /** The check sets the candidate's violation and action, and lists the rows to replace. */
-  private String createCheckTrigger() {
-    StringBuilder violationCases = new StringBuilder();
-    StringBuilder actionCases = new StringBuilder();
-    List<String> probes = new ArrayList<>();
-    List<String> replacements = new ArrayList<>();
+  /** Returns the AFTER triggers in firing order. They must fire before the application's. */
+  List<String> createAfterTriggers() {
+    List<String> triggers = new ArrayList<>(actions.createFilterTriggers());
     for (UniqueIndex index : indexes) {
       String action = index.constraint().conflictAction();
-      violationCases.append(
-          Text.format(" WHEN EXISTS(%s) THEN %d", selectNewDuplicates(index, "1"), index.number()));
-      actionCases.append(Text.format(" WHEN %d THEN '%s'", index.number(), action));
-      // Without a conflict clause, ABORT is left to the AFTER trigger, whose message is exact.
-      // A declared FAIL would keep the row that an AFTER trigger finds.
-      String phaseTest = action.equals("fail") ? PHASE + "<>" + PHASE_AFTER : "1";
-      probes.add(
-          actions.insertProbe(
-              index,
-              action.equals("abort") ? "ignore" : action,
-              Text.format("%s=%d AND %s", VIOLATION, index.number(), phaseTest)));
-      String isReplaced =
-          Text.format("n.%s='replace' AND n.%s<>%d", ACTION, PHASE, PHASE_BEFORE_AMBIGUOUS);
-      replacements.add(actions.listReplacedRows(selectNewDuplicates(index, isReplaced)));
+      // The row is stored already, so only a rollback can keep it out.
+      List<String> body =
+          List.of(
+              actions.insertProbe(index, action.matches("replace|rollback") ? action : "ignore"),
+              actions.listRows(
+                  selectMatches(
+                      index,
+                      listKeys("iif(changes(),0," + index.number() + ")"),
+                      "NOT (changes() AND " + table.matchKey("t", "NEW") + ")")),
+              actions.resolveListedRows());
+      for (boolean isInsert : List.of(true, false)) {
+        String name = "unique_" + index.number() + (isInsert ? "_inserted" : "_updated");
+        String event = "AFTER " + getEvent(index, isInsert);
+        if (candidate.isNeededBy(index)) {
+          triggers.add(
+              table.createTrigger(
+                  name + "_store", event, "", candidate.storeIndexedValues(isInsert, false)));
+        }
+        String hasDuplicate =
+            createChangeTest(index, isInsert)
+                + createMatchTest(index, "NOT " + table.matchKey("t", "NEW"));
+        triggers.add(table.createTrigger(name, event, hasDuplicate, body));
+        // SQLite checks UNIQUE before the key's declared REPLACE has deleted the duplicate.
+        if (isKeyReplacedByDefault()) {
+          triggers.add(
+              table.createTrigger(
+                  name + "_key",
+                  event,
+                  actions.selectProbeFlag(index),
+                  List.of(actions.insertProbe(index, action))));
+        }
+      }
     }
-    List<String> body = new ArrayList<>();
-    body.add(
-        candidate.updateState(
-            Text.format(
-                "%s=CASE WHEN %s<>%d AND NOT (%s) THEN 0%s ELSE 0 END",
-                VIOLATION, PHASE, PHASE_AFTER, createStorableTest(), violationCases)));
-    body.addAll(probes);
-    body.add(actions.insertProbe(indexes.get(0), "ignore", VIOLATION));
-    body.add(candidate.updateState(ACTION + "=changes()"));
-    body.add(actions.insertProbe(indexes.get(0), "replace", VIOLATION));
-    body.add(
-        candidate.updateState(
-            Text.format(
-                "%1$s=iif(%2$s,CASE %1$s+changes() WHEN 0 THEN 'ignore' WHEN 2 THEN 'replace'"
-                    + " ELSE CASE %2$s%3$s END END,NULL)",
-                ACTION, VIOLATION, actionCases)));
-    body.addAll(replacements);
-    return Text.format(
-        "CREATE TRIGGER %s AFTER UPDATE OF %s ON %s BEGIN %s; END",
-        table.getObjectName("unique_check"), PHASE, candidate.getName(), String.join("; ", body));
+    return triggers;
+  }
+
+  /** Without a conflict clause, ABORT is left to the AFTER trigger, whose message is exact. */
+  private List<String> createBeforeBody(UniqueIndex index, boolean isInsert) {
+    String action = index.constraint().conflictAction();
+    // If a row has the key, as row -1 can, only the AFTER trigger knows that this one is stored.
+    String isReplaced =
+        (isInsert && table.rowidKind() == RowidKind.KEY) || isKeyReplacedByDefault()
+            ? "changes() AND NOT " + createKeyTest()
+            : "changes()";
+    return List.of(
+        actions.insertProbe(index, action.equals("abort") ? "replace" : action),
+        "SELECT RAISE(IGNORE) WHERE NOT changes()",
+        actions.insertProbe(index, action.equals("abort") ? "ignore" : action),
+        actions.listRows(selectMatches(index, listKeys("0"), isReplaced)),
+        actions.resolveListedRows());
+  }
+
+  private String createApplicationWriteTest(boolean isInsert) {
+    return UniqueActions.IS_NOT_RAISING
+        + (isInsert && table.rowidKind() == RowidKind.KEY
+            ? " AND " + AssignedKeys.IS_NOT_MARKER
+            : "");
+  }
+
+  /** Returns the condition that the row of a BEFORE trigger would become a duplicate. */
+  private String createDuplicateTest(UniqueIndex index, boolean isInsert) {
+    return createChangeTest(index, isInsert) + createMatchTest(index, "1");
   }
 
   /** A row that keeps its value stays editable even if a merge has duplicated that value. */
-  private String selectNewDuplicates(UniqueIndex index, String condition) {
-    return index.selectDuplicates(
-        candidate.getName(),
-        Text.format(
-            "n.%1$s=1 AND %2$s AND NOT EXISTS(SELECT 1 FROM %3$s AS o WHERE o.%1$s=2 AND n.%4$s AND %5$s)",
-            ID, condition, candidate.getName(), IS_UPDATE, index.matchRows("o", "n")));
-  }
-
-  /** Returns the condition that neither a CHECK nor the primary key stops the candidate. */
-  private String createStorableTest() {
-    String name = candidate.getName();
-    if (hasAction("ignore", "fail") && isKeyReplacedByDefault()) {
-      return candidate.createCheckTest(name);
+  private String createChangeTest(UniqueIndex index, boolean isInsert) {
+    if (isInsert) {
+      return "";
     }
-    return Text.format(
-        "%s AND (NOT %s OR %s AND EXISTS(SELECT 1 FROM %s AS o WHERE o.%s=2 AND %s))",
-        candidate.createCheckTest(name),
-        createKeyTest(name),
-        IS_UPDATE,
-        name,
-        ID,
-        table.matchKey("o", name));
+    return candidate.isNeededBy(index)
+        ? Text.format(
+            "NOT EXISTS(SELECT 1 FROM %1$s AS n,%1$s AS o WHERE n.%2$s=1 AND o.%2$s=2 AND %3$s) AND ",
+            candidate.getName(), CandidateTable.ID, index.matchRows("o", "n"))
+        : "(" + index.matchRows("OLD", "NEW") + ") IS NOT 1 AND ";
   }
 
-  private String createKeyTest(String alias) {
+  private String createMatchTest(UniqueIndex index, String condition) {
+    return "EXISTS(" + selectMatches(index, "1", condition) + ")";
+  }
+
+  /** Returns a query on the rows {@code t} that have the new row's indexed values. */
+  private String selectMatches(UniqueIndex index, String results, String condition) {
+    return candidate.isNeededBy(index)
+        ? index.selectMatches(
+            results, candidate.getName(), "n." + CandidateTable.ID + "=1 AND " + condition)
+        : index.selectMatchesOfNew(results, condition);
+  }
+
+  private String listKeys(String violation) {
+    return "NULL," + violation + "," + String.join(",", table.getKeyValues("t"));
+  }
+
+  /** Returns the condition that nothing which SQLite checks before {@code index} stops the row. */
+  private String createStorableTest(UniqueIndex index, boolean isInsert) {
+    List<String> terms = new ArrayList<>(List.of(candidate.createCheckTest()));
+    table.definition().columns().stream()
+        .filter(column -> column.hasConstraint(Constraint.Kind.NOT_NULL))
+        .filter(column -> !column.hasConstraint(Constraint.Kind.GENERATED))
+        .forEach(column -> terms.add("NEW." + quoteIdentifier(column.name()) + " NOTNULL"));
+    streamPrecedingIndexes(index)
+        .forEach(earlier -> terms.add("NOT (" + createDuplicateTest(earlier, isInsert) + ")"));
+    if (!(isKeyReplacedByDefault() && index.constraint().conflictAction().matches("ignore|fail"))) {
+      String isOwnKey =
+          !isInsert
+              ? table.matchKey("OLD", "NEW")
+              : table.rowidKind() == RowidKind.KEY
+                  ? new AssignedKeys(table).getAssignmentTest()
+                  : "0";
+      terms.add("(" + isOwnKey + " OR NOT " + createKeyTest() + ")");
+    }
+    return joinTerms("AND", terms);
+  }
+
+  /** Returns the indexes whose ABORT would precede the declared action of {@code index}. */
+  private Stream<UniqueIndex> streamPrecedingIndexes(UniqueIndex index) {
+    return indexes.stream()
+        .limit(abortsByDefault(index) ? 0 : index.number() - 1)
+        .filter(UniqueTriggers::abortsByDefault);
+  }
+
+  private static boolean abortsByDefault(UniqueIndex index) {
+    return index.constraint().conflictAction().equals("abort");
+  }
+
+  private String createKeyTest() {
     return Text.format(
         "EXISTS(SELECT 1 FROM %s AS t WHERE %s)",
-        table.getQuotedName(), table.matchKey("t", alias));
+        table.getQuotedName(), table.matchKey("t", "NEW"));
   }
 
-  private String createNotNullTest() {
-    Stream<String> terms =
-        table.definition().columns().stream()
-            .filter(column -> column.hasConstraint(Constraint.Kind.NOT_NULL))
-            .filter(column -> !column.hasConstraint(Constraint.Kind.GENERATED))
-            .map(column -> "NEW." + quoteIdentifier(column.name()) + " NOTNULL");
-    return joinTerms("AND", Stream.concat(Stream.of("1"), terms).toList());
-  }
-
-  private String createDuplicateTest(Function<UniqueIndex, String> selectDuplicates) {
-    return joinTerms(
-        "OR", indexes.stream().map(selectDuplicates).map(sql -> "EXISTS(" + sql + ")").toList());
-  }
-
-  private String getEvent(boolean isInsert) {
+  private String getEvent(UniqueIndex index, boolean isInsert) {
     if (isInsert) {
       return "INSERT";
     }
-    Stream<String> inputNames =
-        indexes.stream()
-            .flatMap(index -> index.findInputColumns().stream())
-            .map(ColumnDefinition::name);
+    Stream<String> inputNames = index.findInputColumns().stream().map(ColumnDefinition::name);
     String names =
         Stream.concat(inputNames, needsAssignedKey() ? table.streamRowidNames() : Stream.empty())
-            .distinct()
             .map(SqlText::quoteIdentifier)
             .collect(Collectors.joining(","));
     return names.isEmpty() ? "UPDATE" : "UPDATE OF " + names;
-  }
-
-  /** SQLite computes a generated column of NEW only from columns that some trigger reads. */
-  private boolean needsCandidate(UniqueIndex index) {
-    List<ColumnDefinition> inputs = index.findInputColumns();
-    return !inputs.isEmpty()
-        && (!index.isPlain()
-            || needsAssignedKey()
-            || inputs.stream().anyMatch(input -> input.hasConstraint(Constraint.Kind.GENERATED)));
-  }
-
-  private boolean hasAction(String... conflictActions) {
-    return indexes.stream()
-        .anyMatch(index -> List.of(conflictActions).contains(index.constraint().conflictAction()));
   }
 
   private boolean isKeyReplacedByDefault() {

@@ -15,7 +15,8 @@ public final class UserTriggers {
     if (table.table().getUniqueConstraints().isEmpty()) {
       return guardedSql;
     }
-    guardedSql = addCondition(guardedSql, "INSERT", UniqueActions.IS_NOT_COPY);
+    guardedSql = addCondition(guardedSql, "INSERT", UniqueActions.IS_NOT_RAISING);
+    guardedSql = addCondition(guardedSql, "UPDATE", UniqueActions.IS_NOT_RAISING);
     return addCondition(guardedSql, "DELETE", UniqueActions.createNotReplacingTest(table));
   }
 
@@ -27,9 +28,10 @@ public final class UserTriggers {
   private static String addCondition(String sql, String event, String condition) {
     TokenCursor cursor = SqlStatement.parse(sql).skipObjectName();
     cursor.skipIfAt("BEFORE");
-    if (!cursor.skipIfAt(event, "ON") || sql.contains(condition)) {
+    if (!cursor.skipIfAt(event) || sql.contains(condition)) {
       return sql;
     }
+    cursor.skipPast("ON");
     cursor.readQualifiedName();
     cursor.skipIfAt("FOR", "EACH", "ROW");
     Token keyword = cursor.readToken();

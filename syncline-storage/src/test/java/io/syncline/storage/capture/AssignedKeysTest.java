@@ -3,8 +3,10 @@ package io.syncline.storage.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Text;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.sqlite.Function;
 
 class AssignedKeysTest extends CapturedSiteTestBase {
   private static final String INVOICE = "CREATE TABLE invoice(id INTEGER PRIMARY KEY, cents INT);";
@@ -121,5 +123,28 @@ class AssignedKeysTest extends CapturedSiteTestBase {
                 "SELECT id FROM invoice WHERE cents = 1", row -> row.getLong(0)))
         .hasSize(expectedCount)
         .allMatch(key -> key < 1L << 53 && KeyLayout.isKeyOfSite(key, CapturedSite.SITE_ID));
+  }
+
+  /** SQLite evaluates the key of a single VALUES row twice if the table has any BEFORE trigger. */
+  @Test
+  void evaluatesKeyExpressionOnceInInsertFromSelect() throws SQLException {
+    createSite("CREATE TABLE invoice(id INTEGER PRIMARY KEY, cents)");
+    Function.create(
+        site.database.getConnection(),
+        "get_next_number",
+        new Function() {
+          private int number;
+
+          @Override
+          protected void xFunc() throws SQLException {
+            result(++number);
+          }
+        });
+
+    site.execute("INSERT INTO invoice SELECT get_next_number(), 100;".repeat(3));
+    assertThat(site.dumpRows("SELECT id FROM invoice")).containsExactly("[1]", "[2]", "[3]");
+
+    site.execute("INSERT INTO invoice VALUES(get_next_number(), 100)");
+    site.assertEditsReproduceTables();
   }
 }

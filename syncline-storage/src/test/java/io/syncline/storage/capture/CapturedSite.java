@@ -15,10 +15,13 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.sqlite.ProgressHandler;
 
 /** A database with capture triggers and no merge, and a model that replays its edits. */
 final class CapturedSite implements AutoCloseable {
@@ -54,6 +57,22 @@ final class CapturedSite implements AutoCloseable {
 
   Violations createViolations() {
     return new Violations(database, getCatalog());
+  }
+
+  /** Returns a counter of the virtual machine instructions that SQLite runs from now on. */
+  AtomicLong startCountingSteps() throws SQLException {
+    AtomicLong stepCount = new AtomicLong();
+    ProgressHandler.setHandler(
+        database.getConnection(),
+        1,
+        new ProgressHandler() {
+          @Override
+          protected int progress() {
+            stepCount.incrementAndGet();
+            return 0;
+          }
+        });
+    return stepCount;
   }
 
   void execute(String sql) {

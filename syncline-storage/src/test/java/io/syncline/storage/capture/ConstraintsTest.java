@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
@@ -58,6 +57,40 @@ class ConstraintsTest extends CapturedSiteTestBase {
   }
 
   @Test
+  void failsInsteadOfStoringDuplicateUnderUpsertWithoutTarget() {
+    createSite(METER);
+    site.execute("INSERT INTO meter(id, serial) VALUES(1, 's1'), (1, 's2') ON CONFLICT DO NOTHING");
+    assertRefused("INSERT INTO meter(serial) VALUES('s1') ON CONFLICT DO NOTHING", "meter.serial");
+    assertRefused(
+        "INSERT INTO meter(serial) VALUES('s1') ON CONFLICT DO UPDATE SET note = 1",
+        "meter.serial");
+    assertThat(site.dumpRows("SELECT * FROM meter")).containsExactly("[1, 's1', NULL]");
+  }
+
+  @Test
+  void keepsRowsOfTheApplicationOutOfTheGuardIndex() {
+    createSite(METER);
+    site.execute("INSERT INTO meter(serial) VALUES('s1')");
+    long reservedNumber = (0x5AC391E7L + 2) << 32;
+    assertRefused("UPDATE meter SET note = " + reservedNumber, "reserves this value");
+    assertRefused("INSERT INTO meter(note) VALUES(" + reservedNumber + ")", "reserves this value");
+  }
+
+  @Test
+  void forgetsReplacementThatTriggerStopped() {
+    createSite(
+        METER
+            + "CREATE TRIGGER keep BEFORE DELETE ON meter WHEN OLD.note = 'keep' BEGIN SELECT RAISE(FAIL, 'in use'); END");
+    site.execute(
+        "PRAGMA recursive_triggers = ON; INSERT INTO meter VALUES(1, 's1', 'keep'), (2, 's2', '')");
+    assertRefused("REPLACE INTO meter VALUES(3, 's1', '')", "in use");
+
+    site.execute("UPDATE meter SET note = ''; REPLACE INTO meter VALUES(4, 's2', '')");
+
+    assertThat(site.dumpRows("SELECT id FROM meter ORDER BY id")).containsExactly("[1]", "[4]");
+  }
+
+  @Test
   void refusesDuplicateWithoutGuardIndex() {
     createSite(METER);
     site.execute("DROP INDEX _syncline_unique_guard_1_1; INSERT INTO meter(serial) VALUES('s1')");
@@ -83,17 +116,7 @@ class ConstraintsTest extends CapturedSiteTestBase {
         """
         WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)
         INSERT INTO t SELECT i, 1, 's' || i, NULL FROM n""");
-    AtomicLong stepCount = new AtomicLong();
-    ProgressHandler.setHandler(
-        site.database.getConnection(),
-        1,
-        new ProgressHandler() {
-          @Override
-          protected int progress() {
-            stepCount.incrementAndGet();
-            return 0;
-          }
-        });
+    AtomicLong stepCount = site.startCountingSteps();
     site.execute(
         """
         INSERT INTO t VALUES(5000, 1, 'new', NULL); REPLACE INTO t VALUES(5001, 1, 's9', NULL);
