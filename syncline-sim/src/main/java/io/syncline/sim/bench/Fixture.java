@@ -5,6 +5,7 @@ import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.EditMix;
 import io.syncline.sim.bench.workload.EditWriter;
+import io.syncline.sim.bench.workload.FullTextIndex;
 import io.syncline.sim.bench.workload.ReplicaAging;
 import io.syncline.sim.bench.workload.Visibility;
 import io.syncline.sim.bench.workload.Workload;
@@ -53,9 +54,10 @@ record Fixture(
       int writerCount,
       int writerEditCount,
       int laptopEditCount,
-      long agedEditCount) {
+      long agedEditCount,
+      boolean hasFullTextIndex) {
     Configuration(Backlog backlog, int writerCount, int writerEditCount, int laptopEditCount) {
-      this(backlog, writerCount, writerEditCount, laptopEditCount, 0);
+      this(backlog, writerCount, writerEditCount, laptopEditCount, 0, false);
     }
   }
 
@@ -112,6 +114,9 @@ record Fixture(
     BaseDatabase.runMigrations(workload, Files.copy(baseFile, plainFile), Workload.LAPTOP_VERSION);
     for (Path file : List.of(plainFile, FleetBuilder.getDatabaseFile(directory.resolve(LAPTOP)))) {
       EditWriter.writeEdits(workload, fixture.createLaptopAuthor(workload), file, Duration.ZERO);
+    }
+    if (configuration.hasFullTextIndex()) {
+      FullTextIndex.createIndex(FleetBuilder.getDatabaseFile(directory.resolve(LAPTOP)));
     }
     return fixture;
   }

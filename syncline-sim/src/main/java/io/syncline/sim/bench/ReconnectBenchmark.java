@@ -7,6 +7,7 @@ import io.syncline.sim.bench.NodeWorker.SyncSample;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.Baseline;
 import io.syncline.sim.bench.workload.ExpectedContents;
+import io.syncline.sim.bench.workload.FullTextIndex;
 import io.syncline.sim.bench.workload.Profile;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.sync.device.SyncResult;
@@ -44,6 +45,8 @@ final class ReconnectBenchmark extends BenchmarkCommand {
     COLD,
     /** The same, while another process commits ten times a second through plain SQLite. */
     COLD_WRITER,
+    /** The first sync of a running JVM with default options, as in an application. */
+    DEFAULT_JVM,
     /** Through a link of 35 Mbit/s down, 3 Mbit/s up and 50 ms round trip. */
     THROTTLED,
     /** While an application commits ten times a second through the JDBC driver. */
@@ -87,6 +90,12 @@ final class ReconnectBenchmark extends BenchmarkCommand {
       description = "Edits whose row clocks the laptop has before the sync (default: 0).")
   private long agedEditCount;
 
+  @Option(
+      names = "--full-text-index",
+      description =
+          "Gives the laptop a local FTS5 index of its largest table, maintained by triggers.")
+  private boolean hasFullTextIndex;
+
   private final List<Baseline.Timing> unsyncedBaselineTimings = new ArrayList<>();
   private final List<Baseline.Timing> baselineTimings = new ArrayList<>();
   private final Map<Variant, List<SyncSample>> samplesByVariant = new EnumMap<>(Variant.class);
@@ -104,7 +113,8 @@ final class ReconnectBenchmark extends BenchmarkCommand {
             Math.max(1, writerCount / factor),
             options.getEditCount() * factor,
             options.getEditCount(),
-            agedEditCount);
+            agedEditCount,
+            hasFullTextIndex);
     long startNanos = System.nanoTime();
     Fixture fixture = Fixture.prepareFiles(options, configuration, isReuseAllowed);
     Stream.concat(Stream.of(Variant.WARM), variants.stream())
@@ -189,6 +199,9 @@ final class ReconnectBenchmark extends BenchmarkCommand {
       checkPush(testbed, sample);
       testbed.checkContents(Fixture.LAPTOP);
       testbed.checkContents(Fixture.DEPOT);
+      if (hasFullTextIndex) {
+        FullTextIndex.checkIndex(testbed.getDatabaseFile(Fixture.LAPTOP));
+      }
       getSamples(variant).add(sample);
     }
   }
@@ -202,6 +215,11 @@ final class ReconnectBenchmark extends BenchmarkCommand {
       case WARM, JDBC_WRITER ->
           testbed.laptop.sendRequest(createRequest.apply(depot), SyncSample.class);
       case COLD -> ColdSync.measureSync(directory, depot);
+      case DEFAULT_JVM -> {
+        try (WorkerProcess worker = WorkerProcess.startWithDefaultOptions()) {
+          yield worker.sendRequest(createRequest.apply(depot), SyncSample.class);
+        }
+      }
       case THROTTLED -> {
         try (ThrottlingProxy proxy = new ThrottlingProxy(depot, ThrottlingProxy.Link.DSL)) {
           yield testbed.laptop.sendRequest(

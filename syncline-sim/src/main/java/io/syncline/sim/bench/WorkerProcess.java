@@ -19,15 +19,25 @@ final class WorkerProcess implements AutoCloseable {
 
   /** Uses the JVM options of the launcher's {@code optionsProfile}, and the given heap limit. */
   WorkerProcess(String optionsProfile, int heapMegabytes) throws IOException {
-    List<String> jvmOptions = new ArrayList<>(List.of("-Xmx" + heapMegabytes + "m"));
-    jvmOptions.addAll(listExtraOptions(optionsProfile));
-    process =
-        SynclineLauncher.createJavaProcessBuilder(
-                optionsProfile, jvmOptions, Main.class.getName(), List.of("bench", "worker"))
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+    this(createProcessBuilder(optionsProfile, List.of("-Xmx" + heapMegabytes + "m")));
+  }
+
+  private WorkerProcess(ProcessBuilder builder) throws IOException {
+    process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
     responses = process.inputReader(StandardCharsets.UTF_8);
     requests = new PrintWriter(process.outputWriter(StandardCharsets.UTF_8), true);
+  }
+
+  /** Uses the JVM's own heap limit, collector and compilers, which the bench profile keeps. */
+  static WorkerProcess startWithDefaultOptions() throws IOException {
+    return new WorkerProcess(createProcessBuilder("bench", List.of()));
+  }
+
+  private static ProcessBuilder createProcessBuilder(String optionsProfile, List<String> options) {
+    List<String> jvmOptions = new ArrayList<>(options);
+    jvmOptions.addAll(listExtraOptions(optionsProfile));
+    return SynclineLauncher.createJavaProcessBuilder(
+        optionsProfile, jvmOptions, Main.class.getName(), List.of("bench", "worker"));
   }
 
   /** Returns the JVM options in the property {@code syncline.bench.PROFILE.options}. */

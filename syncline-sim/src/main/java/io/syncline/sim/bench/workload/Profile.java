@@ -8,6 +8,7 @@ import io.syncline.core.Text;
 import io.syncline.sim.bench.workload.TableSpec.IndexSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The schema, the migrations and the edit distribution of a workload. */
 public enum Profile {
@@ -35,7 +36,12 @@ public enum Profile {
    */
   TRANSFORM,
   /** The edits of {@link #TRANSFORM} with none made before version 3. */
-  TRANSFORM_CONTROL;
+  TRANSFORM_CONTROL,
+  /**
+   * The reference tables with five indexes each. The last migration drops a column of three large
+   * tables and indexes two.
+   */
+  MANY_INDEXES;
 
   static final int CONVERSION_VERSION = 3;
 
@@ -47,7 +53,7 @@ public enum Profile {
   /** Returns the first profile that has the same version 1 schema and base rows. */
   public Profile getBaseProfile() {
     return switch (this) {
-      case WIDE, NARROW -> this;
+      case WIDE, NARROW, MANY_INDEXES -> this;
       case CONVERSION, CONVERSION_CONTROL -> CONVERSION;
       default -> REFERENCE;
     };
@@ -120,6 +126,16 @@ public enum Profile {
     }
     if (name.equals(this == DROP_COLUMN ? "work_order" : "detail_01")) {
       columns.set(TITLE_INDEX, columns.get(TITLE_INDEX).withDrop(4));
+    }
+    if (this == MANY_INDEXES) {
+      Stream.of("status, updated_at", "amount", "quantity", "created_at")
+          .forEach(columnList -> indexes.add(new IndexSpec(columnList, 1)));
+      switch (name) {
+        case "work_order_line", "meter_reading", "inspection" ->
+            columns.set(TITLE_INDEX, columns.get(TITLE_INDEX).withDrop(4));
+        case "time_entry", "asset" -> indexes.add(new IndexSpec("technician_id", 4));
+        default -> {}
+      }
     }
     if (name.equals("invoice_line") && (this == TRANSFORM || this == TRANSFORM_CONTROL)) {
       columns.set(AMOUNT_INDEX, columns.get(AMOUNT_INDEX).withConversion(CONVERSION_VERSION));
