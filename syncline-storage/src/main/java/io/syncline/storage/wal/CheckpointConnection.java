@@ -77,6 +77,11 @@ final class CheckpointConnection implements AutoCloseable {
     database.checkpointWal();
   }
 
+  /** Returns whether the next write can restart the WAL. It waits for no lock. */
+  boolean tryRestartCheckpoint() {
+    return database.queryLong("PRAGMA wal_checkpoint(RESTART)") == 0;
+  }
+
   /** Copies and empties the WAL, unless another connection uses it. */
   void runTruncatingCheckpoint() {
     runPassiveCheckpoint(); // Copies without the write lock.

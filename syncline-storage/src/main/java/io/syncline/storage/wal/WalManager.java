@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,11 @@ public final class WalManager implements AutoCloseable {
 
   /** An application's blocking checkpoint holds the write lock while it waits for the barrier. */
   private static final long BARRIER_TIMEOUT_MILLIS = 100;
+
+  /** Half of the time that a frame takes to plan and write. */
+  private static final long READER_TIMEOUT_NANOS_PER_FRAME = 2_500;
+
+  private static final long MIN_READER_POLL_NANOS = 2_000_000;
 
   private final Path file;
   private final WalGuard guard;
@@ -136,14 +142,21 @@ public final class WalManager implements AutoCloseable {
 
   /**
    * Completes a checkpoint if {@code expectedFrameCount} more frames would exceed the WAL's limit,
-   * so that the next transaction restarts it. It waits for no reader and holds no lock meanwhile.
+   * so that the next transaction restarts it. It waits for readers for a time proportional to
+   * {@code expectedFrameCount}, without a lock.
    */
   public void limitSize(long expectedFrameCount) {
     WalPosition position = inspector.readPosition();
     if (position.frameCount() > MIN_LIMIT_FRAME_COUNT
         && position.frameCount() + expectedFrameCount
             > Math.min(MAX_LIMIT_FRAME_COUNT, position.pageCount())) {
-      completeCheckpoint();
+      long remainingNanos = expectedFrameCount * READER_TIMEOUT_NANOS_PER_FRAME;
+      for (long pauseNanos = MIN_READER_POLL_NANOS;
+          !tryPrepareRestart() && pauseNanos <= remainingNanos;
+          pauseNanos *= 2) {
+        LockSupport.parkNanos(pauseNanos);
+        remainingNanos -= pauseNanos;
+      }
     }
   }
 
@@ -165,6 +178,19 @@ public final class WalManager implements AutoCloseable {
       } finally {
         database.executeScript("PRAGMA journal_size_limit = -1");
       }
+    }
+  }
+
+  /** Returns whether every frame is copied and no reader uses the WAL. */
+  private boolean tryPrepareRestart() {
+    completeCheckpoint();
+    if (inspector.readPosition().frameCount() <= MIN_LIMIT_FRAME_COUNT) {
+      return true; // An application's commit has restarted it.
+    } else if (inspector.readPosition().getPendingFrameCount() > 0) {
+      return false;
+    }
+    try (CheckpointConnection connection = new CheckpointConnection(file)) {
+      return connection.tryRestartCheckpoint();
     }
   }
 
