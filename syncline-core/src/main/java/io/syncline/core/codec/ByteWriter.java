@@ -65,6 +65,11 @@ public final class ByteWriter {
     writeBytes(other.buffer, 0, other.size);
   }
 
+  /** Returns a reader of written bytes, valid until {@link #clear}. */
+  public ByteReader openRange(int offset, int length) {
+    return new ByteReader(buffer, offset, offset + length);
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
   }

@@ -8,12 +8,12 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.row.Horizon;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Applies or holds received batches inside one transaction. */
@@ -63,25 +63,41 @@ final class MergeTransaction {
 
   private List<Batch> selectBatches(List<Batch> batches, Consumer<HeldBatch> holder) {
     List<Batch> applicable = new ArrayList<>(batches.size());
-    Set<Hash> selectedHashes = new HashSet<>(2 * batches.size());
+    // A duplicate has the same sequence, and a predecessor the one before.
+    Map<Integer, Deque<Batch>> lastSelectedBySite = new HashMap<>();
     Horizon horizon = Horizon.readHorizon(stores.database);
 
     for (Batch batch : stores.applied.selectUnapplied(batches)) {
       BatchHeader header = batch.header();
-      if (selectedHashes.contains(batch.hash())) {
+      Deque<Batch> lastSelected =
+          lastSelectedBySite.computeIfAbsent(header.siteId(), siteId -> new ArrayDeque<>(2));
+      while (!lastSelected.isEmpty()
+          && lastSelected.getFirst().header().sequence() < header.sequence() - 1) {
+        lastSelected.removeFirst();
+      }
+      if (containsHash(lastSelected, batch.hash())) {
         continue;
       }
-      boolean isPredecessorSelected = selectedHashes.contains(header.predecessor());
+      boolean isPredecessorSelected = containsHash(lastSelected, header.predecessor());
       boolean isBlocked = !isPredecessorSelected && !stores.applied.isPredecessorApplied(header);
       boolean isFit = header.requiredVersion() <= catalog.getVersion();
       if (isFit && !isBlocked && !horizon.excludesBatch(batch)) {
         applicable.add(batch);
-        selectedHashes.add(batch.hash());
+        lastSelected.add(batch);
       } else {
         holder.accept(new HeldBatch(batch, isBlocked, isFit));
       }
     }
     return applicable;
+  }
+
+  private static boolean containsHash(Deque<Batch> batches, Hash hash) {
+    for (Batch batch : batches) {
+      if (batch.hash().equals(hash)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Holds an applicable batch that failed. */

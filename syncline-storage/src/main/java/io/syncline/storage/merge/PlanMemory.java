@@ -20,7 +20,7 @@ final class PlanMemory {
   /** For the tables that are planned at once. The rest is for what a commit keeps of each edit. */
   private static final long MAX_GROUP_BYTES = MAX_PLAN_BYTES * 3 / 4;
 
-  private static final long PLAN_BYTES_PER_ROW = 300;
+  private static final long PLAN_BYTES_PER_ROW = 256;
   private static final long RETAINED_BYTES_PER_EDIT = 24;
 
   static final long MAX_EDIT_COUNT = (MAX_PLAN_BYTES - MAX_GROUP_BYTES) / RETAINED_BYTES_PER_EDIT;
@@ -96,8 +96,7 @@ final class PlanMemory {
     return estimateBytes(input.getRowCount(), input.getByteCount());
   }
 
-  /** The values are on the heap twice: decompressed, and as operations. */
   private static long estimateBytes(long rowCount, long decodedByteCount) {
-    return rowCount * PLAN_BYTES_PER_ROW + 2 * decodedByteCount;
+    return rowCount * PLAN_BYTES_PER_ROW + decodedByteCount;
   }
 }

@@ -8,9 +8,9 @@ import java.util.List;
 
 /**
  * Byte records packed into blocks of a {@link SpillBuffer}, so that the garbage collector does not
- * trace them. Any number of threads may read it after {@link #finishRecords}.
+ * trace them. Any number of threads may read it once the last record is added.
  */
-final class RecordArena {
+public final class RecordArena {
   private static final int BLOCK_BYTES = 64 << 10;
 
   private final SpillBuffer buffer;
@@ -22,16 +22,16 @@ final class RecordArena {
 
   private int recordCount;
 
-  RecordArena(SpillBuffer buffer) {
+  public RecordArena(SpillBuffer buffer) {
     this.buffer = buffer;
   }
 
-  int getRecordCount() {
+  public int getRecordCount() {
     return recordCount;
   }
 
   /** Returns the writer to which the caller appends the next record. */
-  ByteWriter startRecord() {
+  public ByteWriter startRecord() {
     if (writer.getSize() >= BLOCK_BYTES) {
       blocks.add(buffer.addBlock(writer.toByteArray()));
       writer.clear();
@@ -44,7 +44,7 @@ final class RecordArena {
     return writer;
   }
 
-  /** Makes all records readable. */
+  /** Releases the writer, and passes the last records to the buffer. */
   void finishRecords() {
     if (writer.getSize() > 0) {
       blocks.add(buffer.addBlock(writer.toByteArray()));
@@ -53,10 +53,20 @@ final class RecordArena {
   }
 
   ByteReader openRecord(int recordIndex) {
-    int address = addresses[recordIndex];
-    SpillBuffer.Block block = blocks.get(address / BLOCK_BYTES);
-    int offset = address % BLOCK_BYTES;
-    int nextOffset = recordIndex + 1 < recordCount ? addresses[recordIndex + 1] % BLOCK_BYTES : 0;
-    return block.openRange(offset, (nextOffset > 0 ? nextOffset : block.getSize()) - offset);
+    int blockIndex = addresses[recordIndex] / BLOCK_BYTES;
+    int end = recordIndex + 1 < recordCount ? addresses[recordIndex + 1] % BLOCK_BYTES : 0;
+    if (end == 0) {
+      end = blockIndex < blocks.size() ? blocks.get(blockIndex).getSize() : writer.getSize();
+    }
+    return openRange(recordIndex, 0, end - addresses[recordIndex] % BLOCK_BYTES);
+  }
+
+  /** Returns a reader of a range that lies within one record. */
+  public ByteReader openRange(int recordIndex, int offset, int length) {
+    int blockIndex = addresses[recordIndex] / BLOCK_BYTES;
+    int start = addresses[recordIndex] % BLOCK_BYTES + offset;
+    return blockIndex < blocks.size()
+        ? blocks.get(blockIndex).openRange(start, length)
+        : writer.openRange(start, length);
   }
 }

@@ -10,7 +10,6 @@ import io.syncline.storage.merge.DecodedBatches;
 import io.syncline.sync.runtime.Futures;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Reads, hashes and decompresses the batches of a pull as they arrive, while the replica's worker
@@ -22,7 +21,7 @@ public final class BatchPrefetch implements AutoCloseable {
 
   private final LogService log;
   private final VersionVector startOffsets;
-  private final BatchSelection selection = new BatchSelection();
+  private final BatchSelection selection;
   private final DecodedBatches decoded;
   private boolean isStopped;
   private boolean hasFailed;
@@ -34,6 +33,7 @@ public final class BatchPrefetch implements AutoCloseable {
   public BatchPrefetch(NodeServices services) {
     log = services.getLog();
     startOffsets = log.getHeads().createCopy();
+    selection = new BatchSelection(services.getSite().getDirectory());
     decoded =
         new DecodedBatches(
             services.getEnvironment().createStorageExecutors().compute(),
@@ -61,7 +61,8 @@ public final class BatchPrefetch implements AutoCloseable {
     for (LoggedBatch logged = cursor.readNextBatch();
         logged != null;
         logged = cursor.readNextBatch()) {
-      if (!selection.canRetain(logged) || !selection.addBatch(logged, reader, Long.MAX_VALUE)) {
+      if (logged.encoded().getSize() > BatchSelection.MAX_COPIED_BATCH_BYTES
+          || !selection.addBatch(logged, Long.MAX_VALUE)) {
         isStopped = true;
         break;
       }
@@ -71,8 +72,8 @@ public final class BatchPrefetch implements AutoCloseable {
     return true;
   }
 
-  /** Stops reading. Returns the batches read if the {@code unapplied} ones start with them. */
-  synchronized Optional<BatchSelection> takeSelection(List<Interval> unapplied, long maxEditCount) {
+  /** Returns whether the {@code unapplied} batches start with those that were read. */
+  synchronized boolean stopReading(List<Interval> unapplied, long maxEditCount) {
     isStopped = true;
     Map<Long, Long> endOffsets = selection.getEndOffsets();
     long continuedCount =
@@ -83,14 +84,17 @@ public final class BatchPrefetch implements AutoCloseable {
                         && interval.endOffset()
                             >= endOffsets.getOrDefault(interval.streamId(), Long.MAX_VALUE))
             .count();
-    boolean isUsable =
-        !hasFailed
-            && continuedCount == endOffsets.size()
-            && selection.getEditCount() <= maxEditCount;
-    return isUsable ? Optional.of(selection) : Optional.empty();
+    return !hasFailed
+        && continuedCount == endOffsets.size()
+        && selection.getEditCount() <= maxEditCount;
   }
 
-  /** Call it after {@link #takeSelection}. */
+  /** Call it after {@link #stopReading}. */
+  BatchSelection getSelection() {
+    return selection;
+  }
+
+  /** Call it after {@link #stopReading}. */
   DecodedBatches getDecodedBatches() {
     return decoded;
   }
@@ -98,6 +102,8 @@ public final class BatchPrefetch implements AutoCloseable {
   @Override
   public synchronized void close() {
     isStopped = true;
-    decoded.close();
+    try (selection) {
+      decoded.close();
+    }
   }
 }

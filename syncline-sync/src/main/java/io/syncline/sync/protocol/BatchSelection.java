@@ -1,41 +1,58 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.LogReader;
 import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.row.RecordArena;
+import io.syncline.storage.row.SpillBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The logged batches of one merge transaction. The first ones stay on the heap, and later large
- * ones are read from the log again when the merge needs them. Used by one thread at a time.
+ * The logged batches of one merge. Their bodies move to a temporary file if they are large. Used by
+ * one thread at a time.
  */
-final class BatchSelection {
-  private static final int MAX_BATCH_COUNT = 150_000;
-  private static final long MAX_RETAINED_BYTES = 64 << 20;
-  private static final long RELOAD_THRESHOLD_BYTES = 16 << 20;
+final class BatchSelection implements AutoCloseable {
+  /** The log itself reads the body of a larger batch on demand. */
+  static final long MAX_COPIED_BATCH_BYTES = 16 << 20;
 
-  /** A smaller batch shares its log record with others, so reading it alone costs too much. */
-  private static final long MIN_RELOADED_BATCH_BYTES = 32 << 10;
+  private static final long MAX_HEAP_BYTES = 12 << 20;
+  private static final int MAX_BATCH_COUNT = 250_000;
+  private static final long MAX_BYTES = 128 << 20;
 
-  /** Large values make a transaction slower than its edit count predicts. */
-  private static final long MAX_BYTES_PER_EDIT = 24;
-
+  private final SpillBuffer buffer;
+  private final RecordArena bodies;
   private final List<Batch> batches = new ArrayList<>();
   private final Map<Long, Long> startOffsets = new HashMap<>();
   private final Map<Long, Long> endOffsets = new TreeMap<>();
   private long editCount;
   private long byteCount;
-  private long retainedByteCount;
-  private @Nullable LoggedBatch reloadedBatch;
+
+  BatchSelection(Path spillDirectory) {
+    buffer = new SpillBuffer(spillDirectory, MAX_HEAP_BYTES);
+    bodies = new RecordArena(buffer);
+  }
+
+  private record CopiedBody(RecordArena bodies, int recordIndex, int size) implements ByteSource {
+    @Override
+    public long getSize() {
+      return size;
+    }
+
+    @Override
+    public byte[] read(long offset, int length) {
+      Objects.checkFromIndexSize(offset, length, size);
+      return bodies.openRange(recordIndex, (int) offset, length).readBytes(length);
+    }
+  }
 
   /** Returns a cursor over the batches in {@code intervals} that follow the selected ones. */
   BatchCursor openCursor(LogReader reader, List<Interval> intervals) {
@@ -52,12 +69,6 @@ final class BatchSelection {
     return editCount;
   }
 
-  /** Returns whether {@link #addBatch} would keep all of {@code logged} on the heap. */
-  boolean canRetain(LoggedBatch logged) {
-    long size = logged.encoded().getSize();
-    return size < MIN_RELOADED_BATCH_BYTES || retainedByteCount + size <= RELOAD_THRESHOLD_BYTES;
-  }
-
   List<Batch> getBatches() {
     return batches;
   }
@@ -72,15 +83,14 @@ final class BatchSelection {
   }
 
   /**
-   * Takes the next batch of the cursor on {@code reader}. Returns false, without adding it, if the
-   * batch is not the first and exceeds a limit.
+   * Takes the next batch of the cursor. Returns false, without adding it, if the batch is not the
+   * first and exceeds a limit.
    */
-  boolean addBatch(LoggedBatch logged, LogReader reader, long maxEditCount) {
+  boolean addBatch(LoggedBatch logged, long maxEditCount) {
     long size = logged.encoded().getSize();
     boolean isFull =
-        (byteCount + size > MAX_RETAINED_BYTES
-                && (byteCount + size) / MAX_BYTES_PER_EDIT > maxEditCount)
-            || retainedByteCount >= MAX_RETAINED_BYTES
+        byteCount + size > MAX_BYTES
+            || size > MAX_COPIED_BATCH_BYTES
             || batches.size() == MAX_BATCH_COUNT;
     if (isFull && !batches.isEmpty()) {
       return false;
@@ -89,12 +99,7 @@ final class BatchSelection {
     if (editCount + batch.header().editCount() > maxEditCount && !batches.isEmpty()) {
       return false;
     }
-    if (!canRetain(logged)) {
-      batch = releaseBody(batch, logged, reader);
-    } else {
-      retainedByteCount += size;
-    }
-    batches.add(batch);
+    batches.add(size > MAX_COPIED_BATCH_BYTES ? batch : copyBody(batch));
     startOffsets.put(logged.streamId(), logged.endOffset());
     endOffsets.put(logged.streamId(), logged.endOffset());
     editCount += batch.header().editCount();
@@ -108,26 +113,17 @@ final class BatchSelection {
         logged.streamId(), startOffsets.getOrDefault(logged.streamId(), 0L), logged.endOffset());
   }
 
-  private Batch releaseBody(Batch batch, LoggedBatch logged, LogReader reader) {
-    Interval interval = getInterval(logged);
-    long size = logged.encoded().getSize();
-    ByteSource encoded =
-        ByteSource.of(size, (offset, length) -> reloadBatch(interval, reader).read(offset, length));
-    return new Batch(batch.header(), batch.hash(), encoded.skip(size - batch.body().getSize()));
+  private Batch copyBody(Batch batch) {
+    byte[] body = batch.body().readAll();
+    bodies.startRecord().writeBytes(body);
+    return new Batch(
+        batch.header(),
+        batch.hash(),
+        new CopiedBody(bodies, bodies.getRecordCount() - 1, body.length));
   }
 
-  /** Returns the only whole batch in {@code interval}. */
-  private ByteSource reloadBatch(Interval interval, LogReader reader) {
-    LoggedBatch batch = reloadedBatch;
-    if (batch == null
-        || batch.streamId() != interval.streamId()
-        || batch.endOffset() != interval.endOffset()) {
-      batch = reader.openBatchCursor(List.of(interval)).readNextBatch();
-      if (batch == null || batch.endOffset() != interval.endOffset()) {
-        throw new SynclineException("log.db lost " + interval + " during a merge; retry");
-      }
-      reloadedBatch = batch;
-    }
-    return batch.encoded();
+  @Override
+  public void close() {
+    buffer.close();
   }
 }

@@ -19,7 +19,6 @@ import io.syncline.sync.control.FleetView;
 import io.syncline.sync.site.Site;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -100,27 +99,36 @@ final class MergeStepper implements AutoCloseable {
   }
 
   private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
+    List<Interval> remaining = isReplayDone ? unapplied : null;
     long maxEditCount = replica.getMaxMergeEditCount();
     try (BatchPrefetch taken = prefetch.getAndSet(null)) {
-      Optional<BatchSelection> prefetched =
-          taken == null ? Optional.empty() : taken.takeSelection(unapplied, maxEditCount);
-      BatchSelection selection = prefetched.orElseGet(BatchSelection::new);
-      selectBatches(selection, unapplied, maxEditCount);
-      DecodedBatches decoded =
-          taken != null && prefetched.isPresent() ? taken.getDecodedBatches() : null;
-
-      FileWarnings.checkForOtherCopy(
-          replica.getDatabase(),
-          replica.getSiteId(),
-          selection.getBatches(),
-          site.getClock().getEpochMillis());
-      if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
-        return createStep(replica, new MergeResult(), 0, isReplayDone ? List.of() : null);
+      if (taken != null && taken.stopReading(unapplied, maxEditCount)) {
+        selectBatches(taken.getSelection(), unapplied, maxEditCount);
+        return mergeSelection(replica, taken.getSelection(), taken.getDecodedBatches(), remaining);
       }
-      MergeResult merged =
-          replica.mergeBatches(selection.getBatches(), selection.getEndOffsets(), decoded);
-      return createStep(replica, merged, selection.getByteCount(), isReplayDone ? unapplied : null);
     }
+    try (BatchSelection selection = new BatchSelection(site.getDirectory())) {
+      selectBatches(selection, unapplied, maxEditCount);
+      return mergeSelection(replica, selection, null, remaining);
+    }
+  }
+
+  private Step mergeSelection(
+      Replica replica,
+      BatchSelection selection,
+      @Nullable DecodedBatches decoded,
+      @Nullable List<Interval> remaining) {
+    FileWarnings.checkForOtherCopy(
+        replica.getDatabase(),
+        replica.getSiteId(),
+        selection.getBatches(),
+        site.getClock().getEpochMillis());
+    if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
+      return createStep(replica, new MergeResult(), 0, remaining != null ? List.of() : null);
+    }
+    MergeResult merged =
+        replica.mergeBatches(selection.getBatches(), selection.getEndOffsets(), decoded);
+    return createStep(replica, merged, selection.getByteCount(), remaining);
   }
 
   @Override
@@ -158,7 +166,7 @@ final class MergeStepper implements AutoCloseable {
         logged != null;
         logged = cursor.readNextBatch()) {
       try {
-        if (!selection.addBatch(logged, reader, maxEditCount)) {
+        if (!selection.addBatch(logged, maxEditCount)) {
           break;
         }
       } catch (MalformedDataException e) {

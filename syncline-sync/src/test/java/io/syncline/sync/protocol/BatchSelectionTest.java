@@ -15,6 +15,7 @@ import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamLog;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +31,13 @@ class BatchSelectionTest {
   private static final int BODY_BYTES = 1 << 20;
   private static final long EDITS_PER_BATCH = 100_000;
 
+  @TempDir Path directory;
+  private final List<BatchSelection> selections = new ArrayList<>();
   private StreamLog log;
 
   /** Stores each batch as two fragments. */
   @BeforeEach
-  void appendBatches(@TempDir Path directory) {
+  void appendBatches() {
     log = StreamLog.open(directory.resolve("log.db"), Clock.SYSTEM);
     Hash previousHash = Hash.ZERO;
     for (int index = 0; index < BATCH_COUNT; index++) {
@@ -51,11 +54,12 @@ class BatchSelectionTest {
 
   @AfterEach
   void closeLog() {
+    selections.forEach(BatchSelection::close);
     log.close();
   }
 
   @Test
-  void reloadsBatchesBeyondRetainedBytes() {
+  void readsBodiesThatExceedTheHeapLimit() {
     List<Batch> batches = selectBatches(BATCH_COUNT * EDITS_PER_BATCH).getBatches();
 
     assertThat(batches).hasSize(BATCH_COUNT);
@@ -72,12 +76,13 @@ class BatchSelectionTest {
 
   private BatchSelection selectBatches(long maxEditCount) {
     List<Interval> intervals = List.of(new Interval(STREAM_ID, 0, 2 * BATCH_COUNT));
-    BatchSelection selection = new BatchSelection();
+    BatchSelection selection = new BatchSelection(directory);
+    selections.add(selection);
     BatchCursor cursor = selection.openCursor(log.getReader(), intervals);
     LoggedBatch batch;
     do {
       batch = cursor.readNextBatch();
-    } while (batch != null && selection.addBatch(batch, log.getReader(), maxEditCount));
+    } while (batch != null && selection.addBatch(batch, maxEditCount));
     return selection;
   }
 
