@@ -354,7 +354,8 @@ public final class Replica implements AutoCloseable {
   /** Joins a snapshot at or below this schema version, keeping unsent edits and local objects. */
   public MergeResult mergeSnapshot(Path snapshotFile) {
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
-    return getMerger().mergeSnapshot(snapshotFile);
+    return new SnapshotCrossCheck(this, clock)
+        .checkJoin(snapshotFile, () -> getMerger().mergeSnapshot(snapshotFile));
   }
 
   /**
@@ -365,7 +366,10 @@ public final class Replica implements AutoCloseable {
    */
   public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable clockCheck) {
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
-    return getMerger().rebuildFromSnapshot(snapshotFile, () -> sealEdits(clockCheck));
+    return new SnapshotCrossCheck(this, clock)
+        .checkRebuild(
+            snapshotFile,
+            () -> getMerger().rebuildFromSnapshot(snapshotFile, () -> sealEdits(clockCheck)));
   }
 
   /** Returns a row's merged and sealed timestamps with the values that the table holds. */
