@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The contents of {@code syncline_conflicts}. The sites have the ids 1, 2 and 3. */
@@ -288,6 +289,117 @@ class ConflictTest {
     ana.mergeSnapshot(snapshotFile);
 
     assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'undetermined',1");
+  }
+
+  @Test
+  void keepsConflictOfAWriteThatAnotherSiteShowedOnlyBetweenItsUnsealedEdits() {
+    fleet.executeSql(ben, "UPDATE topic SET reply_count = 4");
+    Batch deletion = fleet.commitBatch(office, "DELETE FROM topic");
+    mergeBatches(ben, fleet.commitBatch(ana, "UPDATE topic SET reply_count = 5"));
+    mergeBatches(ben, deletion);
+    fleet.executeSql(ben, "INSERT INTO topic VALUES (1, 0)");
+    Batch insertion = fleet.commitBatch(office, "INSERT INTO topic VALUES (1, 1)");
+    fleet.executeSql(ben, "UPDATE topic SET reply_count = 6");
+    mergeBatches(ben, insertion);
+
+    mergeBatches(ana, deletion, insertion, sealBatch(ben));
+
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'deleted',1");
+  }
+
+  @Test
+  void keepsConflictOfAValueThatADeleteAndAnInsertOfAnOlderVersionRemoved() {
+    fleet.publishMigration("ALTER TABLE topic ADD COLUMN title TEXT");
+    fleet.applyMigrations(ana);
+    fleet.commitBatch(ana, "UPDATE topic SET title = 'lost'");
+    fleet.executeSql(ana, "UPDATE topic SET reply_count = 5");
+    mergeBatches(ana, fleet.commitBatch(ben, "DELETE FROM topic; INSERT INTO topic VALUES (1, 0)"));
+
+    fleet.commitBatch(ana, "UPDATE topic SET title = 'next'");
+
+    assertThat(listConflicts(ana)).contains("1,'title','lost','deleted',3");
+  }
+
+  @Test
+  void listsNoWriteThatAnUpdateAfterAnUnsealedInsertReplaced() {
+    Batch insertion = fleet.commitBatch(office, "INSERT INTO topic VALUES (7, 0)");
+    mergeBatches(ana, insertion);
+    fleet.executeSql(ben, "INSERT INTO topic VALUES (7, 1)");
+    mergeBatches(
+        ben, insertion, fleet.commitBatch(ana, "UPDATE topic SET reply_count = 2 WHERE id = 7"));
+
+    mergeBatches(ana, fleet.commitBatch(ben, "UPDATE topic SET reply_count = 3 WHERE id = 7"));
+
+    assertThat(listConflicts(ana)).isEmpty();
+  }
+
+  @Test
+  void reportsNoDuplicateKeyForAnInsertThatArrivesBeforeTheDeleteThatItsAuthorSaw() {
+    Batch update = fleet.commitBatch(ana, "UPDATE topic SET reply_count = 5");
+    mergeBatches(office, update);
+    mergeBatches(ben, update, fleet.commitBatch(office, "DELETE FROM topic"));
+
+    mergeBatches(ana, fleet.commitBatch(ben, "INSERT INTO topic VALUES (1, 0)"));
+
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'undetermined',3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, deleted",
+    "false, true, deleted",
+    "true, false, undetermined",
+    "true, true, undetermined"
+  })
+  void classifiesUpdateOfADeletedRowThatASnapshotShowsInsertedAgain(
+      boolean isReplacedKnowingly, boolean isDeletedAgain, String expectedKind) {
+    fleet.commitBatch(office, "DELETE FROM topic");
+    Batch[] updates = {
+      fleet.commitBatch(ana, "UPDATE topic SET reply_count = 4"),
+      fleet.commitBatch(ana, "UPDATE topic SET reply_count = 5")
+    };
+    List.of(office, ben).forEach(replica -> mergeBatches(replica, updates));
+    if (isReplacedKnowingly) {
+      mergeBatches(office, fleet.commitBatch(ben, "UPDATE topic SET reply_count = 6"));
+    }
+    fleet.commitBatch(
+        office, "INSERT INTO topic VALUES (1, 0); DELETE FROM topic WHERE " + isDeletedAgain);
+    Path snapshotFile = directory.resolve("snapshot.db");
+    office.writeSnapshot(snapshotFile);
+
+    ana.mergeSnapshot(snapshotFile);
+
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'" + expectedKind + "',1");
+  }
+
+  @Test
+  void keepsKindDeletedWhileOthersEditTheRowThatWasInsertedAgain() {
+    Batch deletion = fleet.commitBatch(ben, "DELETE FROM topic");
+    fleet.commitBatch(ana, "UPDATE topic SET reply_count = 5");
+    mergeBatches(ana, deletion, fleet.commitBatch(ben, "INSERT INTO topic VALUES (1, 0)"));
+
+    mergeBatches(ana, fleet.commitBatch(ben, "UPDATE topic SET reply_count = 1"));
+    mergeBatches(ana, fleet.commitBatch(ben, "UPDATE topic SET reply_count = 2"));
+
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'deleted',3");
+  }
+
+  @Test
+  void listsWriteThatLostByValueToOneOfACopyWithTheSameTimestamp() {
+    Path copyFile = directory.resolve("copy.db");
+    DatabaseFiles.copyPages(ana.getDatabase(), copyFile);
+    Batch lost = fleet.commitBatch(ana, "UPDATE topic SET reply_count = 5");
+    try (Replica copy = Replica.open(copyFile, fleet)) {
+      copy.getDatabase().execute("UPDATE topic SET reply_count = 6");
+      mergeBatches(ana, sealBatch(copy));
+      mergeBatches(copy, lost);
+
+      mergeBatches(ana, fleet.commitBatch(copy, "UPDATE topic SET reply_count = 7"));
+
+      assertThat(listConflicts(ana))
+          .containsExactly("1,'reply_count',5,'overwritten',2")
+          .isEqualTo(listConflicts(copy));
+    }
   }
 
   @Test

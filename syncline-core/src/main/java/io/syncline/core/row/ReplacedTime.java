@@ -1,5 +1,7 @@
 package io.syncline.core.row;
 
+import java.time.Duration;
+
 /**
  * The special values of a {@code replacedTime}, which is otherwise the timestamp of the value that
  * a write's author saw and overwrote. It identifies conflicts and never decides which write wins.
@@ -14,5 +16,64 @@ public final class ReplacedTime {
   /** The author's table had no row with the key. */
   public static final Timestamp NO_ROW = new Timestamp(0, 2);
 
+  /** With the clock 0, a site id from this one on is {@code (ageIndex + 2) << 1 | isMissingRow}. */
+  private static final int MIN_HORIZON_CODE = 4;
+
+  private static final int AGE_INDEXES_PER_DOUBLING = 4;
+  private static final long AGE_UNIT_MILLIS = Duration.ofMinutes(20).toMillis();
+
   private ReplacedTime() {}
+
+  /**
+   * Adds to {@link Timestamp#ZERO} or {@link #NO_ROW} that the author may have collected the
+   * value's clock, if that preceded {@code horizonMillis}. The result keeps the horizon's age at
+   * {@code editTime} on a logarithmic scale, so that it takes two bytes.
+   */
+  public static Timestamp addHorizon(
+      Timestamp replacedTime, Timestamp editTime, long horizonMillis) {
+    double ratio =
+        Math.max(0, editTime.getEpochMillis() - horizonMillis) / (double) AGE_UNIT_MILLIS;
+    int ageIndex = (int) (AGE_INDEXES_PER_DOUBLING * StrictMath.log1p(ratio) / StrictMath.log(2));
+    return new Timestamp(
+        0, MIN_HORIZON_CODE + 2 * ageIndex + (replacedTime.equals(NO_ROW) ? 1 : 0));
+  }
+
+  public static boolean hasHorizon(Timestamp replacedTime) {
+    return replacedTime.clock() == 0 && replacedTime.siteId() >= MIN_HORIZON_CODE;
+  }
+
+  public static Timestamp removeHorizon(Timestamp replacedTime) {
+    if (!hasHorizon(replacedTime)) {
+      return replacedTime;
+    }
+    return replacedTime.siteId() % 2 == 0 ? Timestamp.ZERO : NO_ROW;
+  }
+
+  public static long getMinHorizonMillis(Timestamp replacedTime, Timestamp editTime) {
+    return editTime.getEpochMillis() - toAgeMillis(replacedTime.siteId() + 2);
+  }
+
+  public static long getMaxHorizonMillis(Timestamp replacedTime, Timestamp editTime) {
+    return editTime.getEpochMillis() - toAgeMillis(replacedTime.siteId());
+  }
+
+  private static long toAgeMillis(int code) {
+    int ageIndex = (code - MIN_HORIZON_CODE) / 2;
+    return (long)
+        (AGE_UNIT_MILLIS * (StrictMath.pow(2, ageIndex / (double) AGE_INDEXES_PER_DOUBLING) - 1));
+  }
+
+  /**
+   * Like {@link #NO_ROW}, for a column whose latest received write, at {@code writeTime}, was
+   * invisible. The result has site id 0 and a counter above 0.
+   */
+  public static Timestamp ofInvisibleWrite(Timestamp writeTime) {
+    return writeTime.siteId() == 0 ? writeTime : new Timestamp(writeTime.clock() + 1, 0);
+  }
+
+  /** Returns whether {@code replacedTime} says that the author's table had no row with the key. */
+  public static boolean isMissingRow(Timestamp replacedTime) {
+    return removeHorizon(replacedTime).equals(NO_ROW)
+        || (replacedTime.siteId() == 0 && (replacedTime.clock() & Timestamp.MAX_COUNTER) != 0);
+  }
 }

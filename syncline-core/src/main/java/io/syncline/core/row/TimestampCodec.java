@@ -9,7 +9,8 @@ import io.syncline.core.codec.MalformedDataException;
  *
  * <p>Layout, in varints: 0, 1 or 2 alone is {@link Timestamp#ZERO}, {@link ReplacedTime#UNKNOWN} or
  * {@link ReplacedTime#NO_ROW}. Otherwise {@code 3 + (millisDistance << 3 | isEarlier << 2 |
- * hasOtherSite << 1 | hasCounter)}, then the counter and the site id if they are present.
+ * hasOtherSite << 1 | hasCounter)}, then the counter and the site id if they are present. The
+ * distance 0 with {@code isEarlier} means the clock 0, and the site id follows.
  */
 public final class TimestampCodec {
   private static final Timestamp[] ZERO_CLOCK_TIMES = {
@@ -25,6 +26,10 @@ public final class TimestampCodec {
   public static void writeTimestamp(Timestamp time, Timestamp reference, ByteWriter writer) {
     if (time.clock() == 0 && time.siteId() < ZERO_CLOCK_TIMES.length) {
       writer.writeByte(time.siteId());
+      return;
+    } else if (time.clock() == 0) {
+      writer.writeByte(ZERO_CLOCK_TIMES.length + IS_EARLIER);
+      writer.writeVarint(time.siteId());
       return;
     }
     long millisDelta = time.getEpochMillis() - reference.getEpochMillis();
@@ -49,6 +54,9 @@ public final class TimestampCodec {
       return ZERO_CLOCK_TIMES[(int) code];
     }
     long header = code - ZERO_CLOCK_TIMES.length;
+    if (header == IS_EARLIER) {
+      return new Timestamp(0, reader.readBoundedInt("siteId", Timestamp.MAX_SITE_ID));
+    }
     long distance = header >> FLAG_BITS;
     long millis = reference.getEpochMillis() + ((header & IS_EARLIER) != 0 ? -distance : distance);
     if (millis < 0 || millis > Timestamp.MAX_EPOCH_MILLIS) {

@@ -77,8 +77,7 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
         point.schemaVersion(),
         write.table().getId(),
         toChange(write, timestamp),
-        isCommitPoint,
-        point.clock());
+        isCommitPoint);
   }
 
   private long stampWrite(CapturedWrite write, long seenClock) {

@@ -8,13 +8,6 @@ import io.syncline.core.row.RowState;
  * @param sequence increases in commit order, with gaps
  * @param schemaVersion the site's version when the edit was made
  * @param isCommitPoint whether the edit is known to be the last of its transaction
- * @param seenClock the greatest clock of what the site had received when the edit was made, and of
- *     its earlier edits that are sealed
  */
 public record UnsealedEdit(
-    long sequence,
-    int schemaVersion,
-    int tableId,
-    RowState change,
-    boolean isCommitPoint,
-    long seenClock) {}
+    long sequence, int schemaVersion, int tableId, RowState change, boolean isCommitPoint) {}

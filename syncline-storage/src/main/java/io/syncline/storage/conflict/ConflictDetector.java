@@ -8,6 +8,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import io.syncline.storage.row.StoredRows;
 import io.syncline.storage.sqlite.Database;
@@ -29,6 +30,8 @@ public final class ConflictDetector {
   private final InternalRowWriter writer;
   private final Conflicts conflicts;
   private final SeenRows seenRows;
+  private final Outbox outbox;
+  private final DeliveryTimes deliveries;
 
   /** The least key with a listed conflict that has not been passed; null if there is none. */
   private @Nullable RowKey nextListedKey = RowKey.MINIMUM;
@@ -52,6 +55,8 @@ public final class ConflictDetector {
     this.writer = writer;
     conflicts = new Conflicts(database);
     seenRows = new SeenRows(database);
+    deliveries = new DeliveryTimes(database);
+    outbox = new Outbox(database, context.siteId, context.clock);
   }
 
   /**
@@ -88,8 +93,11 @@ public final class ConflictDetector {
       RowState merged,
       boolean isShadowed) {
     if (isShadowed) {
-      SeenRows.putRow(
-          writer, table, SeenRows.joinTimestamps(readSeenRow(change.key(), clock), change));
+      List<SeenRows.Version> versions = listSeenVersions(change.key(), clock);
+      versions.replaceAll(
+          version ->
+              new SeenRows.Version(version.sequence(), SeenRows.addEdits(version.row(), change)));
+      SeenRows.putVersions(writer, table, change.key(), versions);
     }
     if (isShadowed || hasListedConflict(change.key())) {
       updateConflicts(unfoldedChanges, clock, merged, null, true);
@@ -99,24 +107,31 @@ public final class ConflictDetector {
   /** Records what the table shows of {@code merged}, given the row's {@code unsealedEdits}. */
   public void examineShadowedRow(
       @Nullable RowState clock, RowState merged, @Nullable RowState unsealedEdits) {
+    RowKey key = merged.key();
     if (unsealedEdits == null) {
-      SeenRows.deleteRow(writer, table, merged.key());
-    } else {
-      SeenRows.putRow(
-          writer,
-          table,
-          SeenRows.addShownState(table, readSeenRow(merged.key(), clock), merged, unsealedEdits));
+      SeenRows.deleteRow(writer, table, key);
+      return;
     }
+    long sequence = outbox.getLastSequence();
+    List<SeenRows.Version> versions = listSeenVersions(key, clock);
+    versions.removeIf(version -> version.sequence() == sequence);
+    versions.add(
+        new SeenRows.Version(
+            sequence, SeenRows.selectShownState(table, key, merged, unsealedEdits)));
+    SeenRows.putVersions(writer, table, key, versions);
   }
 
   /** Records what the unsealed edits of a row saw, before a snapshot replaces {@code clock}. */
   void recordEditedRow(RowKey key, @Nullable RowState clock) {
-    SeenRows.putRow(writer, table, readSeenRow(key, clock));
+    SeenRows.putVersions(writer, table, key, listSeenVersions(key, clock));
   }
 
-  private RowState readSeenRow(RowKey key, @Nullable RowState clock) {
-    RowState seen = seenRows.findRow(table, key);
-    return seen != null ? seen : SeenRows.selectShownState(key, clock);
+  private List<SeenRows.Version> listSeenVersions(RowKey key, @Nullable RowState clock) {
+    List<SeenRows.Version> versions = seenRows.listVersions(table, key);
+    if (versions.isEmpty()) {
+      versions.add(new SeenRows.Version(0, SeenRows.selectShownState(table, key, clock, null)));
+    }
+    return versions;
   }
 
   void updateConflicts(
@@ -134,19 +149,25 @@ public final class ConflictDetector {
     if (!isListed && !hasSiteWrite) {
       return;
     }
-    List<RowState> states = new ArrayList<>(changes);
     List<SiteWrite> writes =
         isListed ? conflicts.listWrites(table, key, context.siteId) : new ArrayList<>();
     if (clock != null) {
-      states.add(clock);
+
       addSiteWrites(clock, writes, cell -> isShown(cell, clock, unsealedEdits));
     }
     int knownCount = writes.size();
     for (RowState change : changes) {
       addSiteWrites(change, writes, cell -> clock == null || !SeenRows.hasTimestamp(clock, cell));
     }
-    ConflictRules rules = new ConflictRules(table, states, merged);
+    ConflictRules rules = new ConflictRules(table, clock, changes, merged, deliveries);
     for (int index = 0; index < writes.size(); index++) {
+      Cell tiedCell =
+          rules.findTieLoser(
+              writes.get(index), cell -> findValue(key, cell.columnId(), cell, Value.NULL));
+      if (tiedCell != null) {
+        storeLoss(merged, new SiteWrite(tiedCell, null), ConflictRules.classifyTie(tiedCell));
+        continue;
+      }
       Loss loss = rules.classifyWrite(writes.get(index));
       if (index >= knownCount && loss != null && loss.kind() == Conflict.Kind.UNDETERMINED) {
         // No site has seen an edit before its seal. A received one may be an old duplicate.

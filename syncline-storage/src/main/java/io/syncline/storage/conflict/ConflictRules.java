@@ -8,12 +8,15 @@ import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.conflict.Conflict.Kind;
+import io.syncline.storage.conflict.DeliveryTimes.Reception;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,22 +25,65 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConflictRules {
   private final Table table;
-  private final List<RowState> states;
+  private final @Nullable RowState clock;
+
+  /** The clock, if any, and then the changes. */
+  private final List<RowState> states = new ArrayList<>();
+
   private final RowState merged;
+  private final DeliveryTimes deliveries;
 
   /**
    * Creates the rules for one merge of a row.
    *
-   * @param states the row's clock before the merge, and each batch's change to it
-   * @param merged the join of {@code states}
+   * @param clock the row's clock before the merge
+   * @param changes each batch's change to the row
+   * @param merged the join of both
    */
-  ConflictRules(Table table, List<RowState> states, RowState merged) {
+  ConflictRules(
+      Table table,
+      @Nullable RowState clock,
+      List<RowState> changes,
+      RowState merged,
+      DeliveryTimes deliveries) {
+    this.deliveries = deliveries;
     this.table = table;
-    this.states = states;
+    this.clock = clock;
     this.merged = merged;
+    if (clock != null) {
+      states.add(clock);
+    }
+    states.addAll(changes);
   }
 
-  private record LaterWrite(Timestamp time, Timestamp replacedTime, boolean isDelete) {}
+  private record LaterWrite(
+      RowState state, Timestamp time, Timestamp replacedTime, boolean isDelete) {}
+
+  /**
+   * Returns the cell that lost by value to one with the timestamp of {@code write}, or null. Only
+   * two copies of one site write such cells.
+   */
+  @Nullable Cell findTieLoser(SiteWrite write, Function<Cell, Value> valueReader) {
+    Cell first = null;
+    for (RowState state : states) {
+      Cell cell = state.findCell(write.cell().columnId());
+      if (cell == null || !write.isSameWrite(cell)) {
+        continue;
+      }
+      if (first == null) {
+        first = cell;
+      } else if (!valueReader.apply(first).equals(valueReader.apply(cell))) {
+        return valueReader.apply(first).compareTo(valueReader.apply(cell)) < 0 ? first : cell;
+      }
+    }
+    return null;
+  }
+
+  static Loss classifyTie(Cell loser) {
+    return new Loss(
+        ReplacedTime.isMissingRow(loser.replacedTime()) ? Kind.DUPLICATE_KEY : Kind.OVERWRITTEN,
+        loser.timestamp());
+  }
 
   /** Returns whether a later cell in {@code row} hides {@code cell}, across a column transform. */
   static boolean isSuperseded(Table table, Cell cell, RowState row) {
@@ -63,6 +109,8 @@ final class ConflictRules {
     Loss listed = write.loss();
     if (cell.columnId() == DELETE_COLUMN_ID) {
       return listed != null ? listed : classifyDelete(cell.timestamp());
+    } else if (listed != null && cell.timestamp().equals(listed.winnerTime())) {
+      return listed; // A write that names this timestamp replaced the winner of the tie.
     }
     LaterWrite earliest = null;
     for (LaterWrite later : listLaterWrites(cell)) {
@@ -77,13 +125,31 @@ final class ConflictRules {
     }
     Timestamp listedTime = listed == null ? null : listed.winnerTime();
     if (listedTime != null
-        && listedTime.isAfter(cell.timestamp())
-        && !listedTime.isAfter(earliest.time)) {
+        && (earliest.state.equals(clock)
+            || (listedTime.isAfter(cell.timestamp()) && !listedTime.isAfter(earliest.time)))) {
       return listed;
     }
-    Kind kind = chooseKind(cell, earliest);
-    Loss earlierDelete = kind == Kind.DUPLICATE_KEY ? findEarlierDelete(cell, listed) : null;
+    Reception reception =
+        judgeCollectedWrite(cell.timestamp(), earliest.time, earliest.replacedTime);
+    if (reception == Reception.RECEIVED) {
+      return listed != null && listed.kind() != Kind.UNDETERMINED ? listed : null;
+    }
+    Kind kind = reception == Reception.UNKNOWN ? Kind.UNDETERMINED : chooseKind(cell, earliest);
+    Loss earlierDelete =
+        kind == Kind.DUPLICATE_KEY ? findEarlierDelete(cell, listed, earliest) : null;
     return earlierDelete != null ? earlierDelete : new Loss(kind, earliest.time);
+  }
+
+  /** Returns whether an author that does not name {@code writeTime} had collected its clock. */
+  private Reception judgeCollectedWrite(
+      Timestamp writeTime, Timestamp editTime, Timestamp replacedTime) {
+    return ReplacedTime.hasHorizon(replacedTime)
+        ? deliveries.judgeReception(writeTime, editTime, replacedTime)
+        : Reception.NOT_RECEIVED;
+  }
+
+  private static boolean isTimeZero(Timestamp replacedTime) {
+    return ReplacedTime.removeHorizon(replacedTime).equals(Timestamp.ZERO);
   }
 
   private @Nullable Loss classifyLatestWrite(Cell cell, @Nullable Loss listed) {
@@ -98,28 +164,38 @@ final class ConflictRules {
 
   private Kind chooseKind(Cell cell, LaterWrite winner) {
     Timestamp replacedTime = winner.replacedTime;
-    if (replacedTime.equals(ReplacedTime.UNKNOWN) || replacedTime.isAfter(cell.timestamp())) {
+    boolean isMissingRow = ReplacedTime.isMissingRow(replacedTime);
+    // The INSERT of a missing row names the DELETE that its author had received.
+    if (replacedTime.equals(ReplacedTime.UNKNOWN)
+        || (replacedTime.isAfter(cell.timestamp()) && !isReceivedInvisibly(cell, winner))
+        || (isMissingRow
+            && !winner.isDelete
+            && winner.state.insertReplacedTime().isAfter(cell.timestamp()))) {
       return Kind.UNDETERMINED;
     } else if (winner.isDelete) {
       return Kind.DELETED;
     }
     // The author of an INSERT OR REPLACE has no clock that shows whether an adopted row existed.
     boolean isNewRow =
-        replacedTime.equals(ReplacedTime.NO_ROW)
-            && !cell.replacedTime().equals(Timestamp.ZERO)
+        isMissingRow
+            && !isTimeZero(cell.replacedTime())
             && states.stream().noneMatch(state -> Timestamp.ZERO.equals(state.insertTime()));
     return isNewRow || cell.columnId() == INSERT_COLUMN_ID ? Kind.DUPLICATE_KEY : Kind.OVERWRITTEN;
   }
 
+  private static boolean isReceivedInvisibly(Cell cell, LaterWrite winner) {
+    return winner.replacedTime.equals(ReplacedTime.ofInvisibleWrite(cell.timestamp()));
+  }
+
   /** An UPDATE of a deleted row lost to that DELETE, even if the key was inserted again later. */
-  private @Nullable Loss findEarlierDelete(Cell cell, @Nullable Loss listed) {
+  private @Nullable Loss findEarlierDelete(Cell cell, @Nullable Loss listed, LaterWrite winner) {
     if (listed != null) {
       return listed.kind() == Kind.DELETED ? listed : null;
     }
     Timestamp deleteTime = merged.deleteTime();
     return deleteTime != null
-            && !cell.replacedTime().equals(ReplacedTime.NO_ROW)
-            && deleteTime.isAfter(cell.replacedTime())
+            && !ReplacedTime.isMissingRow(cell.replacedTime())
+            && (deleteTime.isAfter(cell.replacedTime()) || isReceivedInvisibly(cell, winner))
         ? new Loss(Kind.DELETED, deleteTime)
         : null;
   }
@@ -133,11 +209,12 @@ final class ConflictRules {
             .deletedRow();
     if (merged.isVisible()) {
       Timestamp replacedTime = merged.insertReplacedTime();
-      boolean isUnseen =
-          replacedTime.equals(ReplacedTime.NO_ROW)
-              ? deleted.rowTime().equals(Timestamp.ZERO)
-              : !replacedTime.equals(ReplacedTime.UNKNOWN) && time.isAfter(replacedTime);
       Timestamp insertTime = Objects.requireNonNull(merged.insertTime());
+      boolean isUnseen =
+          ReplacedTime.removeHorizon(replacedTime).equals(ReplacedTime.NO_ROW)
+              ? mayLackClock(deleted.rowTime(), insertTime, replacedTime)
+                  && judgeCollectedWrite(time, insertTime, replacedTime) == Reception.NOT_RECEIVED
+              : !replacedTime.equals(ReplacedTime.UNKNOWN) && time.isAfter(replacedTime);
       return isUnseen && insertTime.siteId() != time.siteId() && !hasInsertAfter(time)
           ? new Loss(Kind.OVERWRITTEN, insertTime)
           : null;
@@ -148,11 +225,30 @@ final class ConflictRules {
           && otherTime.siteId() != time.siteId()
           && deleted.isReplacement()
           && state.deletedRow().isReplacement()
-          && state.deletedRow().rowTime().equals(deleted.rowTime())) {
+          && isSameRow(deleted.rowTime(), time, state.deletedRow().rowTime(), otherTime)) {
         return new Loss(Kind.DUPLICATE_ROWS, otherTime);
       }
     }
     return null;
+  }
+
+  /** Returns whether two DELETEs, at {@code time} and {@code otherTime}, saw one INSERT. */
+  private static boolean isSameRow(
+      Timestamp rowTime, Timestamp time, Timestamp otherRowTime, Timestamp otherTime) {
+    return rowTime.equals(otherRowTime)
+        || (isTimeZero(rowTime) && mayLackClock(otherRowTime, time, rowTime))
+        || (isTimeZero(otherRowTime) && mayLackClock(rowTime, otherTime, otherRowTime));
+  }
+
+  /**
+   * Returns whether the author of an edit can have had a row from {@code rowTime} without a clock.
+   */
+  private static boolean mayLackClock(
+      Timestamp rowTime, Timestamp editTime, Timestamp replacedTime) {
+    return isTimeZero(rowTime)
+        || (ReplacedTime.hasHorizon(replacedTime)
+            && rowTime.clock() != 0
+            && rowTime.getEpochMillis() < ReplacedTime.getMaxHorizonMillis(replacedTime, editTime));
   }
 
   /** Returns whether the author of the DELETE at {@code time} has inserted the row again. */
@@ -172,18 +268,19 @@ final class ConflictRules {
       Timestamp deleteTime = state.deleteTime();
       if (deleteTime != null && !cell.timestamp().isAfter(deleteTime)) {
         writes.add(
-            new LaterWrite(deleteTime, state.deletedRow().getReplacedTime(cell.columnId()), true));
+            new LaterWrite(
+                state, deleteTime, state.deletedRow().getReplacedTime(cell.columnId()), true));
       }
       Timestamp insertTime = state.insertTime();
       if (cell.columnId() != INSERT_COLUMN_ID) {
         for (Cell other : state.cells()) {
           if (other.timestamp().isAfter(cell.timestamp())
               && isSameColumn(table, cell.columnId(), other.columnId())) {
-            writes.add(new LaterWrite(other.timestamp(), other.replacedTime(), false));
+            writes.add(new LaterWrite(state, other.timestamp(), other.replacedTime(), false));
           }
         }
       } else if (insertTime != null && insertTime.isAfter(cell.timestamp())) {
-        writes.add(new LaterWrite(insertTime, state.insertReplacedTime(), false));
+        writes.add(new LaterWrite(state, insertTime, state.insertReplacedTime(), false));
       }
     }
     return writes;

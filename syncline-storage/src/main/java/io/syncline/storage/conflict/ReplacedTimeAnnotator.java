@@ -5,20 +5,21 @@ import io.syncline.core.row.Cell;
 import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.DeletedRow.ColumnTime;
 import io.syncline.core.row.ReplacedTime;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.capture.UnsealedEdit;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
  * Gives the edits of one seal their {@link ReplacedTime}s. It only reads the replica, in the
@@ -36,48 +37,36 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
 
   private final Database database;
   private final SeenRows seenRows;
+  private final long horizonClock;
 
-  /** The replica's clocks, and above them the rows that this seal has annotated. Never flushed. */
+  /**
+   * The replica's clocks, and above them the rows that this seal has annotated; for a shadowed row,
+   * only its edits. Never flushed.
+   */
   private RowClocks clocks;
 
   private long rememberedRowCount;
+  private final Map<Integer, Boolean> hasShadowedRowsByTableId = new HashMap<>();
 
-  /** Has an entry for each edit at which the {@code seenClock} rises. */
-  private final NavigableMap<Long, Long> seenClocksByEditClock = new TreeMap<>();
+  /** The edits that are not annotated yet, of the tables that have shadowed rows. */
+  private final Map<RowId, List<UnsealedEdit>> pendingEdits = new HashMap<>();
+
+  private record RowId(int tableId, RowKey key) {}
 
   public ReplacedTimeAnnotator(Database database) {
     this.database = database;
     seenRows = new SeenRows(database);
+    horizonClock = Horizon.readHorizon(database).clock();
     clocks = new RowClocks(database);
   }
 
   /** Call for each edit in commit order, before adding it to the {@link BatchBuilder}. */
   public void recordEdit(UnsealedEdit edit) {
-    recordEdit(edit.change().getMaxClock(), edit.seenClock());
-  }
-
-  /** Call for each edit in commit order, with the greatest clock that the site had before it. */
-  public void recordEdit(long editClock, long seenClock) {
-    if (seenClock > getSeenClock(editClock)) {
-      seenClocksByEditClock.put(editClock, seenClock);
+    if (hasShadowedRowsByTableId.computeIfAbsent(edit.tableId(), seenRows::hasRows)) {
+      pendingEdits
+          .computeIfAbsent(new RowId(edit.tableId(), edit.change().key()), id -> new ArrayList<>())
+          .add(edit);
     }
-  }
-
-  private long getSeenClock(long editClock) {
-    Map.Entry<Long, Long> entry = seenClocksByEditClock.floorEntry(editClock);
-    return entry == null ? 0 : entry.getValue();
-  }
-
-  /**
-   * A value that arrived after the edit and won against it is in the seen row, and a clock
-   * correction can then move the edit past it. The edit must not name that value as replaced.
-   */
-  private Timestamp limitReplacedTime(Timestamp replacedTime, @Nullable Timestamp editTime) {
-    if (editTime == null || replacedTime.siteId() == editTime.siteId()) {
-      return replacedTime;
-    }
-    long seenClock = getSeenClock(editTime.clock());
-    return replacedTime.clock() > seenClock ? new Timestamp(seenClock + 1, 0) : replacedTime;
   }
 
   @Override
@@ -93,61 +82,147 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
             .mapToLong(row -> Objects.requireNonNull(row.insertTime()).clock())
             .sorted()
             .toArray();
-    boolean hasShadowedRows = seenRows.hasRows(table);
     RowClocks.Cursor storedClocks = new RowClocks(database).openCursor(table);
     RowClocks.Cursor cursor = clocks.openCursor(table, database);
     for (int index = 0; index < rows.size(); index++) {
       RowState row = rows.get(index);
       RowState clock = cursor.findClock(row.key());
-      RowState seen = hasShadowedRows ? seenRows.findRow(table, row.key()) : null;
-      if (seen == null || !Objects.equals(clock, storedClocks.findClock(row.key()))) {
-        seen = SeenRows.selectShownState(row.key(), clock);
+      List<UnsealedEdit> edits = takePendingEdits(table, row);
+      List<SeenRows.Version> versions =
+          edits.isEmpty() ? List.of() : seenRows.listVersions(table, row.key());
+      if (!versions.isEmpty() && Objects.equals(clock, storedClocks.findClock(row.key()))) {
+        clock = null;
       }
-      rows.set(index, annotateRow(table, row, seen, insertClocks));
-      RowState edited = SeenRows.joinTimestamps(seen, row);
-      // An UPDATE proves that a row without a clock was adopted.
-      cursor.putClock(
-          edited.insertTime() == null ? edited.withInsertTime(Timestamp.ZERO) : edited, false);
+      RowState seen;
+      Function<Timestamp, RowState> seenByEditTime;
+      if (versions.isEmpty()) {
+        seen = SeenRows.selectShownState(table, row.key(), clock, null);
+        seenByEditTime = time -> seen;
+      } else {
+        seen = clock != null ? clock : RowState.ofUpdate(row.key(), List.of());
+        Map<Long, RowState> seenByEditClock = replayEdits(table, edits, versions, seen);
+        seenByEditTime = time -> Objects.requireNonNull(seenByEditClock.get(time.clock()));
+      }
+      rows.set(index, annotateRow(table, row, seenByEditTime, insertClocks));
+      cursor.putClock(SeenRows.addEdits(seen, row), false);
     }
     cursor.finish();
   }
 
-  private RowState annotateRow(Table table, RowState row, RowState seen, long[] insertClocks) {
-    Timestamp deleteTime = row.deleteTime();
-    // A row without a clock existed if its first edit is not an INSERT.
-    boolean startsWithInsert = row.insertTime() != null && (deleteTime == null || !row.isVisible());
-    Timestamp seenTime = seen.isVisible() ? seen.insertTime() : null;
-    Timestamp rowTime =
-        seenTime != null
-            ? seenTime
-            : startsWithInsert || seen.deleteTime() != null ? ReplacedTime.NO_ROW : Timestamp.ZERO;
-    boolean isNewRow = row.insertTime() != null && rowTime.equals(ReplacedTime.NO_ROW);
-    List<Cell> cells = new ArrayList<>(row.cells());
-    cells.replaceAll(
+  /** Removes the edits that {@code row} is folded from. A later one belongs to the next chunk. */
+  private List<UnsealedEdit> takePendingEdits(Table table, RowState row) {
+    RowId id = new RowId(table.getId(), row.key());
+    List<UnsealedEdit> edits = pendingEdits.isEmpty() ? null : pendingEdits.remove(id);
+    if (edits == null) {
+      return List.of();
+    } else if (edits.get(edits.size() - 1).change().getMaxClock() > row.getMaxClock()) {
+      recordEdit(edits.remove(edits.size() - 1));
+    }
+    return edits;
+  }
+
+  /**
+   * Returns, by the clock of each edit of a shadowed row, the writes that the table showed to it or
+   * that the edits folded with it had replaced.
+   *
+   * @param earlierEdits the join of the row's edits in earlier chunks of this seal
+   */
+  private static Map<Long, RowState> replayEdits(
+      Table table,
+      List<UnsealedEdit> edits,
+      List<SeenRows.Version> versions,
+      RowState earlierEdits) {
+    Map<Long, RowState> seenByEditClock = new HashMap<>();
+    RowState replaced = RowState.ofUpdate(earlierEdits.key(), List.of());
+    RowState foldedEdits = replaced;
+    int versionIndex = 0;
+    for (UnsealedEdit edit : edits) {
+      while (versionIndex + 1 < versions.size()
+          && versions.get(versionIndex + 1).sequence() < edit.sequence()) {
+        versionIndex++;
+      }
+      RowState change = edit.change();
+      RowState shown = SeenRows.joinTimestamps(versions.get(versionIndex).row(), earlierEdits);
+      if (!SeenRows.joinTimestamps(shown, foldedEdits).isVisible()) {
+        shown = SeenRows.markInvisible(shown);
+      }
+      RowState seen = SeenRows.joinTimestamps(shown, replaced);
+      seenByEditClock.put(change.getMaxClock(), seen);
+      replaced = SeenRows.joinTimestamps(replaced, selectReplacedState(table, seen, change));
+      foldedEdits = SeenRows.joinTimestamps(foldedEdits, change);
+    }
+    return seenByEditClock;
+  }
+
+  private static RowState selectReplacedState(Table table, RowState seen, RowState edit) {
+    if (edit.insertTime() != null || edit.deleteTime() != null) {
+      return seen;
+    }
+    List<Cell> cells = new ArrayList<>(seen.cells());
+    cells.removeIf(
         cell ->
-            cell.withReplacedTime(
-                isNewRow
-                    ? ReplacedTime.NO_ROW
-                    : limitReplacedTime(
-                        findShownTime(table, seen, cell.columnId()), cell.timestamp())));
-    // The time of a DELETE that the author had received shows that earlier writes may have been
-    // seen.
-    Timestamp replacedRowTime =
-        isNewRow ? Objects.requireNonNullElse(seen.deleteTime(), rowTime) : rowTime;
-    DeletedRow deletedRow =
-        deleteTime == null
-            ? DeletedRow.UNKNOWN
-            : new DeletedRow(
-                limitReplacedTime(replacedRowTime, deleteTime),
-                listColumnTimes(table, seen, rowTime, deleteTime),
-                !isNewRow && hasNearbyInsert(deleteTime, insertClocks));
-    return new RowState(
-        row.key(),
-        row.insertTime(),
-        deleteTime,
-        cells,
-        limitReplacedTime(replacedRowTime, row.insertTime()),
-        deletedRow);
+            edit.cells().stream()
+                .noneMatch(
+                    written ->
+                        ConflictRules.isSameColumn(table, written.columnId(), cell.columnId())));
+    return RowState.ofUpdate(seen.key(), cells);
+  }
+
+  private RowState annotateRow(
+      Table table,
+      RowState row,
+      Function<Timestamp, RowState> seenByEditTime,
+      long[] insertClocks) {
+    List<Cell> cells = new ArrayList<>(row.cells().size());
+    for (Cell cell : row.cells()) {
+      RowState seen = seenByEditTime.apply(cell.timestamp());
+      Timestamp time = findShownTime(table, seen, cell.columnId());
+      Timestamp replacedTime =
+          time.clock() == 0 && isNewRow(row, seen) ? ReplacedTime.NO_ROW : time;
+      cells.add(cell.withReplacedTime(addHorizon(replacedTime, cell.timestamp(), seen)));
+    }
+    Timestamp insertTime = row.insertTime();
+    Timestamp deleteTime = row.deleteTime();
+    DeletedRow deletedRow = DeletedRow.UNKNOWN;
+    if (deleteTime != null) {
+      RowState seen = seenByEditTime.apply(deleteTime);
+      Timestamp rowTime = findRowTime(row, seen);
+      deletedRow =
+          new DeletedRow(
+              addHorizon(rowTime, deleteTime, seen),
+              listColumnTimes(table, seen, rowTime),
+              !isNewRow(row, seen) && hasNearbyInsert(deleteTime, insertClocks));
+    }
+    Timestamp insertReplacedTime = ReplacedTime.UNKNOWN;
+    if (insertTime != null) {
+      RowState seen = seenByEditTime.apply(insertTime);
+      insertReplacedTime = addHorizon(findRowTime(row, seen), insertTime, seen);
+    }
+    return new RowState(row.key(), insertTime, deleteTime, cells, insertReplacedTime, deletedRow);
+  }
+
+  /** A row that has a DELETE has lost no clock since. */
+  private Timestamp addHorizon(Timestamp replacedTime, Timestamp editTime, RowState seen) {
+    return horizonClock == 0 || replacedTime.clock() != 0 || seen.deleteTime() != null
+        ? replacedTime
+        : ReplacedTime.addHorizon(
+            replacedTime, editTime, Timestamp.toEpochMillis(horizonClock) + 1);
+  }
+
+  /** A row without a clock existed if its first edit is not an INSERT. */
+  private static boolean isNewRow(RowState row, RowState seen) {
+    return row.insertTime() != null
+        && !seen.isVisible()
+        && (row.deleteTime() == null || !row.isVisible() || seen.deleteTime() != null);
+  }
+
+  /**
+   * The time of a DELETE that the author had received shows that it may have seen earlier writes.
+   */
+  private static Timestamp findRowTime(RowState row, RowState seen) {
+    return Objects.requireNonNullElse(
+        seen.isVisible() ? seen.insertTime() : seen.deleteTime(),
+        isNewRow(row, seen) ? ReplacedTime.NO_ROW : Timestamp.ZERO);
   }
 
   private static Timestamp findShownTime(Table table, RowState seen, int columnId) {
@@ -165,14 +240,10 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     return time;
   }
 
-  private List<ColumnTime> listColumnTimes(
-      Table table, RowState seen, Timestamp rowTime, Timestamp deleteTime) {
+  private static List<ColumnTime> listColumnTimes(Table table, RowState seen, Timestamp rowTime) {
     return seen.cells().stream()
         .map(cell -> new ColumnTime(cell.columnId(), findShownTime(table, seen, cell.columnId())))
         .filter(column -> column.time().clock() != 0 && !column.time().equals(rowTime))
-        .map(
-            column ->
-                new ColumnTime(column.columnId(), limitReplacedTime(column.time(), deleteTime)))
         .toList();
   }
 

@@ -3,26 +3,36 @@ package io.syncline.storage.conflict;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowClockCodec;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each shadowed row, the timestamps of the merged values that the application has seen. The
- * row's clock cannot serve: it also has the writes that an unsealed edit hid when they arrived.
+ * For each shadowed row, the timestamps that its table showed before and after each merge. The
+ * row's clock cannot serve: it lacks the values that earlier unsealed edits replaced, and has the
+ * writes that those edits hid when they arrived.
+ *
+ * <p>Layout of a record: per {@link Version}, the varint {@code sequence} and a sized {@link
+ * RowClockCodec} record. The first sequence is 0. A bare row clock record is a single version.
  */
 final class SeenRows {
   static final String TABLE = "_syncline_seen";
 
   private final Database database;
+
+  /** The sealed writes that the table showed to the edits after the outbox's {@code sequence}. */
+  record Version(long sequence, RowState row) {}
 
   SeenRows(Database database) {
     this.database = database;
@@ -35,41 +45,43 @@ final class SeenRows {
           PRIMARY KEY(table_id, row_key)) WITHOUT ROWID""");
   }
 
-  /** Returns what the application sees of a row that has {@code clock} and no unsealed edit. */
-  static RowState selectShownState(RowKey key, @Nullable RowState clock) {
+  /** Returns the parts of {@code clock} that the table shows despite {@code unsealedEdits}. */
+  static RowState selectShownState(
+      Table table, RowKey key, @Nullable RowState clock, @Nullable RowState unsealedEdits) {
     if (clock == null) {
       return RowState.ofUpdate(key, List.of());
+    } else if (unsealedEdits == null) {
+      return clock.isVisible() ? clock : markInvisible(clock);
     }
-    return clock.isVisible() ? clock : clock.withCells(List.of());
+    RowState shown = joinTimestamps(clock, unsealedEdits);
+    RowState state =
+        clock
+            .withInsertTime(
+                Objects.equals(shown.insertTime(), clock.insertTime()) ? clock.insertTime() : null)
+            .withCells(
+                clock.cells().stream()
+                    .filter(
+                        cell ->
+                            hasTimestamp(shown, cell)
+                                && !ConflictRules.isSuperseded(table, cell, shown))
+                    .toList());
+    return shown.isVisible() ? state : markInvisible(state);
   }
 
-  /** Adds the parts of {@code merged} that the table shows despite {@code unsealedEdits}. */
-  static RowState addShownState(
-      Table table, RowState seen, RowState merged, RowState unsealedEdits) {
-    RowState shown = joinTimestamps(merged, unsealedEdits);
-    if (!shown.isVisible()) {
-      // Earlier unsealed edits still replaced the cells that were visible. Later ones see none.
-      List<Cell> replacedCells =
-          seen.cells().stream()
-              .filter(cell -> writesColumn(table, unsealedEdits, cell.columnId()))
-              .toList();
-      return unsealedEdits.deleteTime() != null
-          ? seen
-          : new RowState(seen.key(), null, merged.deleteTime(), replacedCells);
-    }
-    List<Cell> shownCells =
-        merged.cells().stream()
-            .filter(
-                cell ->
-                    hasTimestamp(shown, cell) && !ConflictRules.isSuperseded(table, cell, shown))
-            .toList();
-    List<Cell> cells =
-        joinTimestamps(
-                RowState.ofUpdate(seen.key(), seen.cells()),
-                RowState.ofUpdate(seen.key(), shownCells))
-            .cells();
-    boolean isInsertShown = Objects.equals(shown.insertTime(), merged.insertTime());
-    return (isInsertShown ? merged : seen).withCells(cells);
+  /**
+   * Gives each cell of {@code row} the time that an INSERT of the missing row names as replaced.
+   */
+  static RowState markInvisible(RowState row) {
+    List<Cell> cells = new ArrayList<>(row.cells());
+    cells.replaceAll(
+        cell -> new Cell(cell.columnId(), ReplacedTime.ofInvisibleWrite(cell.timestamp()), null));
+    return row.withInsertTime(null).withCells(cells);
+  }
+
+  /** Adds this site's {@code edits}. An UPDATE proves that a row without a clock was adopted. */
+  static RowState addEdits(RowState seen, RowState edits) {
+    RowState edited = joinTimestamps(seen, edits);
+    return edited.insertTime() == null ? edited.withInsertTime(Timestamp.ZERO) : edited;
   }
 
   /** Joins two rows without regard to their values, which either may lack. */
@@ -82,34 +94,52 @@ final class SeenRows {
     return other != null && other.timestamp().equals(cell.timestamp());
   }
 
-  boolean hasRows(Table table) {
-    return database.queryLong("SELECT 1 FROM _syncline_seen WHERE table_id = ?", table.getId())
-        != 0;
+  boolean hasRows(int tableId) {
+    return database.queryLong("SELECT 1 FROM _syncline_seen WHERE table_id = ?", tableId) != 0;
   }
 
-  @Nullable RowState findRow(Table table, RowKey key) {
-    return database
-        .queryFirst(
-            "SELECT record FROM _syncline_seen WHERE table_id = ? AND row_key = ?",
-            row -> RowClockCodec.readRecord(table, key, new ByteReader(row.getBytes(0))),
-            table.getId(),
-            key.getBytes())
-        .orElse(null);
+  /** Returns a modifiable list in sequence order, which is empty if the row has no record. */
+  List<Version> listVersions(Table table, RowKey key) {
+    List<Version> versions = new ArrayList<>();
+    database.forEachRow(
+        "SELECT record FROM _syncline_seen WHERE table_id = ? AND row_key = ?",
+        row -> {
+          ByteReader reader = new ByteReader(row.getBytes(0));
+          if (reader.peekByte() != 0) {
+            versions.add(new Version(0, RowClockCodec.readRecord(table, key, reader)));
+          }
+          while (reader.hasRemaining()) {
+            versions.add(
+                new Version(
+                    reader.readVarint(),
+                    RowClockCodec.readRecord(table, key, new ByteReader(reader.readSizedBytes()))));
+          }
+        },
+        table.getId(),
+        key.getBytes());
+    return versions;
   }
 
-  static void putRow(InternalRowWriter writer, Table table, RowState seen) {
+  /** Omits each version that equals its predecessor. */
+  static void putVersions(
+      InternalRowWriter writer, Table table, RowKey key, List<Version> versions) {
     ByteWriter record = new ByteWriter();
-    RowClockCodec.writeRecord(table, clearValues(seen), false, record);
-    writer.putRow(TABLE, table.getId(), seen.key().getBytes(), record.toByteArray());
+    byte[] previousBytes = {};
+    for (Version version : versions) {
+      ByteWriter row = new ByteWriter();
+      RowClockCodec.writeRecord(table, clearValues(version.row), false, row);
+      byte[] bytes = row.toByteArray();
+      if (!Arrays.equals(bytes, previousBytes)) {
+        record.writeVarint(version.sequence);
+        record.writeSizedBytes(bytes);
+      }
+      previousBytes = bytes;
+    }
+    writer.putRow(TABLE, table.getId(), key.getBytes(), record.toByteArray());
   }
 
   static void deleteRow(InternalRowWriter writer, Table table, RowKey key) {
     writer.deleteRow(TABLE, table.getId(), key.getBytes());
-  }
-
-  private static boolean writesColumn(Table table, RowState edits, int columnId) {
-    return edits.cells().stream()
-        .anyMatch(cell -> ConflictRules.isSameColumn(table, cell.columnId(), columnId));
   }
 
   private static RowState clearValues(RowState row) {

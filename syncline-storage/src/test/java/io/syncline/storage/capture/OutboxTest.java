@@ -43,16 +43,7 @@ class OutboxTest extends CapturedSiteTestBase {
     }
 
     site.outbox.removeThrough(sealed.sequence(), sealed.change().getMaxClock());
-    UnsealedEdit remaining = edits.get(2);
-    assertThat(site.readEdits())
-        .containsExactly(
-            new UnsealedEdit(
-                remaining.sequence(),
-                remaining.schemaVersion(),
-                remaining.tableId(),
-                remaining.change(),
-                remaining.isCommitPoint(),
-                /* seenClock= */ sealed.change().getMaxClock()));
+    assertThat(site.readEdits()).containsExactly(edits.get(2));
   }
 
   @Test

@@ -95,7 +95,7 @@ final class ConflictListChecker implements PromiseChecker {
                 edit,
                 columnId,
                 isShown,
-                otherId -> history.editTimes().getOrDefault(otherId, time).isAfter(time));
+                otherId -> !time.isAfter(history.editTimes().getOrDefault(otherId, EditTime.ZERO)));
         String kind = findKind(list, columnId, edit.id());
         boolean mayBePurged =
             observation.epochMillis() - Timestamp.toEpochMillis(time.clock())

@@ -1,0 +1,169 @@
+package io.syncline.storage.conflict;
+
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.row.ReplacedTime;
+import io.syncline.core.row.Timestamp;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bounds when this site's writes reached the fleet. An author that has collected a value's clock
+ * cannot name it as replaced, but had received every write that was delivered before it collected.
+ *
+ * <p>A write is delivered soon after it was made, or at the end of a recorded offline period.
+ */
+public final class DeliveryTimes {
+  private static final String CONTACT_MILLIS = "contact_millis";
+  private static final String HISTORY_MILLIS = "device_history_millis";
+
+  /** A JSON array of {@code [startMillis, endMillis]}, in time order. */
+  private static final String OFFLINE_PERIODS = "offline_periods";
+
+  /** Beyond this, the two oldest periods become one. */
+  private static final int MAX_PERIOD_COUNT = 64;
+
+  /**
+   * This fraction of the history is the resolution of contacts, and the time allowed for gossip.
+   */
+  private static final int MARGINS_PER_HISTORY = 10;
+
+  private final Database database;
+  private final Metadata metadata;
+
+  /** Whether an author had received a write. */
+  enum Reception {
+    RECEIVED,
+    NOT_RECEIVED,
+    UNKNOWN
+  }
+
+  private record OfflinePeriod(long startMillis, long endMillis) {}
+
+  public DeliveryTimes(Database database) {
+    this.database = database;
+    metadata = new Metadata(database);
+  }
+
+  /**
+   * Records that the site's sealed edits have reached a depot that is not isolated. It seldom
+   * writes.
+   *
+   * @param deviceHistoryMillis how long every site of the fleet keeps a row clock at least
+   */
+  public void recordContact(long nowMillis, long deviceHistoryMillis) {
+    long marginMillis = deviceHistoryMillis / MARGINS_PER_HISTORY;
+    if (Math.abs(nowMillis - metadata.getLong(CONTACT_MILLIS)) < marginMillis) {
+      return;
+    }
+    database.runInTransaction(
+        () -> {
+          long previousMillis = metadata.getLong(CONTACT_MILLIS);
+          // A site's first contact delivers edits of any age.
+          long startMillis =
+              previousMillis != 0
+                  ? previousMillis
+                  : findOldestDelayedMillis(nowMillis, marginMillis);
+          if (nowMillis - startMillis > 2 * marginMillis) {
+            addOfflinePeriod(new OfflinePeriod(startMillis - marginMillis, nowMillis));
+          }
+          metadata.setValue(CONTACT_MILLIS, nowMillis);
+          metadata.setValue(HISTORY_MILLIS, deviceHistoryMillis);
+        });
+  }
+
+  /**
+   * Judges this site's write at {@code writeTime} for an edit whose {@code replacedTime} has a
+   * horizon.
+   */
+  Reception judgeReception(Timestamp writeTime, Timestamp editTime, Timestamp replacedTime) {
+    long writeMillis = writeTime.getEpochMillis();
+    if (writeMillis >= ReplacedTime.getMaxHorizonMillis(replacedTime, editTime)
+        || findSealMillis(writeTime) > editTime.getEpochMillis()) {
+      return Reception.NOT_RECEIVED;
+    }
+    long historyMillis = metadata.getLong(HISTORY_MILLIS);
+    long marginMillis = historyMillis / MARGINS_PER_HISTORY;
+    long deliveryMillis =
+        listOfflinePeriods().stream()
+            .filter(period -> period.startMillis <= writeMillis)
+            .mapToLong(OfflinePeriod::endMillis)
+            .reduce(writeMillis + 2 * marginMillis, Math::max);
+    long collectionMillis =
+        ReplacedTime.getMinHorizonMillis(replacedTime, editTime) + historyMillis;
+    return writeMillis <= metadata.getLong(CONTACT_MILLIS)
+            && deliveryMillis + marginMillis <= collectionMillis
+        ? Reception.RECEIVED
+        : Reception.UNKNOWN;
+  }
+
+  /**
+   * Returns the time of the oldest retained edit that was not sealed within the margin, or {@code
+   * nowMillis}.
+   */
+  private long findOldestDelayedMillis(long nowMillis, long marginMillis) {
+    return database
+        .queryList(
+            "SELECT header, sealed_at FROM _syncline_sealed",
+            row -> {
+              long editMillis = Timestamp.toEpochMillis(readHeader(row).minClock());
+              return row.getLong(1) - editMillis > marginMillis ? editMillis : nowMillis;
+            })
+        .stream()
+        .reduce(nowMillis, Math::min);
+  }
+
+  /** Returns when the batch with {@code writeTime} was sealed, or 0 if the site lacks it. */
+  private long findSealMillis(Timestamp writeTime) {
+    long low = database.queryLong("SELECT min(sequence) FROM _syncline_sealed");
+    long high = database.queryLong("SELECT max(sequence) FROM _syncline_sealed");
+    while (high > 0 && low <= high) {
+      long middle = (low + high) >>> 1;
+      BatchHeader header =
+          database
+              .queryFirst(
+                  "SELECT header FROM _syncline_sealed WHERE sequence >= ? ORDER BY sequence",
+                  DeliveryTimes::readHeader,
+                  middle)
+              .orElseThrow();
+      if (writeTime.clock() < header.minClock()) {
+        high = middle - 1;
+      } else if (writeTime.clock() > header.maxClock()) {
+        low = header.sequence() + 1;
+      } else {
+        return database.queryLong(
+            "SELECT sealed_at FROM _syncline_sealed WHERE sequence = ?", header.sequence());
+      }
+    }
+    return 0;
+  }
+
+  private static BatchHeader readHeader(Statement row) {
+    return BatchHeader.read(new ByteReader(row.getBytes(0)));
+  }
+
+  private List<OfflinePeriod> listOfflinePeriods() {
+    return database.queryList(
+        "SELECT period.value ->> 0, period.value ->> 1 FROM _syncline_meta AS meta, json_each(meta.value) AS period WHERE name = ?",
+        row -> new OfflinePeriod(row.getLong(0), row.getLong(1)),
+        OFFLINE_PERIODS);
+  }
+
+  private void addOfflinePeriod(OfflinePeriod added) {
+    List<OfflinePeriod> periods = new ArrayList<>(listOfflinePeriods());
+    periods.add(added);
+    if (periods.size() > MAX_PERIOD_COUNT) {
+      long startMillis = periods.remove(0).startMillis;
+      periods.set(0, new OfflinePeriod(startMillis, periods.get(0).endMillis));
+    }
+    metadata.setValue(
+        OFFLINE_PERIODS,
+        periods.stream()
+            .map(period -> List.of(period.startMillis, period.endMillis))
+            .toList()
+            .toString());
+  }
+}

@@ -1,0 +1,125 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.mergeBatches;
+import static io.syncline.storage.ReplicaFixture.queryRows;
+import static io.syncline.storage.ReplicaFixture.sealBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.conflict.DeliveryTimes;
+import io.syncline.storage.row.Horizon;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ben, who collects row clocks after ten days, replaces a value that Ana wrote before that. */
+class CollectedConflictTest {
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long HISTORY_MILLIS = 10 * DAY_MILLIS;
+  private static final String UPDATE_SQL = "UPDATE job SET state = 'billed' WHERE id = 1";
+  private static final String REPLACE_SQL = "REPLACE INTO job VALUES (1, 'billed')";
+  private static final String DELETE_SQL = "DELETE FROM job WHERE id = 1";
+
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica ana;
+  private Replica ben;
+
+  @BeforeEach
+  void createFleet() {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT)");
+    ben = fleet.createReplica();
+    fleet.commitBatch(ben, "INSERT INTO job VALUES (2, 'new')");
+    ana = fleet.joinFrom(ben);
+    mergeBatches(ben, fleet.commitBatch(ana, "INSERT INTO job VALUES (1, 'new')"));
+    recordContactAfter(0);
+    fleet.executeSql(ana, "UPDATE job SET state = 'done' WHERE id = 1");
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UPDATE_SQL, REPLACE_SQL, DELETE_SQL})
+  void listsNoWriteThatWasDeliveredBeforeTheCollection(String sql) {
+    recordContactAfter(7);
+    mergeBatches(ben, sealBatch(ana));
+    collectClocksAfter(4);
+    Table table = ben.getSchema().getCatalog().findLiveTable("job").orElseThrow();
+    assertThat(
+            ben.readRowState(table.getId(), RowKey.of(table, List.of(Value.ofInteger(1))))
+                .getMaxClock())
+        .isZero();
+
+    mergeBatches(ana, fleet.commitBatch(ben, sql));
+
+    assertThat(listKinds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UPDATE_SQL, DELETE_SQL})
+  void listsWriteThatWasSealedAfterTheWinner(String sql) {
+    collectClocksAfter(20);
+    Batch batch = fleet.commitBatch(ben, sql);
+    fleet.advanceClock(DAY_MILLIS);
+    sealBatch(ana);
+
+    mergeBatches(ana, batch);
+
+    assertThat(listKinds()).containsExactly(sql.equals(UPDATE_SQL) ? "'overwritten'" : "'deleted'");
+  }
+
+  @Test
+  void listsWriteAsUndeterminedThatOnlyAnIsolatedDepotHadDuringTheCollection() {
+    sealBatch(ana);
+    collectClocksAfter(20);
+    Batch batch = fleet.commitBatch(ben, UPDATE_SQL);
+    recordContactAfter(1);
+
+    mergeBatches(ana, batch);
+
+    assertThat(listKinds()).containsExactly("'undetermined'");
+  }
+
+  @Test
+  void listsWriteThatIsNewerThanTheHorizon() {
+    recordContactAfter(5);
+    sealBatch(ana);
+    collectClocksAfter(4);
+
+    mergeBatches(ana, fleet.commitBatch(ben, UPDATE_SQL));
+
+    assertThat(listKinds()).containsExactly("'overwritten'");
+  }
+
+  private void recordContactAfter(int dayCount) {
+    fleet.advanceClock(dayCount * DAY_MILLIS);
+    new DeliveryTimes(ana.getDatabase()).recordContact(fleet.getEpochMillis(), HISTORY_MILLIS);
+  }
+
+  private void collectClocksAfter(int dayCount) {
+    fleet.advanceClock(dayCount * DAY_MILLIS);
+    new Horizon(Timestamp.toClock(fleet.getEpochMillis() - HISTORY_MILLIS), 1)
+        .storeHorizon(ben.getDatabase());
+    while (ben.compactRowClocks()) {
+      // Each call is one bounded step.
+    }
+  }
+
+  private List<String> listKinds() {
+    return queryRows(ana, "SELECT kind FROM syncline_conflicts");
+  }
+}
