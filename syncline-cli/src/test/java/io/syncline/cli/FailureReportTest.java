@@ -85,6 +85,35 @@ class FailureReportTest {
   }
 
   @Test
+  void fleetReportOmitsRowKeyOfFailedMerge() throws IOException {
+    fleet.addDevices("ben");
+    restartWithAdminServer();
+    for (String name : List.of(HEADQUARTERS, "ben")) {
+      fleet.executeDirectly(
+          name,
+          "CREATE TRIGGER local_veto BEFORE INSERT ON job BEGIN SELECT RAISE(ABORT, NEW.id); END");
+    }
+    fleet.executeDirectly("ana", "INSERT INTO job(id) VALUES ('customer-4711')");
+    fleet.syncDevices("ana");
+    fleet.tryCommand("sync", "ben");
+
+    waitForText("fleet.json", "apply_error");
+    assertThat(readEndpoint("fleet.json")).doesNotContain("customer-4711");
+  }
+
+  @Test
+  void fleetReportOmitsKeyOfDifferingRow() throws IOException {
+    restartWithAdminServer();
+    fleet.executeDirectly(
+        "ana", "INSERT INTO job(id) VALUES ('customer-4711'); DELETE FROM _syncline_outbox");
+    fleet.tryCommand("sync", "ana").checkExitCode(1);
+    fleet.tryCommand("sync", "ana").checkExitCode(1);
+
+    waitForText("fleet.json", "ana: ");
+    assertThat(readEndpoint("fleet.json")).doesNotContain("customer-4711");
+  }
+
+  @Test
   void metricsCountEachProblemOfTheFleet() throws IOException {
     fleet.addDevices("ben");
     fleet.addDepot("north");
