@@ -21,14 +21,22 @@ record BulkWorkload(int rowCount) {
   /** A read during the load inspects the keys at this distance. An audit inspects all. */
   static final int SAMPLE_STRIDE = 101;
 
+  /** The version whose migration transforms every payload. */
+  static final int TRANSFORM_VERSION = 5;
+
+  static final String TRANSFORM_SQL = "UPDATE bulk SET payload = 'p' || payload;\n";
+
   private static final int AUTHOR_COUNT = 4;
   private static final int SEQUENCE_PERIOD = 40;
   private static final int DELETION_PERIOD = 7;
-  private static final String PAYLOAD = "printf('%%x-%%d', id * 2654435761 %% 1000003, %s)";
+
+  boolean isRewrite(int author, int sequence) {
+    return findLastRewrite(author, sequence) == sequence;
+  }
 
   /** Returns no statements for most transactions. */
-  List<String> formatStatements(int author, int sequence) {
-    if (findLastRewrite(author, sequence) != sequence) {
+  List<String> formatStatements(int author, int sequence, int schemaVersion) {
+    if (!isRewrite(author, sequence)) {
       return List.of();
     }
     int firstId = author * rowCount;
@@ -43,12 +51,12 @@ record BulkWorkload(int rowCount) {
         ON CONFLICT(id) DO UPDATE SET sequence = excluded.sequence, payload = excluded.payload""",
             formatIdSeries(firstId, lastId, 1),
             sequence,
-            Text.format(PAYLOAD, sequence),
+            formatPayload(Integer.toString(sequence), schemaVersion),
             remainder));
   }
 
   /** The query's columns are the author and the components of {@link BulkRows}. */
-  String formatQuery(int stride) {
+  String formatQuery(int stride, int schemaVersion) {
     return Text.format(
         """
         %s SELECT id / %d, min(sequence), max(sequence), count(*),
@@ -56,7 +64,7 @@ record BulkWorkload(int rowCount) {
         FROM ids CROSS JOIN bulk USING (id) GROUP BY 1""",
         formatIdSeries(0, AUTHOR_COUNT * rowCount - 1, stride),
         rowCount,
-        Text.format(PAYLOAD, "sequence"),
+        formatPayload("sequence", schemaVersion),
         DELETION_PERIOD);
   }
 
@@ -87,6 +95,12 @@ record BulkWorkload(int rowCount) {
     return rowCount > 0 && author < AUTHOR_COUNT
         ? sequence - Math.floorMod(sequence - phase, SEQUENCE_PERIOD)
         : 0;
+  }
+
+  private static String formatPayload(String sequenceSql, int schemaVersion) {
+    return Text.format(
+        "printf('%s%%x-%%d', id * 2654435761 %% 1000003, %s)",
+        schemaVersion < TRANSFORM_VERSION ? "" : "p", sequenceSql);
   }
 
   private static String formatIdSeries(int firstId, int lastId, int stride) {

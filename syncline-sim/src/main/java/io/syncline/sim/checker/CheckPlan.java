@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters that all recorders and the verifier share. A device's behaviour follows from its
  * index. Depot 0 is headquarters.
+ *
+ * @param previousLauncher the launcher of the release that the sites start on; null for this one
  */
 record CheckPlan(
     long seed,
@@ -21,7 +24,8 @@ record CheckPlan(
     int faultIntervalSeconds,
     int drainTimeoutSeconds,
     BulkWorkload bulkWorkload,
-    boolean revokesDepot) {
+    boolean revokesDepot,
+    @Nullable String previousLauncher) {
   static final int REVOKED_DEVICE = 5;
 
   /** The revocation follows this version's migration and precedes the next one. */
@@ -34,14 +38,14 @@ record CheckPlan(
   private static final String FILE_NAME = "plan.json";
 
   CheckPlan {
-    if (depotAddresses.size() < 3
+    if (depotAddresses.size() < (revokesDepot ? 3 : 1)
         || deviceCount < MIN_DEVICE_COUNT
         || loadSeconds < 1
         || faultIntervalSeconds < 1
         || drainTimeoutSeconds < 1) {
       throw new SynclineException(
           Text.format(
-              "a check needs at least 3 depots, %d devices and positive durations; got %d depots and %d devices",
+              "a check needs a depot (3 to revoke one), %d devices and positive durations; got %d depots and %d devices",
               MIN_DEVICE_COUNT, depotAddresses.size(), deviceCount));
     }
   }
@@ -82,6 +86,19 @@ record CheckPlan(
 
   static boolean hasClockFaults(int deviceIndex) {
     return deviceIndex % 7 == 1;
+  }
+
+  /** The revoked device could not regain its edits, and a pinned one could not load a snapshot. */
+  static boolean hasRestores(int deviceIndex) {
+    return deviceIndex % 10 == 0;
+  }
+
+  static boolean hasFlippedBits(int deviceIndex) {
+    return deviceIndex % 10 == 6;
+  }
+
+  boolean keepsPreviousRelease(int deviceIndex) {
+    return previousLauncher != null && UpgradeSchedule.isNeverUpgraded(deviceIndex);
   }
 
   /** Whether the device joins in the middle of the load. */

@@ -15,15 +15,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs Syncline commands as child processes, with their output in one log file. Thread-safe. */
 final class CommandRunner implements AutoCloseable {
   private final Path logFile;
   private final List<Process> processes = new ArrayList<>();
   private boolean isClosed;
+  private volatile @Nullable String previousLauncher;
 
-  CommandRunner(Path logFile) {
+  /** Runs {@code previousLauncher}, if it is not null, until {@link #upgradeRelease}. */
+  CommandRunner(Path logFile, @Nullable String previousLauncher) {
     this.logFile = logFile;
+    this.previousLauncher = previousLauncher;
+  }
+
+  boolean usesPreviousRelease() {
+    return previousLauncher != null;
+  }
+
+  void upgradeRelease() {
+    previousLauncher = null;
   }
 
   Process startCommand(Duration clockOffset, Object... arguments) throws IOException {
@@ -93,11 +105,20 @@ final class CommandRunner implements AutoCloseable {
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
     ProcessBuilder.Redirect log = ProcessBuilder.Redirect.appendTo(logFile.toFile());
-    String profile = words.get(0).equals("serve") ? "serve" : "device";
-    return SynclineLauncher.createJavaProcessBuilder(
-            profile, options, "io.syncline.cli.Main", words)
-        .redirectOutput(log)
-        .redirectError(log);
+    return createReleaseBuilder(options, words).redirectOutput(log).redirectError(log);
+  }
+
+  private ProcessBuilder createReleaseBuilder(List<String> jvmOptions, List<String> arguments) {
+    String launcher = previousLauncher;
+    if (launcher == null) {
+      String profile = arguments.get(0).equals("serve") ? "serve" : "device";
+      return SynclineLauncher.createJavaProcessBuilder(
+          profile, jvmOptions, "io.syncline.cli.Main", arguments);
+    }
+    ProcessBuilder builder = new ProcessBuilder(launcher);
+    builder.command().addAll(arguments);
+    builder.environment().put("JAVA_OPTS", String.join(" ", jvmOptions));
+    return builder;
   }
 
   private synchronized Process startProcess(ProcessBuilder builder) throws IOException {

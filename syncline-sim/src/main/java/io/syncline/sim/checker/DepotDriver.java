@@ -2,7 +2,6 @@ package io.syncline.sim.checker;
 
 import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.FaultKind;
-import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
@@ -18,14 +17,14 @@ import java.util.Optional;
 final class DepotDriver implements SiteDriver {
   private static final int READ_INTERVAL_MILLIS = 500;
   private static final List<String> RESTORED_FILE_NAMES =
-      List.of("", "data.db", "", "log.db", "control.db");
+      List.of("data.db", "log.db", "control.db");
 
   private final RecordedSite site;
   private final boolean isHeadquarters;
   private final boolean isRevoked;
   private final SupervisedProcess server;
   private final FaultSchedule faults;
-  private final Path backupFile;
+  private final double upgradeFraction;
 
   /** Keeps an operator's command from running while the directory is being restored. */
   private final Object directoryLock = new Object();
@@ -53,13 +52,14 @@ final class DepotDriver implements SiteDriver {
         new FaultSchedule(
             site,
             List.of(
-                FaultKind.KILL,
-                isHeadquarters || isRevoked ? FaultKind.KILL : FaultKind.EMPTY,
                 FaultKind.RESTORE,
-                FaultKind.PAUSE,
-                depotIndex == 2 ? FaultKind.FLIPPED_BIT : FaultKind.RESTORE),
-            depotIndex);
-    backupFile = site.directory().resolveSibling(site.name() + ".backup");
+                FaultKind.FILE_RESTORE,
+                isHeadquarters || isRevoked ? FaultKind.KILL : FaultKind.EMPTY,
+                FaultKind.KILL,
+                isRevoked ? FaultKind.KILL : FaultKind.FLIPPED_BIT,
+                FaultKind.PAUSE),
+            2 * depotIndex);
+    upgradeFraction = UpgradeSchedule.getDepotFraction(depotIndex);
   }
 
   @Override
@@ -86,6 +86,9 @@ final class DepotDriver implements SiteDriver {
   private void runDepot() throws IOException, InterruptedException, SQLException {
     site.timeline().waitUntil(0);
     while (!checkCompletion()) {
+      if (site.isUpgradeDue(upgradeFraction)) {
+        upgradeDepot();
+      }
       Optional<FaultKind> fault = faults.pollFault();
       if (fault.isPresent()) {
         injectFault(fault.get());
@@ -94,6 +97,13 @@ final class DepotDriver implements SiteDriver {
       Thread.sleep(READ_INTERVAL_MILLIS);
     }
     site.recordAudit(isRevoked ? AuditStage.REVOKED : AuditStage.FINAL);
+  }
+
+  private void upgradeDepot() throws IOException {
+    synchronized (directoryLock) {
+      server.killProcess();
+      site.upgradeRelease();
+    }
   }
 
   /** A revoked depot cannot converge. It is read until the load ends. */
@@ -109,36 +119,38 @@ final class DepotDriver implements SiteDriver {
       return;
     }
     server.killProcess();
+    if (kind == FaultKind.FLIPPED_BIT) {
+      synchronized (directoryLock) {
+        site.flipReferenceBit();
+      }
+      return;
+    }
     site.recordFault(kind);
     faults.waitForOutage();
     if (kind == FaultKind.EMPTY) {
       deleteSite();
       site.joinFleet();
     } else if (kind == FaultKind.RESTORE) {
-      restoreBackup(RESTORED_FILE_NAMES.get(restoreCount++ % RESTORED_FILE_NAMES.size()));
-    } else if (kind == FaultKind.FLIPPED_BIT) {
-      ReferenceRow.flipBit(site.directory().resolve("data.db"));
+      restoreSite(site.getBackupFile());
+    } else if (kind == FaultKind.FILE_RESTORE) {
+      restoreFile(RESTORED_FILE_NAMES.get(restoreCount++ % RESTORED_FILE_NAMES.size()));
     }
   }
 
-  /** Restores one file of the backup, or all of them if {@code fileName} is empty. */
-  private void restoreBackup(String fileName) throws IOException, InterruptedException {
-    if (fileName.isEmpty()) {
-      restoreSite(backupFile);
-      return;
-    }
+  private void restoreFile(String fileName) throws IOException, InterruptedException {
     Path extracted = site.directory().resolveSibling(site.name() + ".extracted");
     DurableFiles.deleteRecursively(extracted);
-    site.runner().requireSuccess("restore", extracted, backupFile);
     synchronized (directoryLock) {
+      site.runner().requireSuccess("restore", extracted, site.getBackupFile());
       DatabaseFiles.deleteDatabase(site.directory().resolve(fileName));
       DatabaseFiles.moveDatabase(extracted.resolve(fileName), site.directory());
     }
   }
 
   private void createBackup() throws IOException, InterruptedException {
-    Files.deleteIfExists(backupFile);
-    site.runner().requireSuccess("backup", site.directory(), backupFile);
+    synchronized (directoryLock) {
+      site.createBackup();
+    }
   }
 
   private void restoreSite(Path sourceFile) throws IOException, InterruptedException {
@@ -192,6 +204,10 @@ final class DepotDriver implements SiteDriver {
       synchronized (directoryLock) {
         if (site.runner().runCommand(arguments) == 0) {
           site.recordFault(kind);
+          if (site.plan().depotAddresses().size() == 1) {
+            // The manual requires this where no other depot keeps the publication.
+            site.createBackup();
+          }
           return;
         }
       }

@@ -7,6 +7,7 @@ import io.syncline.sim.checker.Event.Round;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,7 @@ final class DeviceDriver implements SiteDriver {
   private final TransactionWriter writer;
   private final SupervisedProcess watcher;
   private final FaultSchedule faults;
+  private final DeviceRestorer restorer;
   private final Random random;
   private final CountDownLatch joinLatch = new CountDownLatch(1);
   private final CountDownLatch lastCommitLatch = new CountDownLatch(1);
@@ -57,7 +59,14 @@ final class DeviceDriver implements SiteDriver {
         CheckPlan.hasClockFaults(deviceIndex) && !isRevoked()
             ? FaultKind.CLOCK_OFFSET
             : FaultKind.KILL;
-    faults = new FaultSchedule(site, List.of(firstKind, FaultKind.PAUSE, FaultKind.KILL), 0);
+    List<FaultKind> kinds = new ArrayList<>(List.of(firstKind, FaultKind.PAUSE, FaultKind.KILL));
+    if (CheckPlan.hasRestores(deviceIndex)) {
+      kinds.add(0, FaultKind.RESTORE);
+    } else if (CheckPlan.hasFlippedBits(deviceIndex)) {
+      kinds.add(0, FaultKind.FLIPPED_BIT);
+    }
+    faults = new FaultSchedule(site, kinds, 0);
+    restorer = new DeviceRestorer(site, deviceIndex, writer);
   }
 
   @Override
@@ -67,6 +76,11 @@ final class DeviceDriver implements SiteDriver {
           CheckPlan.findPinnedVersion(deviceIndex).stream()
               .map(version -> "--pin=" + version)
               .toArray(String[]::new));
+    } else {
+      site.runner().upgradeRelease();
+    }
+    if (CheckPlan.hasRestores(deviceIndex)) {
+      site.createBackup();
     }
   }
 
@@ -78,7 +92,12 @@ final class DeviceDriver implements SiteDriver {
   /** A device that keeps syncing can push again what a destroyed depot had acknowledged. */
   @Override
   public void keepRunning() throws IOException {
-    if (!isRevoked()) {
+    if (site.plan().keepsPreviousRelease(deviceIndex)) {
+      // Its audit can precede the last migration, for which a restored headquarters may need it.
+      site.runner()
+          .startCommand(
+              Duration.ZERO, "sync", site.directory(), "--watch", formatHeadquartersOption());
+    } else if (!isRevoked()) {
       watcher.ensureRunning();
     }
   }
@@ -111,6 +130,7 @@ final class DeviceDriver implements SiteDriver {
     }
     return site.timeline().hasReached(1)
         && (CheckPlan.findPinnedVersion(deviceIndex).isPresent()
+            || site.plan().keepsPreviousRelease(deviceIndex)
             || writer.getSchemaVersion() == Workload.LAST_VERSION);
   }
 
@@ -122,16 +142,52 @@ final class DeviceDriver implements SiteDriver {
     }
     joinLatch.countDown();
     while (!site.timeline().hasReached(1)) {
+      upgradeIfDue();
       Optional<FaultKind> fault = faults.pollFault();
       if (fault.isPresent()) {
         injectFault(fault.get());
       }
       continueSync();
     }
+    upgradeIfDue();
     drainSite();
   }
 
+  private void upgradeIfDue() throws IOException, SQLException {
+    if (site.isUpgradeDue(UpgradeSchedule.getDeviceFraction(deviceIndex))
+        && !site.plan().keepsPreviousRelease(deviceIndex)) {
+      watcher.killProcess();
+      synchronized (writer) {
+        site.upgradeRelease();
+        // A plain client stays connected while the file is converted.
+        if (CheckPlan.usesDriver(deviceIndex)) {
+          writer.closeClient();
+        }
+      }
+    }
+  }
+
+  /** Syncs the last transaction until the previous release reports its delivery. */
+  private void auditPreviousRelease() throws IOException, InterruptedException, SQLException {
+    watcher.killProcess();
+    lastCommitLatch.await();
+    while (!runFailingRound("its own edits were delivered")) {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    site.log().appendEvent(site.readAudit(AuditStage.PREVIOUS_RELEASE, site.readQuarantine()));
+  }
+
+  private boolean runFailingRound(String expectedMessage) throws IOException, InterruptedException {
+    long messageCount = site.runner().countOutputLines(expectedMessage);
+    return runRound(Duration.ZERO) == HistoryVerifier.EXIT_FAILED
+        && site.runner().countOutputLines(expectedMessage) > messageCount;
+  }
+
   private void drainSite() throws IOException, InterruptedException, SQLException {
+    if (site.plan().keepsPreviousRelease(deviceIndex)) {
+      auditPreviousRelease();
+      return;
+    }
     if (isRevoked()) {
       auditRevokedSite();
       return;
@@ -143,6 +199,10 @@ final class DeviceDriver implements SiteDriver {
         confirmHeadquarters();
         continueSync();
       }
+    }
+    // The background comparison of a large database takes days.
+    while (!site.hasIntactReferenceRow()) {
+      site.runner().runCommand("compare", site.directory());
     }
     recordRebuild();
     site.recordAudit(AuditStage.FINAL);
@@ -180,7 +240,11 @@ final class DeviceDriver implements SiteDriver {
   }
 
   private int runHeadquartersRound() throws IOException, InterruptedException {
-    return runRound(Duration.ZERO, "--depot=" + site.plan().depotAddresses().get(0));
+    return runRound(Duration.ZERO, formatHeadquartersOption());
+  }
+
+  private String formatHeadquartersOption() {
+    return "--depot=" + site.plan().depotAddresses().get(0);
   }
 
   /**
@@ -263,6 +327,7 @@ final class DeviceDriver implements SiteDriver {
 
   /** While the machine's clock is wrong a watching device also runs rounds, to record refusals. */
   private void continueSync() throws IOException, InterruptedException {
+    restorer.syncReplacedDirectories();
     if (!usesWatch()
         || site.timeline().measureClockOffsetMillis() > Transaction.MAX_CLOCK_SKEW_MILLIS) {
       runRound(Duration.ZERO);
@@ -304,11 +369,27 @@ final class DeviceDriver implements SiteDriver {
           CLOCK_OFFSETS.get((deviceIndex / 7 + clockFaultCount++) % CLOCK_OFFSETS.size()));
       return;
     }
+    if (kind == FaultKind.RESTORE) {
+      watcher.killProcess();
+      restorer.restoreDevice();
+      return;
+    }
+    if (kind == FaultKind.FLIPPED_BIT) {
+      watcher.killProcess();
+      synchronized (writer) {
+        writer.closeClient();
+        site.flipReferenceBit();
+      }
+      return;
+    }
     Process process = usesWatch() ? watcher.ensureRunning() : startPartialRound();
     if (kind == FaultKind.PAUSE) {
       faults.pauseProcess(process);
       if (!usesWatch()) {
         process.waitFor();
+      }
+      if (CheckPlan.hasRestores(deviceIndex)) {
+        site.createBackup();
       }
     } else if (process.isAlive()) {
       watcher.killProcess();

@@ -12,7 +12,9 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Read.class), @JsonSubTypes.Type(Event.Prepared.class),
   @JsonSubTypes.Type(Event.Committed.class), @JsonSubTypes.Type(Event.Round.class),
   @JsonSubTypes.Type(Event.Audit.class), @JsonSubTypes.Type(Event.Fault.class),
-  @JsonSubTypes.Type(Event.Failure.class), @JsonSubTypes.Type(Event.ConflictList.class)
+  @JsonSubTypes.Type(Event.Failure.class), @JsonSubTypes.Type(Event.ConflictList.class),
+  @JsonSubTypes.Type(Event.DeviceRestore.class), @JsonSubTypes.Type(Event.MarkerInsert.class),
+  @JsonSubTypes.Type(Event.MarkerList.class)
 })
 sealed interface Event {
   /**
@@ -69,6 +71,17 @@ sealed interface Event {
    */
   record ConflictList(Map<String, String> kindsByValue) implements Event {}
 
+  /**
+   * Precedes the restore of a device that has committed the transactions up to {@code sequence}.
+   */
+  record DeviceRestore(int sequence) implements Event {}
+
+  /** A restored device committed a row of {@code restore_marker} before its first sync. */
+  record MarkerInsert(String marker) implements Event {}
+
+  /** The rows of {@code restore_marker} after the final audit. */
+  record MarkerList(Set<String> markers) implements Event {}
+
   /** The recorder injected a fault, or an operator's command succeeded. */
   record Fault(long timeMillis, FaultKind kind) implements Event {}
 
@@ -87,6 +100,7 @@ sealed interface Event {
   enum AuditStage {
     PINNED,
     FINAL,
+    PREVIOUS_RELEASE,
     REVOKED
   }
 
@@ -96,6 +110,8 @@ sealed interface Event {
     PAUSE,
     EMPTY,
     RESTORE,
+    FILE_RESTORE,
+    UPGRADE,
     FLIPPED_BIT,
     REBUILD,
     CLOCK_OFFSET,

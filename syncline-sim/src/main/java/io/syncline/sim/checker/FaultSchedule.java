@@ -5,9 +5,18 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 
 /** A site's faults: the given kinds in rotation, at seeded intervals during the load phase. */
 final class FaultSchedule {
+  /**
+   * A site gets these only after its upgrade. Release 0.1.0 cannot join at an upgraded depot, and
+   * breaks promises under the others.
+   */
+  private static final Set<FaultKind> CURRENT_RELEASE_KINDS =
+      Set.of(
+          FaultKind.EMPTY, FaultKind.FLIPPED_BIT, FaultKind.FILE_RESTORE, FaultKind.CLOCK_OFFSET);
+
   private final RecordedSite site;
   private final List<FaultKind> kinds;
   private final Random random;
@@ -35,7 +44,10 @@ final class FaultSchedule {
       return Optional.empty();
     }
     dueMillis = 0;
-    return Optional.of(kinds.get(kindIndex++ % kinds.size()));
+    FaultKind kind = kinds.get(kindIndex++ % kinds.size());
+    boolean isUnsupported =
+        site.runner().usesPreviousRelease() && CURRENT_RELEASE_KINDS.contains(kind);
+    return Optional.of(isUnsupported ? FaultKind.KILL : kind);
   }
 
   /** Waits for the length of one outage: at most half of the fault interval. */

@@ -39,6 +39,7 @@ final class HistoryVerifier {
   private final List<List<Transaction>> transactionsByAuthor = new ArrayList<>();
   private final SharedRowModel model = new SharedRowModel();
   private final ConflictAccounting conflicts = new ConflictAccounting();
+  private final Set<String> restoreMarkers = new HashSet<>();
   private final Report report = new Report();
   private @Nullable Audit referenceAudit;
   private long lastCommitMillis;
@@ -68,18 +69,20 @@ final class HistoryVerifier {
     List<Event> events = eventsBySite.apply(CheckPlan.getDeviceName(author));
     List<Transaction> transactions = Transaction.listCommitted(author, events);
     transactionsByAuthor.add(transactions);
-    conflicts.addTransactions(transactions, events);
+    conflicts.addTransactions(transactions, events, plan.previousLauncher() != null);
     for (Transaction transaction : transactions) {
       model.addTransaction(transaction);
       report.addCount("transactions", 1);
       report.addCount("edits", transaction.edits().size() + Workload.LEDGER_ROWS_PER_TRANSACTION);
-      if (!plan.bulkWorkload().formatStatements(author, transaction.sequence()).isEmpty()) {
+      if (plan.bulkWorkload().isRewrite(author, transaction.sequence())) {
         report.addCount("bulk edits", plan.bulkWorkload().rowCount());
       }
     }
     for (Event event : events) {
       if (event instanceof Committed committed) {
         lastCommitMillis = Math.max(lastCommitMillis, committed.timeMillis());
+      } else if (event instanceof Event.MarkerInsert insert) {
+        restoreMarkers.add(insert.marker());
       }
     }
   }
@@ -122,11 +125,22 @@ final class HistoryVerifier {
       } else if (event instanceof Event.ConflictList list) {
         conflicts.checkDevice(
             deviceIndex, reads.get(reads.size() - 1), list.kindsByValue(), report);
+      } else if (event instanceof Event.DeviceRestore) {
+        report.addCount("events DEVICE_RESTORE", 1);
+        committedSequence = 0;
+        firstReads.clear();
+      } else if (event instanceof Event.MarkerList list) {
+        checkMarkers(list.markers());
       } else if (event instanceof Fault fault) {
         report.addCount("events " + fault.kind(), 1);
         checkMigrationDelivery(fault);
         // A power loss, a restore or a snapshot can change whether an edit preceded a drop.
-        if (Set.of(FaultKind.RECORDER_START, FaultKind.EMPTY, FaultKind.RESTORE, FaultKind.REBUILD)
+        if (Set.of(
+                FaultKind.RECORDER_START,
+                FaultKind.EMPTY,
+                FaultKind.RESTORE,
+                FaultKind.FILE_RESTORE,
+                FaultKind.REBUILD)
             .contains(fault.kind())) {
           firstReads.clear();
         }
@@ -149,7 +163,9 @@ final class HistoryVerifier {
       AuditStage expectedStage =
           deviceIndex == CheckPlan.REVOKED_DEVICE || isRevokedDepot
               ? AuditStage.REVOKED
-              : AuditStage.FINAL;
+              : plan.keepsPreviousRelease(deviceIndex)
+                  ? AuditStage.PREVIOUS_RELEASE
+                  : AuditStage.FINAL;
       if (!auditStages.contains(expectedStage)) {
         report.addViolation(
             Rule.PROGRESS,
@@ -157,6 +173,15 @@ final class HistoryVerifier {
             Text.format(
                 "no %s audit within drainTimeoutSeconds=%d",
                 expectedStage, plan.drainTimeoutSeconds()));
+      }
+    }
+
+    private void checkMarkers(Set<String> markers) {
+      if (!markers.containsAll(restoreMarkers)) {
+        report.addViolation(
+            Rule.EDIT_ACCOUNTING,
+            siteName,
+            Text.format("restore_marker has %s, expected %s", markers, restoreMarkers));
       }
     }
 
@@ -266,6 +291,9 @@ final class HistoryVerifier {
         if (!isRevokedDepot && wasServed()) {
           addViolation(Rule.REVOCATION, audit.read().timeMillis(), "the last round was served");
         }
+        return;
+      }
+      if (audit.stage() == AuditStage.PREVIOUS_RELEASE) {
         return;
       }
       EditAccounting accounting = new EditAccounting(siteName, audit, firstReads, report);

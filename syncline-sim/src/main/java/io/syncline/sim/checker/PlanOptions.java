@@ -1,6 +1,8 @@
 package io.syncline.sim.checker;
 
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that define a run, apart from its addresses. */
@@ -41,6 +43,12 @@ final class PlanOptions {
   @Option(names = "--revoke-depot", description = "Revokes the last depot during the load.")
   boolean revokesDepot;
 
+  @Option(
+      names = "--previous-release",
+      paramLabel = "LAUNCHER",
+      description = "Sites start on this launcher's release, and most upgrade during the load.")
+  @Nullable Path previousLauncher;
+
   CheckPlan createPlan(List<String> depotAddresses) {
     return new CheckPlan(
         seed,
@@ -50,6 +58,7 @@ final class PlanOptions {
         faultIntervalSeconds,
         drainTimeoutSeconds,
         new BulkWorkload(bulkRowCount),
-        revokesDepot);
+        revokesDepot,
+        previousLauncher == null ? null : previousLauncher.toAbsolutePath().toString());
   }
 }

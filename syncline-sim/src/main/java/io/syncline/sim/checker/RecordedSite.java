@@ -46,6 +46,36 @@ record RecordedSite(
     log.appendEvent(new Failure(timeline.getTimeMillis(), message));
   }
 
+  boolean isUpgradeDue(double fraction) {
+    return runner.usesPreviousRelease() && timeline.hasReached(fraction);
+  }
+
+  /** The caller has stopped the site's processes. */
+  void upgradeRelease() throws IOException {
+    recordFault(FaultKind.UPGRADE);
+    runner.upgradeRelease();
+  }
+
+  Path getBackupFile() {
+    return directory.resolveSibling(name + ".backup");
+  }
+
+  void createBackup() throws IOException, InterruptedException {
+    Files.deleteIfExists(getBackupFile());
+    runner.requireSuccess("backup", directory, getBackupFile());
+  }
+
+  /** Does nothing while the last flip is unrepaired. No process may have {@code data.db} open. */
+  void flipReferenceBit() throws IOException {
+    if (hasIntactReferenceRow()) {
+      ReferenceRow.flipBit(directory.resolve("data.db"));
+      if (hasIntactReferenceRow()) {
+        throw new IOException("the flipped bit did not change the reference row of " + name);
+      }
+      recordFault(FaultKind.FLIPPED_BIT);
+    }
+  }
+
   /** Repeats a command that a fault elsewhere can make fail, until it succeeds. */
   void retryCommand(Object... arguments) throws IOException, InterruptedException {
     while (runner.runCommand(arguments) != 0) {
@@ -123,6 +153,7 @@ record RecordedSite(
     try (SiteClient client = openClient(false)) {
       if (stage == AuditStage.FINAL) {
         log.appendEvent(new Event.ConflictList(client.readConflictKinds()));
+        log.appendEvent(new Event.MarkerList(client.readRestoreMarkers()));
       }
       String verdict = client.checkIntegrity();
       if (!verdict.equals("ok")) {
@@ -163,6 +194,6 @@ record RecordedSite(
   }
 
   private static void addValues(Set<String> values, JsonNode edit) {
-    edit.path("values").forEach(value -> values.add(value.asText()));
+    edit.path("values").forEach(value -> values.add(Workload.removePrefixes(value.asText())));
   }
 }

@@ -122,7 +122,12 @@ final class Recorder implements AutoCloseable {
             plan,
             timeline,
             new EventLog(recordDirectory, name),
-            new CommandRunner(recordDirectory.resolve(name + ".log")));
+            new CommandRunner(recordDirectory.resolve(name + ".log"), plan.previousLauncher()));
+    if (site.log().readEvents().stream()
+        .anyMatch(
+            event -> event instanceof Event.Fault fault && fault.kind() == FaultKind.UPGRADE)) {
+      site.runner().upgradeRelease();
+    }
     site.recordFault(FaultKind.RECORDER_START);
     return site;
   }

@@ -68,20 +68,22 @@ final class SiteClient implements AutoCloseable {
         }
       }
     }
+    int schemaVersion = readSchemaVersion();
     return new Read(
         timeline.getTimeMillis(),
-        readSchemaVersion(),
+        schemaVersion,
         sequences,
         ledgerRowCounts,
         finishedAuthors,
-        readRows("id >= 'shared'"),
-        readBulkRows(bulkStride));
+        readRows("id >= 'shared'", schemaVersion),
+        readBulkRows(bulkStride, schemaVersion));
   }
 
-  private Map<Integer, BulkRows> readBulkRows(int stride) throws SQLException {
+  private Map<Integer, BulkRows> readBulkRows(int stride, int schemaVersion) throws SQLException {
     Map<Integer, BulkRows> rowsByAuthor = new TreeMap<>();
     try (Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(plan.bulkWorkload().formatQuery(stride))) {
+        ResultSet rows =
+            statement.executeQuery(plan.bulkWorkload().formatQuery(stride, schemaVersion))) {
       while (rows.next()) {
         rowsByAuthor.put(
             rows.getInt(1),
@@ -102,7 +104,7 @@ final class SiteClient implements AutoCloseable {
 
   List<Long> computePrivateRowChecksums() throws SQLException {
     List<Long> checksums = new ArrayList<>(Collections.nCopies(plan.deviceCount(), 0L));
-    readRows("id < 'shared'")
+    readRows("id < 'shared'", readSchemaVersion())
         .forEach(
             (key, values) -> {
               int author = Workload.parseAuthor(key);
@@ -117,13 +119,26 @@ final class SiteClient implements AutoCloseable {
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT row_key || '=' || lost_value, kind FROM syncline_conflicts"
+                "SELECT row_key, lost_value, kind FROM syncline_conflicts"
                     + " WHERE table_name = 'item' AND lost_value NOT NULL")) {
       while (rows.next()) {
-        kinds.put(rows.getString(1), rows.getString(2));
+        kinds.put(
+            rows.getString(1) + "=" + Workload.removePrefixes(rows.getString(2)),
+            rows.getString(3));
       }
     }
     return kinds;
+  }
+
+  Set<String> readRestoreMarkers() throws SQLException {
+    Set<String> markers = new TreeSet<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT id FROM restore_marker")) {
+      while (rows.next()) {
+        markers.add(rows.getString(1));
+      }
+    }
+    return markers;
   }
 
   private int readSchemaVersion() throws SQLException {
@@ -136,7 +151,8 @@ final class SiteClient implements AutoCloseable {
     }
   }
 
-  private Map<String, Map<String, String>> readRows(String condition) throws SQLException {
+  private Map<String, Map<String, String>> readRows(String condition, int schemaVersion)
+      throws SQLException {
     Map<String, Map<String, String>> result = new TreeMap<>();
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery("SELECT * FROM item WHERE " + condition)) {
@@ -145,9 +161,12 @@ final class SiteClient implements AutoCloseable {
         for (int column = 2; column <= rows.getMetaData().getColumnCount(); column++) {
           Object value = rows.getObject(column);
           if (value != null) {
+            String name = rows.getMetaData().getColumnName(column);
             values.put(
-                rows.getMetaData().getColumnName(column),
-                value instanceof String text ? text : "not text");
+                name,
+                value instanceof String text
+                    ? Workload.decodeValue(text, name, schemaVersion)
+                    : "not text");
           }
         }
         result.put(rows.getString(1), values);

@@ -17,21 +17,53 @@ final class TransactionWriter {
   private final Random random;
   private @Nullable SiteClient client;
   private volatile int schemaVersion;
+  private volatile boolean isMissingOwnTransactions;
+  private int requiredSequence;
 
   TransactionWriter(RecordedSite site, int author) {
     this.site = site;
     this.author = author;
     random = site.createRandom("edits");
+    for (Event event : site.log().readEvents()) {
+      if (event instanceof Event.DeviceRestore restore) {
+        requiredSequence = Math.max(requiredSequence, restore.sequence());
+      }
+    }
   }
 
-  /** Returns false after a lock timeout. Any other SQL error breaks a promise, and is thrown. */
+  /**
+   * Commits nothing while the site lacks transaction {@code sequence}, whose number it would reuse.
+   */
+  synchronized void requireSequence(int sequence) {
+    requiredSequence = Math.max(requiredSequence, sequence);
+  }
+
+  boolean isMissingOwnTransactions() {
+    return isMissingOwnTransactions;
+  }
+
+  private boolean checkOwnTransactions(Read read) {
+    int sequence = read.sequences().get(author);
+    isMissingOwnTransactions = sequence < requiredSequence;
+    return !isMissingOwnTransactions;
+  }
+
+  /**
+   * Returns false after a lock timeout, and until a restored site has its own transactions. Any
+   * other SQL error breaks a promise, and is thrown.
+   */
   synchronized boolean commitTransaction(boolean isLast) throws IOException, SQLException {
     try {
       if (client == null) {
-        client = site.openClient(CheckPlan.usesDriver(author));
+        client =
+            site.openClient(CheckPlan.usesDriver(author) && !site.runner().usesPreviousRelease());
       }
       client.executeSql("BEGIN IMMEDIATE");
       Read read = client.readState(site.timeline(), BulkWorkload.SAMPLE_STRIDE);
+      if (!checkOwnTransactions(read)) {
+        closeClient();
+        return false;
+      }
       if (read.finishedAuthors().contains(author)) {
         closeClient();
         return true;
@@ -58,7 +90,7 @@ final class TransactionWriter {
       throws IOException, InterruptedException, SQLException {
     closeClient();
     Read read = site.recordRead().orElseThrow();
-    if (read.finishedAuthors().contains(author)) {
+    if (!checkOwnTransactions(read) || read.finishedAuthors().contains(author)) {
       return;
     }
     Prepared transaction = prepareTransaction(read, false, clockOffset);

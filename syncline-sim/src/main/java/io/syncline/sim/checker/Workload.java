@@ -25,7 +25,8 @@ import java.util.zip.CRC32C;
  * <p>A transaction's first and last statements insert a ledger row, so every read shows which
  * transactions it contains. Between them it edits shared rows, which all devices contend for, and
  * may insert a private row, which nothing overwrites. Every value names its author, transaction and
- * column id. The column ids are the checker's own.
+ * column id. The column ids are the checker's own. A transform adds a prefix to each value of a
+ * column, so a read shows whether a value has passed through it exactly once.
  */
 final class Workload {
   static final int LEDGER_ROWS_PER_TRANSACTION = 2;
@@ -36,31 +37,57 @@ final class Workload {
           "CREATE TABLE ledger(author INTEGER, sequence INTEGER, part INTEGER, is_last INTEGER, PRIMARY KEY(author, sequence, part)) WITHOUT ROWID",
           "CREATE TABLE item(id TEXT PRIMARY KEY, alpha TEXT, beta TEXT, gamma TEXT)",
           "CREATE TABLE version_marker(id TEXT PRIMARY KEY, v1 TEXT)",
+          "CREATE TABLE restore_marker(id TEXT PRIMARY KEY)",
           "CREATE TABLE bulk(id INTEGER PRIMARY KEY, sequence INTEGER, payload TEXT)",
           "CREATE INDEX bulk_payload ON bulk(payload)");
 
-  private record Version(Map<Integer, String> columnNames, List<String> alterations) {}
+  /** Both maps are by column id. */
+  private record Version(
+      Map<Integer, String> columnNames, Map<Integer, String> prefixes, String migration) {}
 
   private static final List<Version> VERSIONS =
       List.of(
-          new Version(Map.of(1, "alpha", 2, "beta", 3, "gamma"), List.of()),
+          new Version(Map.of(1, "alpha", 2, "beta", 3, "gamma"), Map.of(), ""),
           new Version(
               Map.of(1, "alpha", 2, "beta", 3, "gamma", 4, "delta"),
-              List.of("ADD COLUMN delta TEXT")),
+              Map.of(),
+              "ALTER TABLE item ADD COLUMN delta TEXT;\n"),
           new Version(
               Map.of(1, "beta", 2, "alpha", 3, "gamma", 4, "delta"),
-              List.of(
-                  "RENAME COLUMN alpha TO swap",
-                  "RENAME COLUMN beta TO alpha",
-                  "RENAME COLUMN swap TO beta")),
-          new Version(Map.of(1, "beta", 2, "alpha", 4, "delta"), List.of("DROP COLUMN gamma")),
+              Map.of(),
+              """
+              ALTER TABLE item RENAME COLUMN alpha TO swap;
+              ALTER TABLE item RENAME COLUMN beta TO alpha;
+              ALTER TABLE item RENAME COLUMN swap TO beta;
+              """),
+          new Version(
+              Map.of(1, "beta", 2, "alpha", 4, "delta"),
+              Map.of(2, "recoded/"),
+              """
+              ALTER TABLE item DROP COLUMN gamma;
+              UPDATE item SET alpha = 'recoded/' || alpha;
+              """),
           new Version(
               Map.of(1, "beta", 2, "alpha", 4, "delta", 5, "gamma"),
-              List.of("ADD COLUMN gamma TEXT")),
+              Map.of(2, "recoded/", 4, "rebuilt/"),
+              """
+              CREATE TABLE new_item(id TEXT PRIMARY KEY, delta TEXT, gamma TEXT, alpha TEXT, beta TEXT);
+              INSERT INTO new_item(id, delta, alpha, beta) SELECT id, 'rebuilt/' || delta, alpha, beta FROM item;
+              DROP TABLE item;
+              ALTER TABLE new_item RENAME TO item;
+              """),
           new Version(
               Map.of(2, "alpha", 4, "epsilon", 5, "gamma", 6, "beta"),
-              List.of(
-                  "RENAME COLUMN delta TO epsilon", "DROP COLUMN beta", "ADD COLUMN beta TEXT")));
+              Map.of(2, "copied/recoded/", 4, "rebuilt/"),
+              """
+              ALTER TABLE item RENAME COLUMN delta TO epsilon;
+              ALTER TABLE item DROP COLUMN beta;
+              ALTER TABLE item ADD COLUMN beta TEXT;
+              ALTER TABLE item RENAME COLUMN alpha TO source;
+              ALTER TABLE item ADD COLUMN alpha TEXT;
+              UPDATE item SET alpha = 'copied/' || source;
+              ALTER TABLE item DROP COLUMN source;
+              """));
   static final int LAST_VERSION = VERSIONS.size();
 
   private Workload() {}
@@ -78,9 +105,8 @@ final class Workload {
 
   /** Each migration also renames the marker column, which tells a reader the version it sees. */
   static String formatMigration(int schemaVersion) {
-    return VERSIONS.get(schemaVersion - 1).alterations().stream()
-            .map(alteration -> "ALTER TABLE item " + alteration + ";\n")
-            .collect(Collectors.joining())
+    return VERSIONS.get(schemaVersion - 1).migration()
+        + (schemaVersion == BulkWorkload.TRANSFORM_VERSION ? BulkWorkload.TRANSFORM_SQL : "")
         + Text.format(
             "ALTER TABLE version_marker RENAME COLUMN v%d TO v%d;\n",
             schemaVersion - 1, schemaVersion);
@@ -88,6 +114,30 @@ final class Workload {
 
   static String formatValue(int author, int sequence, int columnId) {
     return author + ":" + sequence + ":" + columnId;
+  }
+
+  /** Removes the column's prefix. A value with another prefix becomes one that no edit writes. */
+  static String decodeValue(String storedValue, String columnName, int schemaVersion) {
+    String value = removePrefixes(storedValue);
+    boolean hasExpectedPrefix =
+        VERSIONS.get(schemaVersion - 1).columnNames().entrySet().stream()
+            .filter(column -> column.getValue().equals(columnName))
+            .anyMatch(
+                column -> storedValue.equals(getPrefix(column.getKey(), schemaVersion) + value));
+    return hasExpectedPrefix
+        ? value
+        : value
+            + " with prefix '"
+            + storedValue.substring(0, storedValue.length() - value.length())
+            + "'";
+  }
+
+  static String removePrefixes(String storedValue) {
+    return storedValue.substring(storedValue.lastIndexOf('/') + 1);
+  }
+
+  private static String getPrefix(int columnId, int schemaVersion) {
+    return VERSIONS.get(schemaVersion - 1).prefixes().getOrDefault(columnId, "");
   }
 
   static String formatLedgerRow(int author, int sequence, int part) {
@@ -139,7 +189,9 @@ final class Workload {
     List<String> statements = new ArrayList<>();
     statements.add(ledgerInsert + ", 0, 0)");
     transaction.edits().forEach(edit -> statements.add(formatEdit(author, transaction, edit)));
-    statements.addAll(bulkWorkload.formatStatements(author, transaction.sequence()));
+    statements.addAll(
+        bulkWorkload.formatStatements(
+            author, transaction.sequence(), transaction.read().schemaVersion()));
     statements.add(ledgerInsert + ", 1, " + (transaction.lastTransaction() ? 1 : 0) + ")");
     return statements;
   }
@@ -150,7 +202,12 @@ final class Workload {
         edit.columnIds().stream().map(columnNames::get).collect(Collectors.joining(", "));
     String values =
         edit.columnIds().stream()
-            .map(columnId -> "'" + formatValue(author, transaction.sequence(), columnId) + "'")
+            .map(
+                columnId ->
+                    "'"
+                        + getPrefix(columnId, transaction.read().schemaVersion())
+                        + formatValue(author, transaction.sequence(), columnId)
+                        + "'")
             .collect(Collectors.joining(", "));
     return switch (edit.operation()) {
       case INSERT ->

@@ -20,7 +20,7 @@ class BulkWorkloadTest {
   private static final int LAST_SEQUENCE = 90;
   private static final BulkWorkload WORKLOAD = new BulkWorkload(1000);
   private static final CheckPlan PLAN =
-      new CheckPlan(1, List.of("a:1", "b:1", "c:1"), DEVICE_COUNT, 1, 1, 1, WORKLOAD, false);
+      new CheckPlan(1, List.of("a:1", "b:1", "c:1"), DEVICE_COUNT, 1, 1, 1, WORKLOAD, false, null);
 
   private SiteClient client;
 
@@ -30,7 +30,7 @@ class BulkWorkloadTest {
     client.executeAll(Workload.INITIAL_SCHEMA);
     for (int sequence = 1; sequence <= LAST_SEQUENCE; sequence++) {
       for (int author = 0; author < DEVICE_COUNT; author++) {
-        client.executeAll(WORKLOAD.formatStatements(author, sequence));
+        client.executeAll(WORKLOAD.formatStatements(author, sequence, 1));
       }
     }
   }

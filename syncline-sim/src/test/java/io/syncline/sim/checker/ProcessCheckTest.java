@@ -47,7 +47,7 @@ class ProcessCheckTest {
   static void recordRun(@TempDir Path rootDirectory) throws Exception {
     plan =
         new CheckPlan(
-            1, LocalCommand.findFreeAddresses(3), 6, 30, 8, 240, new BulkWorkload(0), false);
+            1, LocalCommand.findFreeAddresses(3), 6, 30, 8, 240, new BulkWorkload(0), false, null);
     recordDirectory = LocalCommand.recordRun(plan, rootDirectory);
   }
 
@@ -63,6 +63,8 @@ class ProcessCheckTest {
                 "events KILL",
                 "events EMPTY",
                 "events RESTORE",
+                "events DEVICE_RESTORE",
+                "events FLIPPED_BIT",
                 "events CLOCK_OFFSET",
                 "events MIGRATION",
                 "events REVOCATION",
@@ -107,6 +109,23 @@ class ProcessCheckTest {
     assertThat(report.getViolatedRules()).contains(Rule.MERGE_RESULT, Rule.EQUAL_CONTENTS);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0:1:2", "recoded/recoded/0:1:2"})
+  void detectsMissedOrRepeatedTransform(String storedValue) {
+    assertThat(Workload.decodeValue("recoded/0:1:2", "alpha", 4)).isEqualTo("0:1:2");
+    assertThat(Workload.decodeValue(storedValue, "alpha", 4)).isNotEqualTo("0:1:2");
+  }
+
+  @Test
+  void detectsLostEditOfRestoredDevice() {
+    Report report =
+        verifyAltered(
+            HEADQUARTERS,
+            event -> event instanceof Event.MarkerList ? new Event.MarkerList(Set.of()) : event);
+
+    assertThat(report.getViolatedRules()).containsExactly(Rule.EDIT_ACCOUNTING);
+  }
+
   @Test
   void detectsUnexpectedBulkRows() {
     Report report =
@@ -128,7 +147,7 @@ class ProcessCheckTest {
   void detectsMigrationOnRevokedDepot() {
     CheckPlan revokingPlan =
         new CheckPlan(
-            1, plan.depotAddresses(), plan.deviceCount(), 1, 1, 1, plan.bulkWorkload(), true);
+            1, plan.depotAddresses(), plan.deviceCount(), 1, 1, 1, plan.bulkWorkload(), true, null);
 
     Report report =
         HistoryVerifier.verifyHistory(
