@@ -1,17 +1,19 @@
 package io.syncline.storage.page;
 
-import io.syncline.storage.page.btree.RowidRange;
-import io.syncline.storage.page.btree.TableLeaves;
 import io.syncline.storage.page.btree.Tree;
 import io.syncline.storage.page.btree.TreeEraser;
+import io.syncline.storage.page.btree.TreeScan;
+import io.syncline.storage.page.file.PageSource;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalTransaction;
+import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One commit that fills or empties whole tables which no client writes. It keeps its snapshot
@@ -21,7 +23,8 @@ public final class BulkTransaction implements AutoCloseable {
   private final TransactionScope scope;
   private final WalTransaction store;
   private final Path sortPath;
-  private final Map<TableCopy, TableLeaves> sourceLeaves = new HashMap<>();
+  private final Map<TableCopy, TreeScan> scans = new LinkedHashMap<>();
+  private @Nullable PageSource scannedSnapshot;
 
   /** The pages that clients have written since the sources were scanned. */
   private final BitSet changedPages = new BitSet();
@@ -37,14 +40,12 @@ public final class BulkTransaction implements AutoCloseable {
     commitWork(
         () -> {
           store.reservePagesForClients(1);
+          scannedSnapshot = store.retainSnapshot();
           for (TableCopy copy : copies) {
             try (TableBuilder builder =
                 new TableBuilder(
-                    getLayout(copy.sourceName()),
-                    getLayout(copy.targetName()),
-                    copy.sourceColumnsByTarget(),
-                    store)) {
-              sourceLeaves.put(copy, builder.buildTable(scope.tasks, sortPath));
+                    getLayout(copy.sourceName()), getLayout(copy.targetName()), copy, store)) {
+              scans.put(copy, builder.buildTable(scope.tasks, sortPath));
             }
           }
         });
@@ -72,14 +73,30 @@ public final class BulkTransaction implements AutoCloseable {
   }
 
   /**
-   * Returns ranges that include every source row that was changed after it was copied. The caller
-   * holds the write lock.
+   * Repeats in the copies what clients have changed in the sources since, in the write transaction
+   * of {@code database}, which must not have changed them itself.
    *
    * @throws PageWriteAbortedException if a client has changed the schema
    */
-  public List<RowidRange> findChangedRanges(TableCopy copy) {
+  public void refreshCopies(Database database) {
     store.followLaterCommits(changedPages);
-    return Objects.requireNonNull(sourceLeaves.get(copy)).findChangedRanges(changedPages);
+    try {
+      scans.forEach(
+          (copy, scan) -> {
+            CopyRefresher refresher =
+                new CopyRefresher(
+                    database,
+                    new CopiedRow(
+                        getLayout(copy.sourceName()), getLayout(copy.targetName()), copy));
+            scan.visitChanges(
+                Objects.requireNonNull(scannedSnapshot),
+                changedPages,
+                refresher::deleteRow,
+                refresher::insertRow);
+          });
+    } catch (RuntimeException e) {
+      throw PlanningErrors.translateError(e);
+    }
   }
 
   /** Repeats all of {@code work} if a client takes one of its pages or overwrites its frames. */

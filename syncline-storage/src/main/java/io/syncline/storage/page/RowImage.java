@@ -36,9 +36,14 @@ abstract class RowImage {
 
   /** Returns this row's entry, or null if {@code index} is partial and omits the row. */
   final byte @Nullable [] buildIndexEntry(IndexLayout index, RecordBuilder builder) {
+    return addIndexFields(index, builder) ? builder.buildRecord() : null;
+  }
+
+  /** Returns false, having added nothing, if {@code index} is partial and omits the row. */
+  final boolean addIndexFields(IndexLayout index, RecordBuilder builder) {
     if (index.predicateSlot() >= 0
         && getComputedValues()[index.predicateSlot()] instanceof NullValue) {
-      return null;
+      return false;
     }
     for (int slot : index.fieldSlots()) {
       if (slot == layout.rowidSlot) {
@@ -49,6 +54,6 @@ abstract class RowImage {
         builder.addValue(getComputedValues()[slot]);
       }
     }
-    return builder.buildRecord();
+    return true;
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.storage.page;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.page.TableDescriber.SchemaRow;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.page.file.SchemaConnection;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 
 /** The layouts of the tables under one schema cookie, loaded on first use. Thread-safe. */
 final class SchemaLayouts implements AutoCloseable {
+  private final SchemaConnection schemaConnection;
   private final Database connection;
   private final int schemaCookie;
   private final ValueConverter converter = new ValueConverter();
@@ -21,8 +23,9 @@ final class SchemaLayouts implements AutoCloseable {
   /** Each key is a table's key column names, followed by its case-folded name. */
   private final Map<List<String>, TableLayout> layouts = new ConcurrentHashMap<>();
 
-  SchemaLayouts(Database connection, int schemaCookie) {
-    this.connection = connection;
+  SchemaLayouts(SchemaConnection schemaConnection, int schemaCookie) {
+    this.schemaConnection = schemaConnection;
+    connection = schemaConnection.getDatabase();
     this.schemaCookie = schemaCookie;
   }
 
@@ -60,11 +63,14 @@ final class SchemaLayouts implements AutoCloseable {
             if (connection.readSchemaCookie() != schemaCookie) {
               throw new PageWriteAbortedException("a client changed the schema");
             }
+            schemaConnection.refreshSchema();
             if (schemaRows.isEmpty()) {
               connection
                   .queryList(
-                      "SELECT name, rootpage, sql FROM sqlite_schema WHERE rootpage > 0",
-                      row -> new SchemaRow(row.getString(0), row.getInt(1), row.getString(2)))
+                      "SELECT name, rootpage, sql, tbl_name FROM sqlite_schema WHERE rootpage > 0",
+                      row ->
+                          new SchemaRow(
+                              row.getString(0), row.getInt(1), row.getString(2), row.getString(3)))
                   .forEach(row -> schemaRows.put(SqlText.foldCase(row.name()), row));
             }
             return work.get();

@@ -1,147 +1,146 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value;
+import io.syncline.storage.page.btree.EntrySorter;
+import io.syncline.storage.page.btree.KeyOrder;
+import io.syncline.storage.page.btree.LeafSegment;
 import io.syncline.storage.page.btree.RecordBuilder;
-import io.syncline.storage.page.btree.SortEntry;
-import io.syncline.storage.page.btree.TableLeaves;
+import io.syncline.storage.page.btree.SortBuffer;
 import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.btree.Tree;
 import io.syncline.storage.page.btree.TreeBuilder;
+import io.syncline.storage.page.btree.TreeScan;
 import io.syncline.storage.page.file.PageStore;
-import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the target of a {@link TableCopy} and its indexes from one parallel scan of the source.
+ * The rows of a WITHOUT ROWID table are sorted like the entries of an index.
  */
 final class TableBuilder implements AutoCloseable {
-  private static final int MAX_RUN_SIZE = 4 << 20;
-  private static final int ENTRY_HEAP_OVERHEAD = 72;
+  /** Gives each thread 6 MB of unsorted entries with the default size of a task. */
+  private static final long SORT_BYTES_PER_RANGE_UNIT = 3 << 10;
 
   private final TableLayout source;
   private final TableLayout target;
+  private final TableCopy copy;
   private final PageStore store;
-  private final List<EntrySorter> sorters = new ArrayList<>();
 
-  /** For each field of the target's records, the source's column, or -1 for its constant. */
-  private final int[] sourceColumns;
+  /** Those of the indexes, and then that of a WITHOUT ROWID table. */
+  private final List<SortedTree> sortedTrees = new ArrayList<>();
 
-  private final Value[] constants;
+  private record SortedTree(Tree tree, EntrySorter sorter) {}
 
-  TableBuilder(
-      TableLayout source, TableLayout target, Map<String, String> sourceNames, PageStore store) {
+  TableBuilder(TableLayout source, TableLayout target, TableCopy copy, PageStore store) {
     this.source = source;
     this.target = target;
+    this.copy = copy;
     this.store = store;
-    if (source.rowidSlot < 0 || target.rowidSlot < 0) {
-      throw new PageWriteAbortedException("cannot copy the WITHOUT ROWID table " + source.name);
-    }
-    List<String> names = Arrays.stream(source.columns).map(ColumnLayout::name).toList();
-    sourceColumns = new int[target.fieldColumns.length];
-    constants = new Value[sourceColumns.length];
-    for (int field = 0; field < sourceColumns.length; field++) {
-      int column = target.fieldColumns[field];
-      String sourceName = sourceNames.get(target.columns[column].name());
-      sourceColumns[field] = -1;
-      if (column == target.rowidSlot) {
-        constants[field] = Value.NULL;
-      } else if (sourceName != null) {
-        sourceColumns[field] = names.indexOf(sourceName);
-      } else if (!target.columns[column].isGenerated()) {
-        constants[field] = target.getDefaults(column).missingValue();
-      } else {
-        throw new PageWriteAbortedException("a stored generated column is new in " + source.name);
-      }
-    }
   }
 
-  /** Returns the scanned leaves. The names of temporary files start with {@code sortPath}. */
-  TableLeaves buildTable(TaskPool tasks, Path sortPath) {
-    List<TreeBuilder> indexBuilders = new ArrayList<>();
-    for (IndexLayout index : target.indexes) {
-      Tree tree = new Tree(store, index.rootPageNumber(), index.keyOrder());
-      indexBuilders.add(new TreeBuilder(tree));
-      Path file = Path.of(sortPath.toString() + sorters.size());
-      sorters.add(new EntrySorter(file, index.keyOrder()));
+  /** Returns the scan of the source. The names of temporary files start with {@code sortPath}. */
+  TreeScan buildTable(TaskPool tasks, Path sortPath) {
+    target.indexes.forEach(
+        index -> addSortedTree(index.rootPageNumber(), index.keyOrder(), sortPath));
+    if (target.tableOrder != null) {
+      addSortedTree(
+          target.rootPageNumber, target.tableOrder.limitFields(target.keySlots.length), sortPath);
     }
-    TableLeaves leaves = new TableLeaves(new Tree(store, source.rootPageNumber, null));
-    TreeBuilder rowBuilder = new TreeBuilder(new Tree(store, target.rootPageNumber, null));
+    TreeScan scan = new TreeScan(new Tree(store, source.rootPageNumber, source.tableOrder));
+    TreeBuilder rowBuilder =
+        new TreeBuilder(new Tree(store, target.rootPageNumber, target.tableOrder));
+    Queue<RowCopier> idleCopiers = new ConcurrentLinkedQueue<>();
     tasks.runRanges(
-        leaves.getCount(),
+        scan.getPageCount(),
+        Math.max(1, tasks.getRangeSize() / 2),
         (start, end) -> {
-          RowCopier copier = new RowCopier(rowBuilder.startSegment(start));
-          leaves.scanRows(start, end, copier);
-          copier.storeRuns();
-          copier.segment.finishSegment(end - start == leaves.getCount());
+          RowCopier copier =
+              Objects.requireNonNullElseGet(
+                  idleCopiers.poll(),
+                  () -> new RowCopier(SORT_BYTES_PER_RANGE_UNIT * tasks.getRangeSize()));
+          LeafSegment segment = target.tableOrder == null ? rowBuilder.startSegment(start) : null;
+          copier.segment = segment;
+          scan.scanEntries(start, end, copier);
+          if (segment != null) {
+            segment.finishSegment(end - start == scan.getPageCount());
+          }
+
+          idleCopiers.add(copier);
         });
+    tasks.runRanges(idleCopiers.size(), 1, (start, end) -> idleCopiers.remove().storeRuns());
     rowBuilder.finishTree();
     tasks.runRanges(
-        sorters.size(),
+        sortedTrees.size(),
         1,
-        (start, end) -> sorters.get(start).buildIndex(indexBuilders.get(start), tasks));
-    return leaves;
+        (start, end) ->
+            sortedTrees.get(start).sorter().buildTree(sortedTrees.get(start).tree(), tasks));
+    return scan;
   }
 
-  /** Copies the rows of one range of leaves. */
-  private final class RowCopier implements TableLeaves.RowVisitor {
-    final TreeBuilder.Segment segment;
-    private final StoredRow sourceRow = new StoredRow(source);
-    private final StoredRow targetRow = new StoredRow(target);
-    private final RecordBuilder builder = new RecordBuilder();
-    private final List<List<SortEntry>> runs = new ArrayList<>();
-    private long runSize;
+  private void addSortedTree(int rootPageNumber, KeyOrder order, Path sortPath) {
+    Path file = Path.of(sortPath.toString() + sortedTrees.size());
+    sortedTrees.add(
+        new SortedTree(new Tree(store, rootPageNumber, order), new EntrySorter(file, order)));
+  }
 
-    RowCopier(TreeBuilder.Segment segment) {
-      this.segment = segment;
-      sorters.forEach(unused -> runs.add(new ArrayList<>()));
+  /** Copies the rows of one range of pages at a time. */
+  private final class RowCopier implements TreeScan.EntryVisitor {
+    @Nullable LeafSegment segment;
+    private final CopiedRow row = new CopiedRow(source, target, copy);
+    private final RecordBuilder builder = new RecordBuilder();
+    private final IndexLayout[] indexes = target.indexes.toArray(IndexLayout[]::new);
+    private final SortBuffer[] buffers =
+        sortedTrees.stream()
+            .map(sorted -> sorted.sorter().createBuffer())
+            .toArray(SortBuffer[]::new);
+    private final long maxHeapSize;
+
+    RowCopier(long maxHeapSize) {
+      this.maxHeapSize = maxHeapSize;
     }
 
     @Override
-    public void visitRow(long rowid, byte[] bytes, int offset, int size) {
-      sourceRow.loadRecord(rowid, bytes, offset, size);
-      for (int field = 0; field < sourceColumns.length; field++) {
-        if (sourceColumns[field] >= 0) {
-          sourceRow.addStoredColumn(sourceColumns[field], builder);
-        } else {
-          builder.addValue(constants[field]);
+    public void visitEntry(long rowid, byte[] bytes, int offset, int size) {
+      row.loadSource(rowid, bytes, offset, size);
+      row.addFields(builder);
+      long heapSize = 0;
+      if (segment == null) {
+        heapSize += addEntry(buffers[indexes.length]);
+      } else {
+        int recordSize = builder.buildRecordInBuffer();
+        segment.addEntry(rowid, builder.getBuffer(), 0, recordSize);
+      }
+      for (int position = 0; position < indexes.length; position++) {
+        if (row.addIndexFields(indexes[position], builder)) {
+          heapSize += addEntry(buffers[position]);
         }
       }
-      byte[] record = builder.buildRecord();
-      segment.addEntry(rowid, record);
-      if (!runs.isEmpty()) {
-        targetRow.loadRecord(rowid, record, 0, record.length);
-        addIndexEntries();
-      }
-    }
-
-    private void addIndexEntries() {
-      for (int position = 0; position < runs.size(); position++) {
-        IndexLayout index = target.indexes.get(position);
-        byte[] entry = targetRow.buildIndexEntry(index, builder);
-        if (entry != null) {
-          runs.get(position).add(new SortEntry(index.keyOrder(), entry));
-          runSize += ENTRY_HEAP_OVERHEAD + entry.length;
-        }
-      }
-      if (runSize > MAX_RUN_SIZE) {
+      if (heapSize > maxHeapSize) {
         storeRuns();
       }
     }
 
+    /** Returns the buffer's new size. */
+    private long addEntry(SortBuffer buffer) {
+      int size = builder.buildRecordInBuffer();
+      buffer.addEntry(builder.getBuffer(), size);
+      return buffer.getHeapSize();
+    }
+
     void storeRuns() {
-      for (int position = 0; position < runs.size(); position++) {
-        sorters.get(position).addRun(runs.get(position));
+      for (int position = 0; position < buffers.length; position++) {
+        sortedTrees.get(position).sorter().addRun(buffers[position]);
       }
-      runSize = 0;
     }
   }
 
   @Override
   public void close() {
-    sorters.forEach(EntrySorter::close);
+    sortedTrees.forEach(sorted -> sorted.sorter().close());
   }
 }

@@ -42,7 +42,7 @@ final class TableDescriber {
   private int primaryKeyColumn = -1;
 
   /** A table or index in sqlite_schema. */
-  record SchemaRow(String name, int rootPageNumber, String sql) {}
+  record SchemaRow(String name, int rootPageNumber, String sql, String tableName) {}
 
   private record IndexRow(String name, boolean isUnique, boolean isPrimaryKey) {}
 
@@ -81,6 +81,13 @@ final class TableDescriber {
   }
 
   TableLayout.Description describeTable() {
+    for (SchemaRow row : schemaRows.values()) {
+      if (SqlText.isSameName(row.tableName(), table.name())
+          && !row.name().equals(table.name())
+          && indexRows.stream().noneMatch(index -> SqlText.isSameName(index.name(), row.name()))) {
+        throw new PageWriteAbortedException("SQLite cannot load index " + row.name());
+      }
+    }
     List<IndexLayout> indexes = new ArrayList<>();
     for (IndexRow index : indexRows) {
       if (!GUARD_INDEX_NAME.matcher(index.name()).matches()) {
@@ -134,7 +141,8 @@ final class TableDescriber {
   private IndexLayout describeIndex(IndexRow index) {
     // The primary key of a WITHOUT ROWID table has no row of its own.
     SchemaRow row =
-        schemaRows.getOrDefault(SqlText.foldCase(index.name()), new SchemaRow(index.name(), 0, ""));
+        schemaRows.getOrDefault(
+            SqlText.foldCase(index.name()), new SchemaRow(index.name(), 0, "", table.name()));
     List<List<Token>> terms = List.of();
     List<Token> predicate = List.of();
     if (!row.sql().isEmpty()) {

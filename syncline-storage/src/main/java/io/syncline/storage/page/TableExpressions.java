@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
  * private copy of the table with one row. Thread-safe once all expressions are added.
  */
 final class TableExpressions implements AutoCloseable {
-  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_", "oid");
+  static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_", "oid");
 
   private final String tableName;
   private final TableDefinition definition;

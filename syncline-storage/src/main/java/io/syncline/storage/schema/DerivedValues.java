@@ -4,11 +4,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
 import io.syncline.core.Text;
-import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowDeriver;
-import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
-import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
@@ -134,6 +130,10 @@ final class DerivedValues implements AutoCloseable {
     }
   }
 
+  DerivationInputs getInputs() {
+    return new DerivationInputs(table, storedNames);
+  }
+
   boolean isStaged() {
     return isStaged;
   }
@@ -146,30 +146,19 @@ final class DerivedValues implements AutoCloseable {
             "CREATE TABLE %1$s(%2$s, %3$s, PRIMARY KEY(%2$s)) WITHOUT ROWID",
             STAGING_TABLE, formatStagedNames(keyColumns), formatStagedNames(columns)));
     isStaged = true;
-    List<Integer> sourceIds =
-        storedNames.keySet().stream().filter(table.getLineage()::isSource).toList();
-    String selection =
-        Stream.concat(keyColumns.stream().map(Column::id), sourceIds.stream())
-            .map(this::formatStoredValue)
-            .collect(joining(", "));
+    DerivationInputs inputs = getInputs();
     String placeholders =
         String.join(", ", Collections.nCopies(keyColumns.size() + columns.size(), "?"));
     try (Statement insert =
         database.prepare(Text.format("INSERT INTO %s VALUES (%s)", STAGING_TABLE, placeholders))) {
       database.forEachRow(
-          Text.format(
-              "SELECT %s FROM main.%s AS %s",
-              selection, quoteIdentifier(table.getName()), ROW_ALIAS),
+          inputs.formatQuery(table.getName()),
           row -> {
-            List<Value> values = new ArrayList<>();
-            keyColumns.forEach(key -> values.add(row.getValue(values.size())));
-            List<Cell> cells = new ArrayList<>();
-            for (int sourceId : sourceIds) {
-              cells.add(
-                  new Cell(sourceId, Timestamp.ZERO, row.getValue(values.size() + cells.size())));
-            }
-            RowState state = RowState.ofUpdate(RowKey.of(table, values), cells);
-            values.addAll(deriver.deriveValues(columns, state));
+            List<Value> sourceValues = inputs.readValues(row);
+            List<Value> values = new ArrayList<>(sourceValues.subList(0, keyColumns.size()));
+            values.addAll(
+                deriver.deriveValues(
+                    columns, inputs.createRow(sourceValues, /* needsKey= */ true)));
             insert.bindAll(values.toArray());
             insert.execute();
           });

@@ -8,12 +8,12 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.WalPreallocator;
 import java.util.List;
 
 /** Executes a migration on a replica. The DDL runs without capture, so it generates no edits. */
 final class MigrationRunner {
-  private static final long MIN_PREALLOCATED_DATABASE_BYTES = 128 << 20;
+  /** Holds what a migration writes under the lock, so that no page is written twice. */
+  private static final int CACHE_KIBIBYTES = 32 << 10;
 
   private final Database database;
   private final int siteId;
@@ -42,9 +42,11 @@ final class MigrationRunner {
 
     long foreignKeys = database.queryLong("PRAGMA foreign_keys");
     long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
-    database.executeScript("PRAGMA foreign_keys = OFF");
+    long cacheSize = database.queryLong("PRAGMA cache_size");
+    database.executeScript(
+        "PRAGMA cache_size = -" + CACHE_KIBIBYTES + "; PRAGMA foreign_keys = OFF");
     try {
-      database.runInTransaction(() -> runWithPreallocatedWal(work));
+      database.runInTransaction(work);
     } catch (RuntimeException | Error e) {
       SchemaObject.reloadSchema(database); // It may have been parsed while capture was suspended.
       throw e;
@@ -53,24 +55,21 @@ final class MigrationRunner {
           "PRAGMA foreign_keys = "
               + foreignKeys
               + "; PRAGMA ignore_check_constraints = "
-              + ignoresChecks);
-    }
-  }
-
-  /** A migration that rewrites or indexes a large table appends as much as a large merge. */
-  private void runWithPreallocatedWal(Runnable work) {
-    boolean isLarge = database.getFile().toFile().length() >= MIN_PREALLOCATED_DATABASE_BYTES;
-    try (WalPreallocator unused = isLarge ? WalPreallocator.start(database) : null) {
-      work.run();
+              + ignoresChecks
+              + "; PRAGMA cache_size = "
+              + cacheSize);
     }
   }
 
   /**
    * Moves the replica from {@code previous} through consecutive {@code migrations}, in the caller's
    * transaction. Only a single migration can have staged edits.
+   *
+   * @param bookkeeping runs last, and may use only Syncline's own tables
    */
-  void runMigrations(Catalog previous, List<Migration> migrations) {
-    stagedEdits.runStatements(migrations.get(0), StagedEdits.STATEMENT_BEFORE_STEPS);
+  void runMigrations(Catalog previous, List<Migration> migrations, Runnable bookkeeping) {
+    onlineMigrator.runEarlyStatements(
+        () -> stagedEdits.runStatements(migrations.get(0), StagedEdits.STATEMENT_BEFORE_STEPS));
     outbox.reconcileRows(previous);
     Catalog catalog = migrations.get(migrations.size() - 1).getCatalog();
     outbox.recordSchemaVersion(catalog.getVersion());
@@ -79,7 +78,7 @@ final class MigrationRunner {
       baseline.replaceEntries(SchemaObject.readAll(database));
     }
     List<Migration> remaining = migrations.subList(isAlreadyInstalled ? 1 : 0, migrations.size());
-    runWithoutCapture(
+    changeSchema(
         previous,
         catalog,
         () -> {
@@ -88,13 +87,34 @@ final class MigrationRunner {
             transition.applyMigration(current, migration);
             current = migration.getCatalog();
           }
-        });
-    stagedEdits.runStatements(migrations.get(0), StagedEdits.STATEMENT_AFTER_STEPS);
-    checkLocalTriggers(catalog);
+        },
+        this::loadInternalObjects);
+    if (stagedEdits.hasEdits(migrations.get(0)) || !listLocalTriggers(catalog).isEmpty()) {
+      SchemaObject.reloadSchema(database);
+      stagedEdits.runStatements(migrations.get(0), StagedEdits.STATEMENT_AFTER_STEPS);
+      checkLocalTriggers(catalog);
+    }
+    bookkeeping.run();
+    SchemaObject.reloadSchema(database);
+  }
+
+  /** Postpones parsing the capture triggers until the write lock is released. */
+  private void loadInternalObjects() {
+    database.loadStubSchema();
+    database.loadShortDefinitions(
+        (int)
+            database.queryLong(
+                "SELECT max(octet_length(sql)) FROM sqlite_schema WHERE type <> 'view' AND tbl_name GLOB '_syncline_*' AND tbl_name NOT GLOB '_syncline_capture_*' AND tbl_name NOT GLOB ?1",
+                OnlinePlanner.NAME_PREFIX + "*"));
   }
 
   /** Runs {@code work}, which turns the schema of {@code previous} into that of {@code catalog}. */
   void runWithoutCapture(Catalog previous, Catalog catalog, Runnable work) {
+    changeSchema(previous, catalog, work, () -> {});
+  }
+
+  private void changeSchema(
+      Catalog previous, Catalog catalog, Runnable work, Runnable afterCapture) {
     baseline.recordChange(
         () -> {
           SuspendedCapture capture = new SuspendedCapture(database, previous);
@@ -102,6 +122,7 @@ final class MigrationRunner {
           database.executeScript("PRAGMA ignore_check_constraints = ON");
           work.run();
           capture.resumeCapture(catalog, siteId);
+          afterCapture.run();
         });
   }
 
@@ -135,15 +156,18 @@ final class MigrationRunner {
 
   /** SQLite lets a drop break a trigger, which would then fail every write to its table. */
   void checkLocalTriggers(Catalog catalog) {
-    List<SchemaObject> localTriggers =
-        SchemaObject.readApplicationObjects(database).stream()
-            .filter(object -> object.isTrigger() && object.isLocal())
-            .filter(trigger -> catalog.findLiveTable(trigger.tableName()).isPresent())
-            .toList();
-    List<Obstacle> obstacles = ReferenceRules.findBrokenObjects(database, localTriggers);
+    List<Obstacle> obstacles =
+        ReferenceRules.findBrokenObjects(database, listLocalTriggers(catalog));
     if (!obstacles.isEmpty()) {
       throw new SynclineException(
           "after it, " + obstacles.get(0).object() + " fails: " + obstacles.get(0).problem());
     }
+  }
+
+  private List<SchemaObject> listLocalTriggers(Catalog catalog) {
+    return SchemaObject.readApplicationObjects(database).stream()
+        .filter(object -> object.isTrigger() && object.isLocal())
+        .filter(trigger -> catalog.findLiveTable(trigger.tableName()).isPresent())
+        .toList();
   }
 }

@@ -1,6 +1,8 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.MigrationStep;
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
@@ -8,58 +10,102 @@ import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Predicts what a migration's steps make of its large tables, by running them on empty ones. */
 final class OnlinePlanner {
   static final String NAME_PREFIX = "_syncline_copy_";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(OnlinePlanner.class);
+
   private final Database emptyCopy;
-  private final Map<String, TrackedTable> tablesByName = new LinkedHashMap<>();
-  private final List<OnlineTable> results = new ArrayList<>();
+  private final Migration migration;
+  private final List<SchemaObject> objects;
+  private final Set<Integer> redefinedTableIds = new HashSet<>();
 
-  /**
-   * A table whose rows are moved to the table {@code originalName} while the steps run.
-   *
-   * @param rebuild null if the steps drop the table
-   */
-  record OnlineTable(String name, String originalName, @Nullable TableRebuild rebuild) {}
-
-  /** {@code keptColumns} has the first names of the remaining columns. Added ones follow them. */
-  private record TrackedTable(
-      RecordLayout source, List<String> keptColumns, List<String> newIndexes) {}
-
-  private OnlinePlanner(Database emptyCopy) {
+  private OnlinePlanner(Database emptyCopy, Migration migration, List<SchemaObject> objects) {
     this.emptyCopy = emptyCopy;
+    this.migration = migration;
+    this.objects = new ArrayList<>(objects);
   }
 
-  /** Plans those of {@code tableNames} that the steps drop, narrow or index. */
-  static List<OnlineTable> planTables(
-      Database database, List<String> tableNames, List<MigrationStep> steps) {
+  /** Plans those of {@code tables} that can be migrated outside the write lock. */
+  static List<TableRebuild> planTables(
+      Database database, List<Table> tables, Migration migration, Predicate<String> isLargeIndex) {
     try (Database emptyCopy = Database.createInMemory()) {
-      for (SchemaObject object : SchemaObject.readApplicationObjects(database)) {
-        if (object.isTable() && object.parseSql().getKind() == StatementKind.CREATE_TABLE) {
-          emptyCopy.executeScript(object.sql());
-        }
-      }
-      OnlinePlanner planner = new OnlinePlanner(emptyCopy);
-      tableNames.forEach(planner::trackTable);
-      steps.forEach(planner::runStep);
-      planner.tablesByName.forEach(planner::planRebuild);
-      return planner.results;
+      return new OnlinePlanner(emptyCopy, migration, SchemaObject.readApplicationObjects(database))
+          .planRebuilds(database, tables, isLargeIndex);
     } catch (StorageException e) {
       throw new PageWriteAbortedException("cannot predict the migration's result", e);
     }
   }
 
-  private void trackTable(String name) {
-    RecordLayout source = RecordLayout.readLayout(emptyCopy, name);
-    tablesByName.put(
-        SqlText.foldCase(name), new TrackedTable(source, readColumnNames(name), new ArrayList<>()));
+  private List<TableRebuild> planRebuilds(
+      Database database, List<Table> tables, Predicate<String> isLargeIndex) {
+    for (SchemaObject object : objects) {
+      if (object.isTable()
+          ? object.parseSql().getKind() == StatementKind.CREATE_TABLE
+          : object.isIndex()
+              && tables.stream().anyMatch(table -> object.belongsTo(table.getName()))) {
+        emptyCopy.executeScript(object.sql());
+      }
+    }
+    migration.getSteps().forEach(this::runStep);
+    List<TableRebuild> rebuilds = new ArrayList<>();
+    for (Table table : tables) {
+      TableStorage source = TableStorage.readStorage(database, table.getName());
+      TableConversion conversion = planConversion(new TableConversion.Version(source, table));
+      Optional<String> obstacle =
+          conversion == null ? Optional.empty() : conversion.findObstacle(objects);
+      if (obstacle.isPresent()) {
+        LOGGER.info(
+            "migration {} changes table {} under the write lock: {}",
+            migration,
+            table.getName(),
+            obstacle.get());
+      } else {
+        rebuilds.add(new TableRebuild(table, source, conversion, isLargeIndex));
+      }
+    }
+    rebuilds.forEach(rebuild -> rebuild.createCopies(emptyCopy));
+    return rebuilds;
+  }
+
+  private @Nullable TableConversion planConversion(TableConversion.Version before) {
+    Table successor = migration.getCatalog().getTable(before.table().getId());
+    if (successor.isDropped()) {
+      checkDropped(before.table());
+      return null;
+    }
+    return new TableConversion(
+        emptyCopy,
+        before,
+        new TableConversion.Version(
+            TableStorage.readStorage(emptyCopy, successor.getName()), successor),
+        redefinedTableIds.contains(successor.getId()));
+  }
+
+  /** A table that leaves the catalog in another way could keep its rows on this site. */
+  private void checkDropped(Table table) {
+    if (migration.getSteps().stream()
+        .map(step -> SqlStatement.parse(step.sql()))
+        .filter(statement -> SqlText.isSameName(statement.getObjectName(), table.getName()))
+        .filter(
+            statement ->
+                statement.getKind() == StatementKind.DROP_TABLE
+                    || statement.findNewTableName().isPresent())
+        .findFirst()
+        .filter(statement -> statement.getKind() == StatementKind.DROP_TABLE)
+        .isEmpty()) {
+      throw new PageWriteAbortedException("no step drops table " + table.getName());
+    }
   }
 
   private void runStep(MigrationStep step) {
@@ -68,85 +114,35 @@ final class OnlinePlanner {
     if (!kind.isDefinition()
         || (kind == StatementKind.CREATE_TABLE && !statement.skipObjectName().isAt("("))) {
       throw new PageWriteAbortedException("the migration reads rows: " + step.sql());
+    } else if (step instanceof MigrationStep.RedefineTable redefinition) {
+      redefinedTableIds.add(redefinition.tableId());
+      redefineTable(statement);
+      return;
     }
-    String name = SqlText.foldCase(statement.getTableName());
-    TrackedTable table = tablesByName.get(name);
     switch (kind) {
-      case CREATE_TABLE -> {
-        if (step instanceof MigrationStep.RedefineTable) {
-          tablesByName.remove(name);
-          emptyCopy.executeScript("DROP TABLE " + SqlText.quoteIdentifier(name));
-        }
-        emptyCopy.executeScript(step.sql());
-      }
-      case DROP_TABLE -> {
-        emptyCopy.executeScript(step.sql());
-        if (table != null) {
-          tablesByName.remove(name);
-          addResult(table, null);
-        }
-      }
-      case ALTER_TABLE -> alterTable(statement, name, table);
-      case CREATE_INDEX -> {
-        if (statement.containsSequence("CREATE", "UNIQUE")) {
-          tablesByName.remove(name);
-        } else if (table != null) {
-          emptyCopy.executeScript(step.sql());
-          table.newIndexes().add(statement.getObjectName());
-        }
-      }
+      case CREATE_TABLE, CREATE_INDEX, ALTER_TABLE -> emptyCopy.executeScript(step.sql());
+      case DROP_TABLE ->
+          SchemaObject.find(emptyCopy, "table", statement.getObjectName())
+              .ifPresent(table -> table.drop(emptyCopy));
+      case DROP_INDEX ->
+          SchemaObject.find(emptyCopy, "index", statement.getObjectName())
+              .ifPresent(index -> index.drop(emptyCopy));
+      case CREATE_TRIGGER ->
+          objects.add(
+              new SchemaObject(
+                  "trigger", statement.getObjectName(), statement.getTableName(), step.sql()));
       default -> {}
     }
   }
 
-  private void alterTable(SqlStatement statement, String name, @Nullable TrackedTable table) {
-    List<String> oldColumns = readColumnNames(name);
-    emptyCopy.executeScript(statement.getSql());
-    if (table == null) {
-      return;
-    }
-    String newName = SqlText.foldCase(statement.findNewTableName().orElse(name));
-    tablesByName.remove(name);
-    tablesByName.put(newName, table);
-    List<String> newColumns = readColumnNames(newName);
-    for (int index = table.keptColumns().size() - 1; index >= 0; index--) {
-      if (newColumns.size() < oldColumns.size() && !newColumns.contains(oldColumns.get(index))) {
-        table.keptColumns().remove(index);
-      }
-    }
-  }
-
-  private void planRebuild(String name, TrackedTable table) {
-    RecordLayout target = RecordLayout.readLayout(emptyCopy, name);
-    boolean keepsColumns = table.keptColumns().size() == table.source().table().columns().size();
-    if ((keepsColumns && table.newIndexes().isEmpty())
-        || target.findRowidName().isEmpty()
-        || !target.findRowidName().equals(table.source().findRowidName())) {
-      return;
-    }
-    Map<String, String> sourceColumns = new HashMap<>();
-    for (int index = 0; index < table.keptColumns().size(); index++) {
-      sourceColumns.put(target.table().columns().get(index).name(), table.keptColumns().get(index));
-    }
+  private void redefineTable(SqlStatement statement) {
+    String name = statement.getTableName();
     List<SchemaObject> indexes =
-        table.newIndexes().stream()
-            .map(indexName -> SchemaObject.find(emptyCopy, "index", indexName).orElseThrow())
+        SchemaObject.readAll(emptyCopy).stream()
+            .filter(object -> object.isIndex() && object.belongsTo(name))
             .toList();
-    TableRebuild rebuild =
-        new TableRebuild(
-            NAME_PREFIX + "new_" + results.size(), table.source(), target, sourceColumns, indexes);
-    rebuild.createCopy(emptyCopy);
-    addResult(table, rebuild);
-  }
-
-  private void addResult(TrackedTable table, @Nullable TableRebuild rebuild) {
-    results.add(
-        new OnlineTable(
-            table.source().table().name(), NAME_PREFIX + "old_" + results.size(), rebuild));
-  }
-
-  private List<String> readColumnNames(String tableName) {
-    return emptyCopy.queryList(
-        "SELECT name FROM pragma_table_xinfo(?)", row -> row.getString(0), tableName);
+    emptyCopy.executeScript("DROP TABLE " + SqlText.quoteIdentifier(name));
+    emptyCopy.executeScript(statement.getSql());
+    indexes.forEach(index -> emptyCopy.executeScript(index.sql()));
   }
 }

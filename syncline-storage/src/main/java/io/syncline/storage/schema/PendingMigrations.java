@@ -59,7 +59,10 @@ final class PendingMigrations {
     if (!drift.isEmpty()) {
       throw new SynclineException("the schema has drifted (" + drift.get(0) + ")");
     }
-    runner.runMigrations(previous, migrations);
+    runner.runMigrations(previous, migrations, () -> recordMigrations(migrations));
+  }
+
+  private void recordMigrations(List<Migration> migrations) {
     migrations.forEach(migration -> store.markApplied(migration.getVersion()));
     new Conflicts(database).updateNames(migrations.get(migrations.size() - 1).getCatalog());
     database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
@@ -71,18 +74,18 @@ final class PendingMigrations {
 
   /**
    * Migrations share a transaction, and the cost of reinstalling capture, unless one has staged
-   * edits or an archive, or scans a large table.
+   * edits or an archive, or they would scan too much under the write lock.
    */
   private List<Migration> findNextGroup() {
     List<Migration> group = new ArrayList<>();
+    List<Long> scanSizes = new ArrayList<>();
     int targetVersion = getTargetVersion();
     for (int version = schema.getVersion() + 1; version <= targetVersion; version++) {
       Migration migration = store.findMigration(version).orElseThrow();
+      scanSizes.addAll(
+          runner.getOnlineMigrator().estimateScans(schema.getCatalog(), migration).values());
       if (needsOwnTransaction(migration)
-          || !runner
-              .getOnlineMigrator()
-              .findLargeTables(schema.getCatalog(), migration)
-              .isEmpty()) {
+          || runner.getOnlineMigrator().exceedsLockLimit(scanSizes)) {
         return group.isEmpty() ? List.of(migration) : group;
       }
       group.add(migration);

@@ -12,6 +12,7 @@ import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.row.HiddenValues;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
+import java.util.Optional;
 
 /** Moves a replica's rows, row clocks and quarantine to the next schema version. */
 final class ReplicaTransition {
@@ -29,15 +30,19 @@ final class ReplicaTransition {
 
   /** Needs a transaction in which capture is suspended, and CHECK and foreign keys are off. */
   void applyMigration(Catalog previous, Migration migration) {
+    Optional<PreparedTables> prepared = onlineMigrator.takePreparedTables();
     for (Table table : previous.getLiveTables()) {
       Table successor = migration.getCatalog().getTable(table.getId());
       if (!successor.isDropped() && successor.getLineage().hasDerivedColumns()) {
-        HiddenValues.saveValues(database, table, successor);
+        prepared
+            .flatMap(tables -> tables.findHiddenValueCompletion(table))
+            .orElse(() -> HiddenValues.saveValues(database, table, successor))
+            .run();
       }
     }
 
-    onlineMigrator.runSteps(
-        () -> StepRunner.runSteps(database, previous, migration, this::recordFailure));
+    Runnable steps = () -> StepRunner.runSteps(database, previous, migration, this::recordFailure);
+    prepared.ifPresentOrElse(tables -> tables.runSteps(steps, this::recordFailure), steps);
     missedEdits.checkSealedBatches(migration);
     new StagedEdits(database)
         .applyEdits(

@@ -66,6 +66,7 @@ final class SuspendedCapture {
                 isGuard(object) && indexNames.contains(object.name()) && !keptSet.contains(object))
         .forEach(guard -> guard.drop(database));
     Capture.addObjects(database, changedTables, siteId);
+    database.loadStubSchema();
     SchemaTable.editRows(database, () -> restoreObjects(keptObjects));
   }
 

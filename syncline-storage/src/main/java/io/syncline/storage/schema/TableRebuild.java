@@ -1,165 +1,185 @@
 package io.syncline.storage.schema;
 
-import static io.syncline.core.sql.SqlText.quoteIdentifier;
-import static java.util.stream.Collectors.joining;
-
-import io.syncline.core.Text;
-import io.syncline.core.sql.ColumnDefinition;
-import io.syncline.core.sql.Constraint;
-import io.syncline.core.sql.SqlText;
-import io.syncline.core.sql.TableDefinition;
-import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.schema.Table;
 import io.syncline.storage.page.TableCopy;
-import io.syncline.storage.page.btree.RowidRange;
 import io.syncline.storage.page.file.PageWriteAbortedException;
-import io.syncline.storage.schema.TableInfo.ColumnInfo;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The copy in which a table's new rows and indexes are built before its migration. If the migration
- * keeps all columns, the copy has only those that the new indexes read.
+ * The copies through which one table passes in an online migration. While the steps run, the table
+ * is empty and "old" holds its B-trees. It then gets each B-tree from "old" or from "new", which
+ * the page writer has filled. If the rows are kept, "new" has only the columns that its indexes
+ * read.
+ *
+ * <p>Each commit must pass integrity_check, so a large index that is dropped alone needs a table
+ * until the page writer has freed it: "dropped" gets the index, and its columns from "rows".
  */
-final class TableRebuild {
-  private final String copyName;
-  private final String rowidName;
-  private final RecordLayout target;
-  private final List<SchemaObject> newIndexes;
-  private final boolean replacesRows;
-  private final TableCopy copy;
-  private final List<ColumnInfo> columns;
+final class TableRebuild implements AutoCloseable {
+  private final Table table;
+  private final TableStorage source;
+  private final TableCopyDefinition oldCopy;
 
-  /** {@code sourceColumnsByTarget} has the columns of {@code source} that {@code target} keeps. */
+  /** Null if the migration drops the table. */
+  private final @Nullable TableConversion conversion;
+
+  private final List<TableCopyDefinition> definitions = new ArrayList<>();
+  private final List<TableCopy> copies = new ArrayList<>();
+
+  /** The pairs of objects that exchange their B-trees after the steps. */
+  private final Map<String, String> replacements = new LinkedHashMap<>();
+
+  private final List<String> obsoleteIndexNames = new ArrayList<>();
+
   TableRebuild(
-      String copyName,
-      RecordLayout source,
-      RecordLayout target,
-      Map<String, String> sourceColumnsByTarget,
-      List<SchemaObject> newIndexes) {
-    this.copyName = copyName;
-    this.target = target;
-    this.newIndexes = newIndexes;
-    rowidName = source.findRowidName().orElseThrow();
-    replacesRows = sourceColumnsByTarget.size() < source.table().columns().size();
-    copy = new TableCopy(source.table().name(), copyName, sourceColumnsByTarget);
-    Set<String> inputNames = new HashSet<>();
-    newIndexes.forEach(
-        index ->
-            inputNames.addAll(
-                target.definition().findInputColumns(skipToTerms(index).getRemainingTokens())));
-    columns =
-        target.table().columns().stream()
-            .filter(column -> replacesRows || inputNames.contains(SqlText.foldCase(column.name())))
-            .toList();
+      Table table,
+      TableStorage source,
+      @Nullable TableConversion conversion,
+      Predicate<String> isLargeIndex) {
+    this.table = table;
+    this.source = source;
+    this.conversion = conversion;
+    oldCopy = addDefinition(source, "old", source.getColumns(), source.indexes());
+    if (conversion == null) {
+      return;
+    }
+    replacements.put(conversion.target.getName(), oldCopy.name());
+    conversion.keptIndexes.forEach(
+        (index, kept) -> replacements.put(index.name(), oldCopy.getIndexName(kept)));
+    if (conversion.replacesRows || !conversion.builtIndexes.isEmpty()) {
+      planNewCopy(conversion);
+    }
+    if (!conversion.replacesRows) {
+      planDroppedIndexes(
+          source.indexes().stream()
+              .filter(
+                  index ->
+                      !conversion.keptIndexes.containsValue(index)
+                          && isLargeIndex.test(index.name()))
+              .toList());
+    }
+    (conversion.replacesRows ? conversion.keptIndexes.values() : source.indexes())
+        .forEach(index -> obsoleteIndexNames.add(oldCopy.getIndexName(index)));
   }
 
-  TableCopy getCopy() {
-    return copy;
-  }
-
-  /** Creates the empty copy, without constraints, and its indexes. */
-  void createCopy(Database database) {
-    database.executeScript(
-        columns.stream()
-            .map(this::declareColumn)
-            .collect(joining(", ", "CREATE TABLE " + copyName + "(", ")")));
-    for (SchemaObject index : newIndexes) {
-      database.executeScript(
-          Text.format(
-              "CREATE INDEX %s ON %s%s",
-              getCopyName(index),
-              copyName,
-              SqlText.getSource(index.sql(), skipToTerms(index).getRemainingTokens())));
+  private void planNewCopy(TableConversion change) {
+    TableStorage target = change.target;
+    TableCopyDefinition newCopy =
+        addDefinition(
+            target,
+            "new",
+            change.replacesRows
+                ? target.getColumns()
+                : target.listInputColumns(change.builtIndexes),
+            change.builtIndexes);
+    copies.add(
+        new TableCopy(
+            source.getName(),
+            newCopy.name(),
+            change.sourceColumnsByTarget,
+            change.transformedColumns));
+    if (change.replacesRows) {
+      replacements.put(target.getName(), newCopy.name());
+    }
+    for (TableStorage.Index index : change.builtIndexes) {
+      replacements.put(index.name(), newCopy.getIndexName(index));
+      obsoleteIndexNames.add(newCopy.getIndexName(index));
     }
   }
 
-  /** Copies the rows in {@code ranges} again. */
-  void refreshRows(Database database, List<RowidRange> ranges) {
-    List<String> targetNames = new ArrayList<>(List.of(rowidName));
-    List<String> sourceNames = new ArrayList<>(targetNames);
-    for (ColumnInfo column : columns) {
-      String sourceName = copy.sourceColumnsByTarget().get(column.name());
-      if (sourceName != null && !column.isGenerated() && !isRowidAlias(column)) {
-        targetNames.add(quoteIdentifier(column.name()));
-        sourceNames.add(quoteIdentifier(sourceName));
-      }
+  private void planDroppedIndexes(List<TableStorage.Index> indexes) {
+    if (indexes.isEmpty()) {
+      return;
     }
-    String condition = " WHERE " + rowidName + " BETWEEN ? AND ?";
-    String insertSql =
-        Text.format(
-            "INSERT OR FAIL INTO %s(%s) SELECT %s FROM main.%s%s",
-            copyName,
-            String.join(", ", targetNames),
-            String.join(", ", sourceNames),
-            quoteIdentifier(copy.sourceName()),
-            condition);
-    for (RowidRange range : ranges) {
-      database.execute("DELETE FROM " + copyName + condition, range.first(), range.last());
-      database.execute(insertSql, range.first(), range.last());
+    List<TableInfo.ColumnInfo> columns = source.listInputColumns(indexes);
+    TableCopyDefinition rows = addDefinition(source, "rows", columns, List.of());
+    TableCopyDefinition dropped = addDefinition(source, "dropped", columns, indexes);
+    Map<String, String> columnNames = new HashMap<>();
+    columns.forEach(column -> columnNames.put(column.name(), column.name()));
+    copies.add(new TableCopy(source.getName(), rows.name(), columnNames, null));
+    replacements.put(dropped.name(), rows.name());
+    indexes.forEach(
+        index -> replacements.put(dropped.getIndexName(index), oldCopy.getIndexName(index)));
+  }
+
+  private TableCopyDefinition addDefinition(
+      TableStorage storage,
+      String role,
+      List<TableInfo.ColumnInfo> columns,
+      List<TableStorage.Index> indexes) {
+    TableCopyDefinition definition =
+        storage.defineCopy(
+            OnlinePlanner.NAME_PREFIX + role + "_" + table.getId(), columns, indexes);
+    definitions.add(definition);
+    return definition;
+  }
+
+  /** Returns the table before the migration. */
+  Table getTable() {
+    return table;
+  }
+
+  List<TableCopy> getCopies() {
+    return copies;
+  }
+
+  void createCopies(Database database) {
+    definitions.forEach(definition -> definition.createTable(database));
+  }
+
+  /** Call before {@link #removeRows}. */
+  List<TransformedColumns.Failure> listFailures(Database database) {
+    return conversion == null || conversion.transformedColumns == null
+        ? List.of()
+        : conversion.transformedColumns.listFailures(database, source.getName());
+  }
+
+  /** Leaves the table and its indexes empty. sqlite_schema must be writable. */
+  void removeRows(Database database) {
+    exchangeRootPages(database, source.getName(), oldCopy.name());
+    source
+        .indexes()
+        .forEach(index -> exchangeRootPages(database, index.name(), oldCopy.getIndexName(index)));
+  }
+
+  void checkPrediction(Database database) {
+    if (conversion != null && !conversion.target.isDefinedIn(database)) {
+      throw new PageWriteAbortedException(
+          "table " + conversion.target.getName() + " is not defined as predicted");
     }
   }
 
-  /**
-   * Returns, by name in the migrated schema, the objects that now hold their B-trees. The table's
-   * former rows are in {@code originalName}.
-   */
-  Map<String, String> mapReplacements(Database database, String originalName) {
-    String tableName = target.table().name();
-    checkDefinition(database, "table", tableName, target.definition().sql());
-    Map<String, String> replacements = new LinkedHashMap<>();
-    replacements.put(tableName, replacesRows ? copyName : originalName);
-    for (SchemaObject index : newIndexes) {
-      checkDefinition(database, "index", index.name(), index.sql());
-      replacements.put(index.name(), getCopyName(index));
+  /** Gives the migrated table its B-trees. sqlite_schema must be writable. */
+  void restoreRows(Database database) {
+    replacements.forEach((first, second) -> exchangeRootPages(database, first, second));
+  }
+
+  /** Drops the copies' indexes that no longer match their tables. */
+  void dropObsoleteIndexes(Database database) {
+    obsoleteIndexNames.forEach(name -> database.executeScript("DROP INDEX " + name));
+  }
+
+  private static void exchangeRootPages(Database database, String first, String second) {
+    String condition = " WHERE rootpage > 0 AND name COLLATE NOCASE IN (?1, ?2)";
+    long sum =
+        database.queryLong("SELECT sum(rootpage) FROM sqlite_schema" + condition, first, second);
+    if (database.execute(
+            "UPDATE sqlite_schema SET rootpage = ?3 - rootpage" + condition, first, second, sum)
+        != 2) {
+      throw new PageWriteAbortedException(first + " or " + second + " is missing");
     }
-    return replacements;
   }
 
-  /** Drops the copy's indexes, which have given their entries to the table's. */
-  void dropIndexes(Database database) {
-    newIndexes.forEach(index -> database.executeScript("DROP INDEX " + getCopyName(index)));
-  }
-
-  private String declareColumn(ColumnInfo column) {
-    TableDefinition table = target.definition();
-    ColumnDefinition definition = table.findColumn(column.name()).orElseThrow();
-    Set<Constraint.Kind> keptKinds =
-        Set.of(Constraint.Kind.COLLATE, Constraint.Kind.DEFAULT, Constraint.Kind.GENERATED);
-    return definition.constraints().stream()
-        .filter(constraint -> keptKinds.contains(constraint.kind()))
-        .map(constraint -> " " + SqlText.getSource(table.sql(), constraint.tokens()))
-        .collect(
-            joining(
-                "",
-                quoteIdentifier(column.name()) + " " + column.getAffinity(),
-                isRowidAlias(column) ? " PRIMARY KEY" : ""));
-  }
-
-  private boolean isRowidAlias(ColumnInfo column) {
-    return column.isKey() && target.table().hasRowidAlias();
-  }
-
-  private String getCopyName(SchemaObject index) {
-    return copyName + "_" + newIndexes.indexOf(index);
-  }
-
-  private static TokenCursor skipToTerms(SchemaObject index) {
-    TokenCursor cursor = index.parseSql().skipObjectName();
-    cursor.skipPast("ON");
-    cursor.readQualifiedName();
-    return cursor;
-  }
-
-  private static void checkDefinition(Database database, String type, String name, String sql) {
-    if (SchemaObject.find(database, type, name)
-        .filter(found -> found.sql().equals(sql))
-        .isEmpty()) {
-      throw new PageWriteAbortedException(type + " " + name + " is not defined as predicted");
+  @Override
+  public void close() {
+    if (conversion != null && conversion.transformedColumns != null) {
+      conversion.transformedColumns.close();
     }
   }
 }

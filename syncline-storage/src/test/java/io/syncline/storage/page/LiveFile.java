@@ -36,6 +36,16 @@ final class LiveFile implements AutoCloseable {
     database.executeScript("PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0");
   }
 
+  /** Opens a database in WAL mode whose main file is {@code content}. */
+  LiveFile(Path directory, byte[] content) throws IOException {
+    path = directory.resolve("data.db");
+    DatabaseFiles.deleteDatabase(path);
+    descriptor = new RandomAccessFile(path.toFile(), "rw");
+    descriptor.write(content);
+    database = Database.open(path, Clock.SYSTEM);
+    database.executeScript("PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0");
+  }
+
   byte[] readMainFile() {
     try {
       byte[] bytes = new byte[(int) descriptor.length()];

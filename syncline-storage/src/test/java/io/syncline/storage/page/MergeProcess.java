@@ -12,41 +12,17 @@ import java.io.InputStreamReader;
 import java.nio.file.Path;
 
 /** A page writer in another process, which runs one merge and which closing kills with SIGKILL. */
-final class MergeProcess implements AutoCloseable {
-  static final String PAUSED = "paused";
+final class MergeProcess extends PausingProcess {
   static final String COMMITTED = "committed";
 
-  private final Process process;
-
   MergeProcess(Path file, LedgerMerge merge) throws IOException {
-    process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "-XX:-UsePerfData",
-                "-Dorg.sqlite.tmpdir=" + file.getParent(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                MergeProcess.class.getName(),
-                file.toString(),
-                merge.getClass().getName())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+    super(MergeProcess.class, file, merge.getClass().getName());
   }
 
   /** Merges until the write or sync with {@code pauseStepIndex}, and returns the state reached. */
   String mergeGeneration(Protocol protocol, long generation, int pauseStepIndex)
       throws IOException {
-    process.outputWriter(UTF_8).write(protocol + "\n" + generation + "\n" + pauseStepIndex + "\n");
-    process.outputWriter(UTF_8).flush();
-    return process.inputReader(UTF_8).readLine();
-  }
-
-  @Override
-  public void close() {
-    process.toHandle().destroyForcibly();
-    process.onExit().join();
+    return exchangeLines(protocol + "\n" + generation + "\n" + pauseStepIndex + "\n");
   }
 
   public static void main(String[] arguments) throws IOException, ReflectiveOperationException {

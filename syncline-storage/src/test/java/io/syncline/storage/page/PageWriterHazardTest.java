@@ -200,7 +200,8 @@ class PageWriterHazardTest extends LedgerTestBase {
         "CREATE TABLE padding AS SELECT zeroblob(300000); PRAGMA wal_checkpoint(TRUNCATE)");
     try (PageWriter writer = new PageWriter(file.path, Clock.SYSTEM, Runnable::run);
         BulkTransaction transaction = writer.beginBulkTransaction()) {
-      transaction.copyTables(List.of(new TableCopy("entry", "scratch", Map.of("body", "body"))));
+      transaction.copyTables(
+          List.of(new TableCopy("entry", "scratch", Map.of("body", "body"), null)));
     }
     assertThat(file.database.queryLong("PRAGMA freelist_count")).isGreaterThan(250);
     assertGeneration(0);

@@ -120,13 +120,13 @@ class PageWriterPowerLossTest extends LedgerTestBase {
 
   private void checkImage() {
     imageCount++;
-    byte[] wal = mixVersions(walVersions);
+    byte[] wal = mixVersions(walVersions, random);
     byte[] lastWal = walVersions.get(walVersions.size() - 1);
     // SQLite syncs a new WAL header before it writes a frame.
     System.arraycopy(
         lastWal, 0, wal, 0, Math.min(WAL_HEADER_SIZE, Math.min(wal.length, lastWal.length)));
     file.checkImage(
-        mixVersions(mainVersions),
+        mixVersions(mainVersions, random),
         wal,
         database -> {
           assertThat(Ledger.checkGeneration(database))
@@ -135,7 +135,7 @@ class PageWriterPowerLossTest extends LedgerTestBase {
         });
   }
 
-  private byte[] mixVersions(List<byte[]> versions) {
+  static byte[] mixVersions(List<byte[]> versions, Random random) {
     double staleProbability = chooseElement(random, List.of(0.0, 0.002, 0.02, 0.5, 1.0));
     byte[] last = versions.get(versions.size() - 1);
     int size =
@@ -152,11 +152,11 @@ class PageWriterPowerLossTest extends LedgerTestBase {
     return image;
   }
 
-  private static boolean addVersion(List<byte[]> versions, byte[] content) {
+  static boolean addVersion(List<byte[]> versions, byte[] content) {
     return !Arrays.equals(versions.get(versions.size() - 1), content) && versions.add(content);
   }
 
-  private static void markDurable(List<byte[]> versions) {
+  static void markDurable(List<byte[]> versions) {
     versions.subList(0, versions.size() - 1).clear();
   }
 }

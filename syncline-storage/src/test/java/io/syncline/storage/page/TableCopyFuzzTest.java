@@ -4,13 +4,14 @@ import static io.syncline.storage.page.RandomValues.chooseSize;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.row.Value;
 import io.syncline.storage.page.ObservedFile.Step;
-import io.syncline.storage.page.btree.RowidRange;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalSettings;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -35,9 +36,7 @@ class TableCopyFuzzTest {
         clients.runAction();
         copyAndClearTable(file, writer);
       } catch (PageWriteAbortedException e) {
-        assertThat(e.getMessage())
-            .as("seed=" + seed)
-            .containsAnyOf("changed the schema", "WITHOUT ROWID");
+        assertThat(e.getMessage()).as("seed=" + seed).contains("changed the schema");
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed=" + seed, e);
       }
@@ -55,23 +54,18 @@ class TableCopyFuzzTest {
         new TableCopy(
             "original",
             "copy",
-            listColumns(database, "xinfo").stream().collect(toMap(name -> name, name -> name)));
+            listColumns(database, checkedCount % 2 == 0 ? "xinfo" : "info").stream()
+                .collect(toMap(name -> name, name -> name)),
+            null);
     remainingActionCount = 0;
     try (BulkTransaction transaction = writer.beginBulkTransaction()) {
       remainingActionCount = 8;
       transaction.copyTables(List.of(copy));
-      database.runInTransaction(() -> refreshRows(database, transaction.findChangedRanges(copy)));
+      database.runInTransaction(() -> transaction.refreshCopies(database));
     }
     remainingActionCount = 0;
     file.checkLiveAndRecovered(
-        checked ->
-            assertThat(
-                    checked.queryList(
-                        "SELECT rowid, * FROM copy ORDER BY 1", RandomTable::readValues))
-                .isEqualTo(
-                    checked.queryList(
-                        "SELECT rowid, * FROM original ORDER BY 1", RandomTable::readValues)));
-
+        checked -> assertThat(readRows(checked, "copy")).isEqualTo(readRows(checked, "original")));
     try (BulkTransaction transaction = writer.beginBulkTransaction()) {
       remainingActionCount = 3;
       transaction.clearTables(List.of("copy"));
@@ -81,16 +75,15 @@ class TableCopyFuzzTest {
     checkedCount++;
   }
 
-  private static void refreshRows(Database database, List<RowidRange> ranges) {
-    String names = "rowid, " + String.join(", ", listColumns(database, "info"));
-    for (String sql :
-        List.of(
-            "DELETE FROM copy",
-            "INSERT INTO copy(" + names + ") SELECT " + names + " FROM original")) {
-      for (RowidRange range : ranges) {
-        database.execute(sql + " WHERE rowid BETWEEN ? AND ?", range.first(), range.last());
-      }
-    }
+  private static List<List<Value>> readRows(Database database, String tableName) {
+    boolean hasRowid = database.queryLong("SELECT wr FROM pragma_table_list(?)", tableName) == 0;
+    List<List<Value>> rows =
+        database.queryList(
+            "SELECT " + (hasRowid ? "rowid, " : "") + "* FROM " + tableName,
+            RandomTable::readValues);
+    rows.sort(
+        (left, right) -> Arrays.compare(left.toArray(Value[]::new), right.toArray(Value[]::new)));
+    return rows;
   }
 
   private static List<String> listColumns(Database database, String pragmaSuffix) {

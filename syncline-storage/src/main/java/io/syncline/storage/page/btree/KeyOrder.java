@@ -1,24 +1,32 @@
 package io.syncline.storage.page.btree;
 
 import io.syncline.core.schema.Collation;
-import io.syncline.storage.page.file.BigEndian;
 import java.util.Arrays;
 import java.util.List;
 
 /** The order of the records in an index B-tree, as sqlite3VdbeRecordCompare defines it. */
 public final class KeyOrder {
-  private static final int NULL_RANK = 0;
-  private static final int NUMBER_RANK = 1;
-  private static final int TEXT_RANK = 2;
+  static final int NULL_RANK = 0;
+  static final int NUMBER_RANK = 1;
+  static final int TEXT_RANK = 2;
   private static final int BLOB_RANK = 3;
 
-  private final Field[] fields;
+  final Field[] fields;
 
   /** The order of one field. */
   public record Field(Collation collation, boolean isDescending) {}
 
   public KeyOrder(List<Field> fields) {
     this.fields = fields.toArray(Field[]::new);
+  }
+
+  /** Returns the order of the first {@code count} fields. */
+  public KeyOrder limitFields(int count) {
+    return new KeyOrder(Arrays.asList(fields).subList(0, count));
+  }
+
+  public Collation getCollation(int fieldIndex) {
+    return fields[fieldIndex].collation();
   }
 
   /** Compares the leading fields that both records have. */
@@ -51,71 +59,38 @@ public final class KeyOrder {
 
   /** Returns a number that never decreases with {@code key}, and decides most comparisons. */
   long computeSortPrefix(byte[] key) {
-    return readOrderedWord(encodePrefix(key, 1, Long.BYTES), 0);
-  }
-
-  /**
-   * Returns at least {@code size} bytes, of which the first {@code size} never decrease with {@code
-   * key}. Each field is its rank and its value, inverted if it is descending. Zeros follow a value
-   * that the encoding cannot tell from others.
-   */
-  byte[] encodePrefix(byte[] key, int maxFieldCount, int size) {
-    byte[] prefix = new byte[size + Long.BYTES];
-    int typeOffset = Varints.skipValue(key, 0);
-    int bodyOffset = (int) Varints.readValue(key, 0);
-    int end = 0;
-    boolean isExact = true;
-    for (int index = 0;
-        isExact && end < size && index < Math.min(maxFieldCount, fields.length);
-        index++) {
-      int type = SerialTypes.readType(key, typeOffset);
-      int start = end;
-      int rank = getRank(type);
-      prefix[end++] = (byte) rank;
-      if (rank == NUMBER_RANK) {
-        long number = SerialTypes.readNumber(type, key, bodyOffset);
-        double real = type == SerialTypes.REAL ? Double.longBitsToDouble(number) : (double) number;
-        long bits = Double.doubleToRawLongBits(real + 0.0);
-        bits = bits < 0 ? ~bits : bits | Long.MIN_VALUE;
-        BigEndian.writeInt(prefix, end, (int) (bits >> 32));
-        BigEndian.writeInt(prefix, end + Integer.BYTES, (int) bits);
-        end += Long.BYTES;
-        isExact = Math.abs(real) < 0x1p53;
-      } else if (rank != NULL_RANK) {
-        Collation collation = rank == TEXT_RANK ? fields[index].collation() : Collation.BINARY;
-        end = encodeBytes(collation, key, bodyOffset, SerialTypes.getSize(type), prefix, end);
-        isExact = prefix[end - 1] == 0;
-      }
-      for (int offset = start; fields[index].isDescending() && offset < end; offset++) {
-        prefix[offset] = (byte) ~prefix[offset];
-      }
-      typeOffset = Varints.skipValue(key, typeOffset);
-      bodyOffset += SerialTypes.getSize(type);
+    int type = SerialTypes.readType(key, Varints.skipValue(key, 0));
+    int offset = (int) Varints.readValue(key, 0);
+    int rank = getRank(type);
+    long bits = 0;
+    if (rank == NUMBER_RANK) {
+      long number = SerialTypes.readNumber(type, key, offset);
+      bits =
+          encodeReal(type == SerialTypes.REAL ? Double.longBitsToDouble(number) : (double) number);
+    } else if (rank != NULL_RANK) {
+      Collation collation = rank == TEXT_RANK ? fields[0].collation() : Collation.BINARY;
+      bits = encodeLeadingBytes(collation, key, offset, offset + SerialTypes.getSize(type));
     }
-    return prefix;
+    long prefix = ((long) rank << 61) | (bits >>> 3);
+    return fields[0].isDescending() ? ~prefix : prefix;
   }
 
-  /** Returns 8 bytes of {@code prefix} as a signed number with the same order. */
-  static long readOrderedWord(byte[] prefix, int wordIndex) {
-    int offset = wordIndex * Long.BYTES;
-    long high = BigEndian.readInt(prefix, offset) ^ Integer.MIN_VALUE;
-    return (high << 32) | Integer.toUnsignedLong(BigEndian.readInt(prefix, offset + Integer.BYTES));
+  /** Returns an unsigned number with the order of {@code real}. */
+  static long encodeReal(double real) {
+    long bits = Double.doubleToRawLongBits(real + 0.0);
+    return bits < 0 ? ~bits : bits | Long.MIN_VALUE;
   }
 
-  /** Ends a whole value with 0. A byte that is 0 or 1 becomes 1 and ends the encoding. */
-  private static int encodeBytes(
-      Collation collation, byte[] key, int offset, int size, byte[] prefix, int start) {
-    int keyEnd =
-        collation == Collation.RTRIM ? trimSpaces(key, offset, offset + size) : offset + size;
-    int end = start;
-    for (int index = offset; index < keyEnd && end < prefix.length - 1; index++) {
-      int next = collation == Collation.NOCASE ? foldCase(key[index]) : key[index] & 0xFF;
-      prefix[end++] = (byte) Math.max(1, next);
-      if (next <= 1) {
-        return end;
-      }
+  /** Returns the first 8 bytes as an unsigned number, with zeros from the end or a NUL on. */
+  private static long encodeLeadingBytes(Collation collation, byte[] key, int start, int end) {
+    int size = (collation == Collation.RTRIM ? trimSpaces(key, start, end) : end) - start;
+    long bits = 0;
+    for (int index = 0; index < Math.min(size, Long.BYTES) && key[start + index] != 0; index++) {
+      long next =
+          collation == Collation.NOCASE ? foldCase(key[start + index]) : key[start + index] & 0xFF;
+      bits |= next << (Long.SIZE - Byte.SIZE * (index + 1));
     }
-    return end + 1;
+    return bits;
   }
 
   private static int compareFields(
@@ -149,7 +124,7 @@ public final class KeyOrder {
     return Arrays.compareUnsigned(left, leftOffset, leftEnd, right, rightOffset, rightEnd);
   }
 
-  private static int getRank(int type) {
+  static int getRank(int type) {
     if (type < SerialTypes.EMPTY_BLOB) {
       return type == SerialTypes.NULL ? NULL_RANK : NUMBER_RANK;
     }
@@ -191,11 +166,11 @@ public final class KeyOrder {
     return sizeDifference;
   }
 
-  private static int foldCase(byte character) {
+  static int foldCase(byte character) {
     return character >= 'A' && character <= 'Z' ? character + ('a' - 'A') : character & 0xFF;
   }
 
-  private static int trimSpaces(byte[] text, int offset, int end) {
+  static int trimSpaces(byte[] text, int offset, int end) {
     int trimmedEnd = end;
     while (trimmedEnd > offset && text[trimmedEnd - 1] == ' ') {
       trimmedEnd--;

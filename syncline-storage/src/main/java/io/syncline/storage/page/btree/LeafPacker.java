@@ -114,7 +114,8 @@ final class LeafPacker<E extends TreeEdit> {
       byte[] payload = resolveEdit(edit);
       if (payload != null
           && packedCells.getTotalSpace()
-                  + TreeFormat.getCellSpace(packedOutput.getCellSize(edit, payload.length), true)
+                  + TreeFormat.getCellSpace(
+                      format.getCellSize(edit.sortPrefix, payload.length), true)
               > format.getCapacity(true)) {
         return finishLeaf(start, index, payload);
       }

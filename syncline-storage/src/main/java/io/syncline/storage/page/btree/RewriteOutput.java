@@ -67,28 +67,10 @@ final class RewriteOutput {
     if (reusedCount < sparePages.getSize()) {
       return sparePages.getValue(reusedCount++);
     }
-    return allocatePage();
-  }
 
-  /** Allocates {@code count} pages at once, which makes them consecutive where possible. */
-  void allocateSparePages(int count) {
-    for (int index = 0; index < count; index++) {
-      addSparePage(allocatePage());
-    }
-  }
-
-  private int allocatePage() {
     int pageNumber = store.allocatePage();
     claimPage(pageNumber);
     return pageNumber;
-  }
-
-  int getCellSize(TreeKey key, int payloadSize) {
-    int localSize = format.getLocalSize(payloadSize);
-    return Varints.getSize(payloadSize)
-        + (format.isTable ? Varints.getSize(key.sortPrefix) : 0)
-        + localSize
-        + (localSize < payloadSize ? TreeFormat.PAGE_NUMBER_SIZE : 0);
   }
 
   byte[] createCell(TreeKey key, byte[] payload) {
@@ -101,7 +83,7 @@ final class RewriteOutput {
    */
   byte[] createCell(TreeKey key, byte[] payload, byte[] oldPayload, IntList oldPages) {
     int localSize = format.getLocalSize(payload.length);
-    byte[] cell = new byte[getCellSize(key, payload.length)];
+    byte[] cell = new byte[format.getCellSize(key.sortPrefix, payload.length)];
     int offset = Varints.writeValue(cell, 0, payload.length);
     if (format.isTable) {
       offset = Varints.writeValue(cell, offset, key.sortPrefix);

@@ -82,6 +82,15 @@ final class TreeFormat {
     return localSize <= maxLocalSize ? localSize : minLocalSize;
   }
 
+  /** Returns the size of a leaf cell. An index ignores {@code rowid}. */
+  int getCellSize(long rowid, int payloadSize) {
+    int localSize = getLocalSize(payloadSize);
+    return Varints.getSize(payloadSize)
+        + (isTable ? Varints.getSize(rowid) : 0)
+        + localSize
+        + (localSize < payloadSize ? PAGE_NUMBER_SIZE : 0);
+  }
+
   int getOverflowPageCount(int payloadSize) {
     return Math.floorDiv(payloadSize - getLocalSize(payloadSize) - 1, getOverflowCapacity()) + 1;
   }

@@ -2,7 +2,7 @@ package io.syncline.storage.page.btree;
 
 import io.syncline.storage.page.file.BigEndian;
 import io.syncline.storage.page.file.IntList;
-import io.syncline.storage.page.file.PageStore;
+import io.syncline.storage.page.file.PageSource;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +13,13 @@ final class TreePage {
   boolean isLeaf;
   int cellCount;
 
-  private final PageStore store;
+  private final PageSource store;
   private final TreeFormat format;
   private int pointersOffset;
   private int childPointerSize;
   private int minCellOffset;
 
-  TreePage(PageStore store, TreeFormat format) {
+  TreePage(PageSource store, TreeFormat format) {
     this.store = store;
     this.format = format;
     bytes = new byte[format.pageSize];

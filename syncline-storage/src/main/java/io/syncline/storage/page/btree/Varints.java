@@ -40,7 +40,11 @@ final class Varints {
   }
 
   static int getSize(long value) {
-    return Math.min(MAX_SIZE, (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7);
+    int size = 1;
+    for (long rest = value >>> 7; rest != 0 && size < MAX_SIZE; rest >>>= 7) {
+      size++;
+    }
+    return size;
   }
 
   /** Returns the offset after the written varint. */

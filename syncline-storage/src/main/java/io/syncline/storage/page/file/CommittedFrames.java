@@ -20,6 +20,13 @@ final class CommittedFrames {
     return frameCount;
   }
 
+  /** Returns an object whose {@link #findFrame} ignores later commits. */
+  CommittedFrames copyFrames() {
+    CommittedFrames copy = new CommittedFrames();
+    copy.framesByPage = framesByPage.clone();
+    return copy;
+  }
+
   /** Returns the last frame of {@code pageNumber}, or 0 if it is only in the database file. */
   int findFrame(int pageNumber) {
     return pageNumber < framesByPage.length ? framesByPage[pageNumber] : 0;

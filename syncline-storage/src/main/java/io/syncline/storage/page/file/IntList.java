@@ -31,6 +31,10 @@ public final class IntList {
     size += added.length;
   }
 
+  public int removeLastValue() {
+    return values[--size];
+  }
+
   public void clearValues() {
     size = 0;
   }

@@ -21,6 +21,7 @@ public final class LiveDatabase implements AutoCloseable {
   private final Database lockConnection;
   private final Database pinConnection;
   private final Database sqlConnection;
+  private final SchemaConnection schemaConnection;
   private final Database mutexConnection;
   private final PositionalFile mainFile;
   private final PositionalFile wal;
@@ -34,6 +35,7 @@ public final class LiveDatabase implements AutoCloseable {
     try {
       file = databaseFile.toRealPath();
       sqlConnection = addResource(Database.openWithoutSchema(file, clock));
+      schemaConnection = new SchemaConnection(sqlConnection);
       pinConnection = addResource(Database.openWithoutSchema(file, clock));
       lockConnection = addResource(Database.openWithoutSchema(file, clock));
       // From its first read on, the connection keeps clients from deleting -wal and -shm.
@@ -53,9 +55,8 @@ public final class LiveDatabase implements AutoCloseable {
     }
   }
 
-  /** Returns a connection for reading the schema. Threads synchronize on it. */
-  public Database getSqlConnection() {
-    return sqlConnection;
+  public SchemaConnection getSchemaConnection() {
+    return schemaConnection;
   }
 
   Path getFile() {
@@ -97,7 +98,7 @@ public final class LiveDatabase implements AutoCloseable {
   }
 
   SnapshotPin createSnapshotPin() {
-    return new SnapshotPin(mutexConnection, pinConnection, sqlConnection);
+    return new SnapshotPin(mutexConnection, pinConnection, schemaConnection);
   }
 
   /** The page size cannot change while a connection has the database open in WAL mode. */

@@ -109,6 +109,14 @@ final class PageAllocator {
     return pageNumber;
   }
 
+  synchronized int[] allocatePages(int count) {
+    int[] pageNumbers = new int[count];
+    for (int index = 0; index < count; index++) {
+      pageNumbers[index] = allocatePage();
+    }
+    return pageNumbers;
+  }
+
   synchronized void freePage(int pageNumber) {
     if (pageNumber < 2
         || pageNumber > snapshotPageCount

@@ -17,14 +17,14 @@ final class SnapshotPin {
 
   private final Database mutexConnection;
   private final Database pinConnection;
-  private final Database sqlConnection;
+  private final SchemaConnection schemaConnection;
   private boolean hasMutex;
   private boolean isPinned;
 
-  SnapshotPin(Database mutexConnection, Database pinConnection, Database sqlConnection) {
+  SnapshotPin(Database mutexConnection, Database pinConnection, SchemaConnection schemaConnection) {
     this.mutexConnection = mutexConnection;
     this.pinConnection = pinConnection;
-    this.sqlConnection = sqlConnection;
+    this.schemaConnection = schemaConnection;
   }
 
   void acquireMutex() {
@@ -83,6 +83,8 @@ final class SnapshotPin {
    * and walCheckpoint before 3.51.3 can miss that, so nothing is committed if the checkpoint fails.
    */
   private void tryRestartWal() {
+    schemaConnection.refreshSchema();
+    Database sqlConnection = schemaConnection.getDatabase();
     sqlConnection.setDurable(false);
     sqlConnection.executeScript("PRAGMA busy_timeout = 0");
     try {

@@ -104,10 +104,32 @@ public final class WalTransaction implements PageStore, AutoCloseable {
   @Override
   public void readPage(int pageNumber, byte[] page) {
     releaseLockAfterDeadline();
-    if (pageNumber < 1 || pageNumber > snapshot.pageCount()) {
+    readCommittedPage(database.getCommittedFrames(), snapshot.pageCount(), pageNumber, page);
+  }
+
+  /** Returns the present snapshot, which the pin keeps readable after the store has moved on. */
+  public PageSource retainSnapshot() {
+    CommittedFrames committed = database.getCommittedFrames().copyFrames();
+    int pageCount = snapshot.pageCount();
+    return new PageSource() {
+      @Override
+      public int getPageCount() {
+        return pageCount;
+      }
+
+      @Override
+      public void readPage(int pageNumber, byte[] page) {
+        readCommittedPage(committed, pageCount, pageNumber, page);
+      }
+    };
+  }
+
+  private void readCommittedPage(
+      CommittedFrames committed, int pageCount, int pageNumber, byte[] page) {
+    if (pageNumber < 1 || pageNumber > pageCount) {
       throw PageWriteAbortedException.ofCorruptPage(pageNumber, "it is outside the database");
     }
-    int frameNumber = database.getCommittedFrames().findFrame(pageNumber);
+    int frameNumber = committed.findFrame(pageNumber);
     PositionalFile file = frameNumber == 0 ? database.getMainFile() : database.getWal();
     long position =
         frameNumber == 0
@@ -138,6 +160,11 @@ public final class WalTransaction implements PageStore, AutoCloseable {
   @Override
   public int allocatePage() {
     return allocator.allocatePage();
+  }
+
+  @Override
+  public int[] allocatePages(int count) {
+    return allocator.allocatePages(count);
   }
 
   @Override

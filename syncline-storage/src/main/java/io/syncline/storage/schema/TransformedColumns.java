@@ -1,0 +1,105 @@
+package io.syncline.storage.schema;
+
+import io.syncline.core.row.RowDeriver;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Value;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.page.TableCopy;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SqliteEvaluator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Computes the new columns of a redefined table for the page writer's threads. */
+final class TransformedColumns implements TableCopy.ComputedColumns, AutoCloseable {
+  private final Table table;
+  private final List<Column> columns;
+  private final List<Column> originals;
+  private final DerivationInputs inputs;
+  private final Map<Thread, Evaluator> evaluators = new ConcurrentHashMap<>();
+  private final Set<List<Value>> failedKeys = ConcurrentHashMap.newKeySet();
+
+  /** A row on which the expression of {@code column} fails. */
+  record Failure(Table table, Column column, RowKey key) {}
+
+  private final class Evaluator {
+    final List<Column> failedColumns = new ArrayList<>();
+    final SqliteEvaluator sqlite = new SqliteEvaluator(table);
+    final RowDeriver deriver =
+        new RowDeriver(table, sqlite, (column, row) -> failedColumns.add(column));
+
+    List<Value> deriveValues(List<Value> sourceValues) {
+      failedColumns.clear();
+      return deriver.deriveValues(originals, inputs.createRow(sourceValues));
+    }
+  }
+
+  TransformedColumns(Table table, List<Column> columns, DerivedValues values) {
+    this.table = table;
+    this.columns = columns;
+    originals =
+        columns.stream()
+            .map(column -> values.needsEvaluation(column) ? column : values.findOriginal(column))
+            .toList();
+    inputs = values.getInputs();
+  }
+
+  @Override
+  public List<String> getSourceNames() {
+    return inputs.getNames();
+  }
+
+  @Override
+  public List<String> getTargetNames() {
+    return columns.stream().map(Column::name).toList();
+  }
+
+  @Override
+  public List<Value> computeValues(List<Value> sourceValues) {
+    Evaluator evaluator = getEvaluator();
+    List<Value> results = evaluator.deriveValues(sourceValues);
+    if (!evaluator.failedColumns.isEmpty()) {
+      failedKeys.add(List.copyOf(sourceValues.subList(0, table.getKeyColumns().size())));
+    }
+    return results;
+  }
+
+  /**
+   * Evaluates the failed rows again, because clients may have changed them in {@code tableName}.
+   */
+  List<Failure> listFailures(Database database, String tableName) {
+    List<Failure> failures = new ArrayList<>();
+    Evaluator evaluator = getEvaluator();
+    for (List<Value> key : failedKeys) {
+      database.forEachRow(
+          inputs.formatQuery(tableName) + inputs.formatKeyCondition(),
+          row -> {
+            evaluator.deriveValues(inputs.readValues(row));
+            evaluator.failedColumns.forEach(
+                column -> failures.add(new Failure(table, column, RowKey.of(table, key))));
+          },
+          key.toArray());
+    }
+    failures.sort(Comparator.comparing(Failure::key));
+    return failures;
+  }
+
+  private Evaluator getEvaluator() {
+    Evaluator evaluator = evaluators.get(Thread.currentThread());
+    if (evaluator == null) {
+      evaluator = new Evaluator();
+      evaluators.put(Thread.currentThread(), evaluator);
+    }
+    return evaluator;
+  }
+
+  @Override
+  public void close() {
+    evaluators.values().forEach(evaluator -> evaluator.sqlite.close());
+  }
+}
