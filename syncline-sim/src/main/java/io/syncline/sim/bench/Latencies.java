@@ -9,7 +9,7 @@ public final class Latencies {
   private final Histogram microseconds = new Histogram(3);
 
   /** Merges the durations of several samples. */
-  static <T> Latencies of(List<T> samples, Function<T, List<Double>> getSeconds) {
+  public static <T> Latencies of(List<T> samples, Function<T, List<Double>> getSeconds) {
     Latencies latencies = new Latencies();
     samples.forEach(sample -> getSeconds.apply(sample).forEach(latencies::recordSeconds));
     return latencies;
@@ -28,7 +28,7 @@ public final class Latencies {
   }
 
   /** Adds the count, the median, the 99th percentile and the maximum, unless there is no value. */
-  ResultLine addPercentiles(ResultLine line, String name) {
+  public ResultLine addPercentiles(ResultLine line, String name) {
     if (getCount() == 0) {
       return line;
     }

@@ -12,17 +12,21 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
 
 /**
  * An application that commits one row to {@code latency_probe} ten times a second. A commit's
  * latency counts from when it was due, so a stall is charged to every commit that it delays.
  */
-final class ProbeWriter {
+public final class ProbeWriter {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final AtomicBoolean isStopped = new AtomicBoolean();
   private final FutureTask<List<Double>> task;
+  private final AtomicLong failureCount = new AtomicLong();
   private volatile long stopNanos;
 
   /** Takes ownership of {@code client}, and writes the ids from {@code firstId}. */
@@ -41,6 +45,14 @@ final class ProbeWriter {
     return new ProbeWriter(SqlClient.open(file, "synchronous=FULL"), 1, id -> {});
   }
 
+  /** Uses a plain connection with the default busy timeout of sqlite-jdbc. */
+  public static ProbeWriter startWithDefaults(Path file, long firstId) throws SQLException {
+    return new ProbeWriter(
+        SqlClient.open(file, "busy_timeout=" + new SQLiteConfig().getBusyTimeout()),
+        firstId,
+        id -> {});
+  }
+
   /** Throws unless the file has every row that a writer from id 1 has committed. */
   static void checkRowCount(Path file, int expectedRowCount) {
     try (Database database = Database.open(file, Clock.SYSTEM)) {
@@ -57,10 +69,27 @@ final class ProbeWriter {
   }
 
   /** Makes the commits that are already due, and returns every commit's latency in seconds. */
-  List<Double> stop() throws Exception {
+  public List<Double> stop() throws Exception {
     stopNanos = System.nanoTime();
     isStopped.set(true);
     return task.get();
+  }
+
+  /** Returns how often a commit has reached the busy timeout and was repeated. */
+  public long getFailureCount() {
+    return failureCount.get();
+  }
+
+  private static boolean tryInsert(SqlClient client, long id) throws SQLException {
+    try {
+      client.insertProbe(id);
+      return true;
+    } catch (SQLException e) {
+      if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private List<Double> commitUntilStopped(SqlClient client, long firstId, LongConsumer onCommit)
@@ -72,7 +101,9 @@ final class ProbeWriter {
           dueNanos += INTERVAL_NANOS) {
         Timer.sleepUntil(dueNanos);
         long id = firstId + latencies.size();
-        client.insertProbe(id);
+        while (!tryInsert(client, id)) {
+          failureCount.incrementAndGet();
+        }
         latencies.add(Timer.getSecondsSince(dueNanos));
         onCommit.accept(id);
       }

@@ -2,6 +2,7 @@ package io.syncline.sim.storm;
 
 import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.sim.bench.ProcessMemory;
 import io.syncline.sim.bench.Timer;
 import io.syncline.sim.bench.workload.Author;
@@ -25,8 +26,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +112,9 @@ final class DepotCommand implements Callable<Integer> {
   private void buildSite(StormPlan plan, Path directory) throws Exception {
     Path partialDirectory = Files.createDirectories(options.siteRoot).resolve("partial");
     DurableFiles.deleteRecursively(partialDirectory);
-    try (SiteBuilder builder = new SiteBuilder(plan.createWorkload(), options.siteRoot)) {
+    try (SiteBuilder builder = new SiteBuilder(plan, options.siteRoot)) {
       if (options.index == 0) {
-        builder.buildHeadquarters(options.getBundle(), partialDirectory, plan);
+        builder.buildHeadquarters(options.getBundle(), partialDirectory);
       } else {
         builder.buildSite(
             options.getBundle(),
@@ -129,8 +135,9 @@ final class DepotCommand implements Callable<Integer> {
         Files.createDirectories(options.outputDirectory).resolve(READY_FILE_NAME), "");
     waitForEdits(plan, site, plan.createAllAuthors());
     long convergedMillis = System.currentTimeMillis();
+    Saves.waitForAllSaves(plan, site.getDatabaseFile(), NO_TIMEOUT);
     if (options.index == 0) {
-      recordBatches(site);
+      recordBatches(plan, site);
     }
     options.appendRecord(ConvergenceRecord.create(site, options.index, convergedMillis));
     return null;
@@ -144,19 +151,32 @@ final class DepotCommand implements Callable<Integer> {
     }
   }
 
-  /** Lists the author at each stream position, against which the laptops' vectors are checked. */
-  private void recordBatches(Site site) throws IOException {
+  /** Lists the stream positions at which authors' edits end, to check the laptops' vectors. */
+  private void recordBatches(StormPlan plan, Site site) throws IOException {
+    Map<BatchHeader, List<BatchRecord>> recordsByHeader =
+        new TreeMap<>(
+            Comparator.comparingInt(BatchHeader::siteId).thenComparingLong(BatchHeader::sequence));
     try (StreamLog log = StreamLog.open(site.getLogFile(), Clock.SYSTEM)) {
       BatchCursor cursor =
           log.getReader().openBatchCursor(new VersionVector().listMissing(log.getHeads()));
       for (LoggedBatch batch = cursor.readNextBatch();
           batch != null;
           batch = cursor.readNextBatch()) {
-        options.appendRecord(
-            new BatchRecord(
-                batch.streamId(),
-                batch.endOffset(),
-                Batch.decode(batch.encoded()).header().siteId()));
+        BatchHeader header = Batch.decode(batch.encoded()).header();
+        recordsByHeader
+            .computeIfAbsent(header, unused -> new ArrayList<>())
+            .add(new BatchRecord(batch.streamId(), batch.endOffset(), header.siteId()));
+      }
+    }
+    Map<Integer, Long> editCountsBySiteId = new HashMap<>();
+    for (Map.Entry<BatchHeader, List<BatchRecord>> entry : recordsByHeader.entrySet()) {
+      BatchHeader header = entry.getKey();
+      long editCount = editCountsBySiteId.merge(header.siteId(), header.editCount(), Long::sum);
+      if (editCount >= plan.countEditsPerSite()
+          && editCount - header.editCount() < plan.countEditsPerSite()) {
+        for (BatchRecord record : entry.getValue()) {
+          options.appendRecord(record);
+        }
       }
     }
   }

@@ -5,7 +5,6 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.workload.BaseDatabase;
-import io.syncline.sim.bench.workload.Profile;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
@@ -60,6 +59,11 @@ final class PlanCommand implements Callable<Integer> {
       description = "Fraction of the 2 GB base and of the edits per site (default: 1).")
   private double scale = 1;
 
+  @Option(
+      names = "--aged-edits",
+      description = "Earlier edits whose row clocks and tombstones every replica has (default: 0).")
+  private long agedEditCount;
+
   @Option(names = "--seed", description = "Seed of the workload (default: 1).")
   private long seed = 1;
 
@@ -68,7 +72,7 @@ final class PlanCommand implements Callable<Integer> {
     checkOptions();
     Bundle bundle = new Bundle(bundleDirectory);
     Workload workload =
-        Workload.create(Profile.REFERENCE, scale, seed, FleetBuilder.computeWeekStartMillis());
+        Workload.create(StormPlan.PROFILE, scale, seed, FleetBuilder.computeWeekStartMillis());
     createFleet(bundle, workload, Address.parse(depotAddresses.get(0)));
     Bundle loneBundle = bundle.getLoneBundle();
     logBacklog(loneBundle, createFleet(loneBundle, workload, null));
@@ -80,7 +84,7 @@ final class PlanCommand implements Callable<Integer> {
     Path emptyFile = Files.createDirectories(bundle.directory()).resolve("empty.db");
     BaseDatabase.writeSchema(workload, emptyFile, BaseDatabase.DEFAULT_PAGE_SIZE);
     FleetBuilder.adoptDatabase(
-        bundle.getHeadquartersDirectory(), emptyFile, FleetBuilder.SETUP_CLOCK);
+        bundle.getHeadquartersDirectory(), emptyFile, new AdoptionClock(workload));
     Files.delete(emptyFile);
     try (FleetBuilder fleet =
         new FleetBuilder(workload, bundle.getHeadquartersDirectory(), FleetBuilder.SETUP_CLOCK)) {
@@ -101,7 +105,7 @@ final class PlanCommand implements Callable<Integer> {
         new FleetBuilder(
             plan.createWorkload(), bundle.getHeadquartersDirectory(), FleetBuilder.SETUP_CLOCK)) {
       fleet.publishMigrations(Workload.LATEST_VERSION);
-      fleet.appendBacklog(plan.createBacklogAuthors(), Integer.MAX_VALUE);
+      plan.appendBacklog(fleet);
       try (StreamLog log = StreamLog.open(fleet.getSite().getLogFile(), Clock.SYSTEM);
           Replica replica = fleet.getSite().openReplica()) {
         replica.mergeBatches(List.of(), log.getHeads().getOffsets());
@@ -133,7 +137,7 @@ final class PlanCommand implements Callable<Integer> {
     bundle.writeCredentials(
         fleet.enrollSites(Bundle.LONE_LAPTOP, machineCount, Role.DEVICE, headquarters));
     List<CredentialsFile> writers =
-        fleet.enrollSites("writer", Workload.BACKLOG_WRITER_COUNT, Role.DEVICE, headquarters);
+        fleet.enrollSites("writer", StormPlan.BACKLOG_WRITER_COUNT, Role.DEVICE, headquarters);
     List<CredentialsFile> laptops =
         fleet.enrollSites(Bundle.LAPTOP, laptopCount, Role.DEVICE, headquarters);
     bundle.writeCredentials(laptops);
@@ -145,6 +149,7 @@ final class PlanCommand implements Callable<Integer> {
         scale,
         seed,
         workload.startMillis(),
+        agedEditCount,
         depotAddresses,
         laptopCount,
         machineCount,

@@ -33,8 +33,7 @@ final class PrepareCommand implements Callable<Integer> {
     options.checkIndex(plan.machineCount());
     Workload workload = plan.createWorkload();
     double baselineSeconds;
-    try (SiteBuilder builder =
-        new SiteBuilder(workload, Files.createDirectories(options.siteRoot))) {
+    try (SiteBuilder builder = new SiteBuilder(plan, Files.createDirectories(options.siteRoot))) {
       baselineSeconds = measureBaseline(plan, builder);
       buildLoneLaptop(plan, builder);
       for (int laptopIndex : plan.listLaptopIndexes(options.index)) {

@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
 /** Runs every step of a storm on this machine, each depot and laptop machine as a process. */
 @Command(name = "rehearse", description = "Runs a small storm on this machine.")
 final class RehearseCommand implements Callable<Integer> {
+  private static final long AGED_EDIT_COUNT = 20_000_000;
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -66,6 +67,7 @@ final class RehearseCommand implements Callable<Integer> {
       description = "Kills the last depot at a third of the window, and restarts it at two thirds.")
   private boolean isDepotKilled;
 
+  private final List<InjectedFault> faults = new ArrayList<>();
   private final List<Process> processes = new CopyOnWriteArrayList<>();
 
   @Override
@@ -81,6 +83,8 @@ final class RehearseCommand implements Callable<Integer> {
               laptopCount,
               "--machines",
               machineCount,
+              "--aged-edits",
+              (long) (scale * AGED_EDIT_COUNT),
               "--scale",
               scale));
       List<Process> depots = startMachines("depot", depotCount, "--sample-millis", 250);
@@ -97,9 +101,7 @@ final class RehearseCommand implements Callable<Integer> {
     }
     StormReport report =
         new StormReport(
-            StormPlan.read(directory.resolve("bundle")),
-            directory.resolve("output"),
-            isDepotKilled ? Set.of(depotCount - 1) : Set.of());
+            StormPlan.read(directory.resolve("bundle")), directory.resolve("output"), faults);
     Files.writeString(directory.resolve("storm.svg"), report.renderPlot());
     return report.printFigures(specification.commandLine().getOut()) ? 0 : 1;
   }
@@ -123,9 +125,11 @@ final class RehearseCommand implements Callable<Integer> {
     if (isDepotKilled) {
       long thirdMillis = (long) (windowSeconds * 1000 / 3);
       Timer.sleepMillis(startEpochSeconds * 1000 + thirdMillis - System.currentTimeMillis());
+      long killMillis = System.currentTimeMillis();
       depots.remove(depotCount - 1).destroyForcibly().waitFor();
       Timer.sleepMillis(thirdMillis);
       depots.add(startMachine("depot", depotCount - 1, "--sample-millis", 250));
+      faults.add(new InjectedFault(Set.of(depotCount - 1), killMillis, System.currentTimeMillis()));
     }
     machines.forEach(RehearseCommand::awaitSuccess);
     waitForDepots(

@@ -3,8 +3,8 @@ package io.syncline.sim.storm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,16 +37,19 @@ final class ReportCommand implements Callable<Integer> {
   private @Nullable Path plotFile;
 
   @Option(
-      names = "--faulted-depots",
-      split = ",",
+      names = "--fault",
+      paramLabel = "DEPOTS@START-END",
       description =
-          "Indexes of the depots that were cut off or killed; their laptops are reported apart.")
-  private Set<Integer> faultedDepotIndexes = new HashSet<>();
+          "Depot indexes, separated by commas, and the epoch seconds between which they were faulted; repeatable. Laptops of theirs that synced then are reported apart.")
+  private List<String> faults = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
     StormReport report =
-        new StormReport(StormPlan.read(bundleDirectory), inputDirectory, faultedDepotIndexes);
+        new StormReport(
+            StormPlan.read(bundleDirectory),
+            inputDirectory,
+            faults.stream().map(InjectedFault::parseFault).toList());
     if (plotFile != null) {
       Files.writeString(plotFile, report.renderPlot());
     }

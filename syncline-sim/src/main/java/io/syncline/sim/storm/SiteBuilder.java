@@ -3,9 +3,11 @@ package io.syncline.sim.storm;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
+import io.syncline.core.schema.Migration;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.SiteFiles;
 import io.syncline.sim.bench.workload.BaseDatabase;
+import io.syncline.sim.bench.workload.ReplicaAging;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.Adoption;
@@ -13,45 +15,52 @@ import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.transport.NettyRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 
 /**
  * Builds full-size sites without a download. Each joins the bundle's empty fleet, then replaces its
- * database by an adopted copy of the base, which this machine generates from the seed. The rows are
- * thus adopted rows, as if headquarters had been created from the base.
+ * database by an adopted and aged copy of the base, which this machine generates from the seed. The
+ * rows are thus adopted rows, as if headquarters had been created from the base.
  */
 final class SiteBuilder implements AutoCloseable {
   private static final Clock CLOCK = FleetBuilder.SETUP_CLOCK;
 
+  private final StormPlan plan;
   private final Workload workload;
   private final Path scratchDirectory;
   private final Path baseFile;
+  private final Path templateFile;
   private final NettyRuntime runtime = new NettyRuntime(1);
 
-  SiteBuilder(Workload workload, Path siteRoot) throws IOException {
-
-    this.workload = workload;
+  SiteBuilder(StormPlan plan, Path siteRoot) throws IOException {
+    this.plan = plan;
+    workload = plan.createWorkload();
     scratchDirectory = siteRoot.resolve("scratch");
     DurableFiles.deleteRecursively(scratchDirectory);
     baseFile = Files.createDirectories(scratchDirectory).resolve("base.db");
+    templateFile = scratchDirectory.resolve("template.db");
     BaseDatabase.writeDatabase(workload, baseFile, BaseDatabase.DEFAULT_PAGE_SIZE);
   }
 
+  /** Returns the plain SQLite file, which exists until the first site is built. */
   Path getBaseFile() {
     return baseFile;
   }
 
-  void buildHeadquarters(Bundle bundle, Path directory, StormPlan plan) throws IOException {
+  void buildHeadquarters(Bundle bundle, Path directory) throws IOException {
     SiteFiles.restoreFiles(bundle.getHeadquartersDirectory(), directory);
     try (FleetBuilder fleet = new FleetBuilder(workload, directory, CLOCK)) {
       replaceDatabase(fleet.getSite(), Workload.LAPTOP_VERSION);
       fleet.publishMigrations(Workload.LATEST_VERSION);
-      fleet.appendBacklog(plan.createBacklogAuthors(), Integer.MAX_VALUE);
+      plan.appendBacklog(fleet);
       fleet.appendBacklog(plan.createSimulatedAuthors(), Integer.MAX_VALUE);
     }
   }
@@ -73,9 +82,11 @@ final class SiteBuilder implements AutoCloseable {
 
   private void replaceDatabase(Site site, int version) throws IOException {
     Path file = site.getDatabaseFile();
-    Files.delete(file);
-    Adoption.adoptDatabase(baseFile, file, 1, CLOCK);
-    try (Replica replica = Replica.create(file, site.getIdentity().siteId(), CLOCK)) {
+    if (!Files.exists(templateFile)) {
+      createTemplate();
+    }
+    Files.copy(templateFile, file, StandardCopyOption.REPLACE_EXISTING);
+    try (Replica replica = Replica.createFromSnapshot(file, site.getIdentity().siteId(), CLOCK)) {
       if (version < Workload.LAPTOP_VERSION) {
         replica.getSchema().setPin(version);
       }
@@ -88,6 +99,17 @@ final class SiteBuilder implements AutoCloseable {
       }
     }
     SiteFiles.forceFile(file);
+  }
+
+  private void createTemplate() throws IOException {
+    List<Migration> migrations =
+        Adoption.adoptDatabase(baseFile, templateFile, 1, new AdoptionClock(workload));
+    Files.delete(baseFile);
+    try (Replica replica = Replica.create(templateFile, SiteIdentity.HEADQUARTERS_SITE_ID, CLOCK)) {
+      migrations.forEach(replica.getSchema()::addMigration);
+      replica.applyPendingMigrations();
+    }
+    ReplicaAging.ageReplica(workload, templateFile, plan.agedEditCount(), CLOCK);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.syncline.cli.process.OffsetClock;
 import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.bench.FleetBuilder;
+import io.syncline.sim.bench.ProbeWriter;
 import io.syncline.sim.bench.Timer;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.ContentsChecker;
@@ -85,6 +86,11 @@ final class StormLaptop {
       checkClockRefusal();
     }
     try (Session session = new Session()) {
+      Path file = session.site.getDatabaseFile();
+      ProbeWriter application =
+          plan.isSaving(index)
+              ? ProbeWriter.startWithDefaults(file, plan.getFinalSaveId(index) + 1)
+              : null;
       long connectMillis = System.currentTimeMillis();
       double seconds = session.pullBacklog(plan.listDepots(index));
       List<Long> merges = session.listBacklogMerges();
@@ -94,12 +100,6 @@ final class StormLaptop {
         seconds = (System.currentTimeMillis() - connectMillis) / 1000.0;
       }
 
-      // The pinned laptop has received part of the backlog before this session.
-      double backlogSizeSeconds =
-          session.backlogSizeMillis == 0
-              ? seconds
-              : (Math.max(session.pushedMillis, session.backlogSizeMillis) - connectMillis)
-                  / 1000.0;
       context
           .options()
           .appendRecord(
@@ -110,7 +110,6 @@ final class StormLaptop {
                   connectMillis,
                   session.pushedMillis,
                   seconds,
-                  backlogSizeSeconds,
                   merges,
                   session.failureCount.get()));
       if (kind == LaptopKind.CONNECTED) {
@@ -118,6 +117,16 @@ final class StormLaptop {
           session.waitUntil("it had every edit", SLOW_POLL_INTERVAL, visibility::isComplete);
         }
         convergedMillis = System.currentTimeMillis();
+      }
+      if (application != null) {
+        context.options().appendRecord(Saves.finishSaves(plan, index, file, application));
+        session.waitUntil(
+            "its saves were acknowledged",
+            SLOW_POLL_INTERVAL,
+            () -> session.replica.getStatus().pendingEditCount() == 0);
+      }
+      if (kind == LaptopKind.CONNECTED) {
+        Saves.waitForAllSaves(plan, file, context.timeout());
       }
     }
     try (Site site = Site.open(directory, Clock.SYSTEM)) {
@@ -201,7 +210,7 @@ final class StormLaptop {
             context.runtime().createEnvironment(Clock.SYSTEM), site, StormPlan.SETTINGS, this);
     final Queue<Long> mergedEditCounts = new ConcurrentLinkedQueue<>();
     volatile long pushedMillis;
-    volatile long backlogSizeMillis;
+    final boolean hasOfflineEdits = replica.getStatus().pendingEditCount() > 0;
     volatile boolean isClosing;
 
     /** Connects, and returns the seconds until its edits are on a depot and the backlog shows. */
@@ -213,7 +222,7 @@ final class StormLaptop {
         waitUntil(
             "its edits were acknowledged",
             POLL_INTERVAL,
-            () -> replica.getStatus().pendingEditCount() == 0);
+            () -> !hasOfflineEdits || pushedMillis != 0);
         return Timer.getSecondsSince(startNanos);
       }
     }
@@ -235,7 +244,10 @@ final class StormLaptop {
 
     @Override
     public void onProgress(SyncProgress progress) {
-      if (progress.phase() == SyncProgress.Phase.PUSH) {
+      if (hasOfflineEdits
+          && pushedMillis == 0
+          && progress.phase() == SyncProgress.Phase.PUSH
+          && progress.doneCount() == progress.totalCount()) {
         pushedMillis = System.currentTimeMillis();
       }
     }
@@ -243,11 +255,6 @@ final class StormLaptop {
     @Override
     public void onMerge(MergeResult result, VersionVector appliedVector) {
       mergedEditCounts.add(result.getAppliedEditCount());
-      long backlogEditCount = (long) plan.writerSiteIds().size() * plan.countEditsPerSite();
-      if (backlogSizeMillis == 0
-          && mergedEditCounts.stream().mapToLong(Long::longValue).sum() >= backlogEditCount) {
-        backlogSizeMillis = System.currentTimeMillis();
-      }
     }
 
     @Override

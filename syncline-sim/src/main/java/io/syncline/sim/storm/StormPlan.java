@@ -1,6 +1,7 @@
 package io.syncline.sim.storm;
 
 import io.syncline.sim.bench.CatchUp;
+import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.Json;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.EditMix;
@@ -12,7 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,6 +27,7 @@ record StormPlan(
     double scale,
     long seed,
     long weekStartMillis,
+    long agedEditCount,
     List<String> depotAddresses,
     int laptopCount,
     int machineCount,
@@ -33,6 +37,17 @@ record StormPlan(
   /** Late laptops would otherwise load a snapshot, in which the fixed backlog has no own time. */
   static final SyncSettings SETTINGS = CatchUp.LOG.createSettings();
 
+  static final Profile PROFILE = Profile.TRANSFORM;
+
+  /** The backlog has 540,000 edits, which is no multiple of a pull window. */
+  static final int BACKLOG_WRITER_COUNT = 27;
+
+  private static final int SMALL_BATCH_WRITER_INTERVAL = 3;
+
+  /** A prime, so that the saving laptops are spread over the machines and the depots. */
+  private static final int SAVING_LAPTOP_INTERVAL = 7;
+
+  private static final long SAVE_IDS_PER_LAPTOP = 1_000_000;
   private static final String FILE_NAME = "plan.json";
   private static final int MAX_HELD_AUTHOR_COUNT = 100;
   private static final int BURST_LAPTOP_COUNT = 25;
@@ -60,7 +75,7 @@ record StormPlan(
   }
 
   Workload createWorkload() {
-    return Workload.create(Profile.REFERENCE, scale, seed, weekStartMillis);
+    return Workload.create(PROFILE, scale, seed, weekStartMillis);
   }
 
   int countEditsPerSite() {
@@ -102,6 +117,16 @@ record StormPlan(
     return hasBurst && laptopIndex >= laptopCount - BURST_LAPTOP_COUNT
         ? LaptopKind.BURST
         : LaptopKind.ORDINARY;
+  }
+
+  /** Returns whether an application saves on the laptop throughout its sync. */
+  boolean isSaving(int laptopIndex) {
+    return laptopIndex % SAVING_LAPTOP_INTERVAL == 0;
+  }
+
+  /** Returns the id of the row that ends the laptop's saves. Those have the following ids. */
+  long getFinalSaveId(int laptopIndex) {
+    return (laptopIndex + 1) * SAVE_IDS_PER_LAPTOP;
   }
 
   int findHomeDepotIndex(int laptopIndex) {
@@ -158,6 +183,18 @@ record StormPlan(
 
   List<Author> createBacklogAuthors() {
     return createWorkload().createWriters(writerSiteIds, countEditsPerSite());
+  }
+
+  /** Logs the backlog at headquarters. Every third writer has sealed each transaction by itself. */
+  void appendBacklog(FleetBuilder fleet) {
+    List<Author> writers = createBacklogAuthors();
+    Map<Boolean, List<Author>> writersByIsOnline =
+        writers.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    writer -> writers.indexOf(writer) % SMALL_BATCH_WRITER_INTERVAL == 0));
+    writersByIsOnline.forEach(
+        (isOnline, group) -> fleet.appendBacklog(group, isOnline ? 1 : Integer.MAX_VALUE));
   }
 
   List<Author> createAllAuthors() {

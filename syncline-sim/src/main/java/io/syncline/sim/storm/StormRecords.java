@@ -27,10 +27,8 @@ final class StormRecords {
   /**
    * A laptop's reconnect sync.
    *
-   * @param pushedMillis when its push last made progress; 0 if it had nothing to push
+   * @param pushedMillis when its offline edits were acknowledged
    * @param backlogSeconds until its edits were acknowledged and a query returned the backlog
-   * @param backlogSizeSeconds until its edits were acknowledged and it had merged as many edits as
-   *     the backlog has, in the order of its depot
    * @param mergedEditCounts the size of each merge transaction up to the one that ended the backlog
    * @param failureCount the connections and rounds that failed
    */
@@ -41,7 +39,6 @@ final class StormRecords {
       long connectMillis,
       long pushedMillis,
       double backlogSeconds,
-      double backlogSizeSeconds,
       List<Long> mergedEditCounts,
       int failureCount) {}
 
@@ -63,16 +60,26 @@ final class StormRecords {
     }
   }
 
-  /** A batch in the log of headquarters. Each author of a storm seals exactly one. */
+  /**
+   * The latencies of an application's saves, without the final one, and how many attempts failed.
+   */
+  record SaveRecord(int laptopIndex, List<Double> seconds, long failureCount) {}
+
+  /** The position in the log of headquarters of the batch with an author's last offline edit. */
   record BatchRecord(long streamId, long endOffset, int siteId) {}
 
   /** A depot or a connected laptop whose tables have every edit of the storm. */
-  record ConvergenceRecord(Role role, int index, long convergedMillis, String digest) {
+  record ConvergenceRecord(
+      Role role, int index, long convergedMillis, String digest, long savedRowCount) {
     static ConvergenceRecord create(Site site, int index, long convergedMillis) {
       try (Replica replica = site.openReplica()) {
         Role role = site.getIdentity().role().isDepot() ? Role.DEPOT : Role.DEVICE;
         return new ConvergenceRecord(
-            role, index, convergedMillis, replica.computeDigest().hash().toString());
+            role,
+            index,
+            convergedMillis,
+            replica.computeDigest().hash().toString(),
+            replica.getDatabase().queryLong("SELECT count(*) FROM latency_probe"));
       }
     }
   }

@@ -9,6 +9,7 @@ import io.syncline.sim.storm.StormRecords.CheckRecord;
 import io.syncline.sim.storm.StormRecords.ConvergenceRecord;
 import io.syncline.sim.storm.StormRecords.DepotRecord;
 import io.syncline.sim.storm.StormRecords.MachineRecord;
+import io.syncline.sim.storm.StormRecords.SaveRecord;
 import io.syncline.sim.storm.StormRecords.SyncRecord;
 import io.syncline.sim.storm.SvgChart.Point;
 import io.syncline.sim.storm.SvgChart.Series;
@@ -25,7 +26,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -38,6 +38,7 @@ final class StormReport {
 
   private final StormPlan plan;
   private final List<SyncRecord> syncs;
+  private final List<SaveRecord> saves;
   private final List<CheckRecord> checks;
   private final List<BatchRecord> batches;
   private final List<ConvergenceRecord> convergences;
@@ -47,13 +48,14 @@ final class StormReport {
   private final long startMillis;
   private final long lastPushMillis;
 
-  /** Laptops whose home depot is in {@code faultedDepotIndexes} count as hit by a fault. */
-  StormReport(StormPlan plan, Path directory, Set<Integer> faultedDepotIndexes) throws IOException {
+  /** A laptop counts as hit if one of {@code faults} affected its home depot during its sync. */
+  StormReport(StormPlan plan, Path directory, List<InjectedFault> faults) throws IOException {
     this.plan = plan;
     syncs = StormRecords.readRecords(directory, SyncRecord.class);
     if (syncs.isEmpty()) {
       throw new SynclineException("no laptop has recorded a sync under " + directory);
     }
+    saves = StormRecords.readRecords(directory, SaveRecord.class);
     checks = StormRecords.readRecords(directory, CheckRecord.class);
     batches = StormRecords.readRecords(directory, BatchRecord.class);
     convergences = StormRecords.readRecords(directory, ConvergenceRecord.class);
@@ -68,17 +70,17 @@ final class StormReport {
         syncs.stream()
             .collect(
                 Collectors.groupingBy(
-                    sync -> findGroup(sync, faultedDepotIndexes),
-                    TreeMap::new,
-                    Collectors.toList()));
+                    sync -> findGroup(sync, faults), TreeMap::new, Collectors.toList()));
   }
 
-  private String findGroup(SyncRecord sync, Set<Integer> faultedDepotIndexes) {
+  private String findGroup(SyncRecord sync, List<InjectedFault> faults) {
     if (sync.kind() != LaptopKind.ORDINARY && sync.kind() != LaptopKind.CONNECTED) {
       return sync.kind().name().toLowerCase(Locale.ROOT);
     }
-    boolean isFaulted = faultedDepotIndexes.contains(plan.findHomeDepotIndex(sync.laptopIndex()));
-    return isFaulted || sync.failureCount() > 0 ? "fault" : "no_fault";
+    int depotIndex = plan.findHomeDepotIndex(sync.laptopIndex());
+    return faults.stream().anyMatch(fault -> fault.affectsSync(depotIndex, sync))
+        ? "fault"
+        : "no_fault";
   }
 
   /** Prints the figures, and returns whether every site finished with the right contents. */
@@ -88,12 +90,11 @@ final class StormReport {
     printRange(output, "baseline_s", machines, MachineRecord::baselineSeconds);
     printRange(output, "lone_sync_s", machines, MachineRecord::loneSeconds);
     syncsByGroup.forEach(
-        (group, members) ->
-            summarizeSyncs("backlog_" + group, members, SyncRecord::backlogSeconds).print(output));
-    syncsByGroup.forEach(
-        (group, members) ->
-            summarizeSyncs("backlog_size_" + group, members, SyncRecord::backlogSizeSeconds)
-                .print(output));
+        (group, members) -> summarizeSyncs("backlog_" + group, members).print(output));
+    Latencies.of(saves, SaveRecord::seconds)
+        .addPercentiles(new ResultLine("saves").addField("laptops", saves.size()), "save")
+        .addField("failed", saves.stream().mapToLong(SaveRecord::failureCount).sum())
+        .print(output);
     printRange(
         output,
         "edits_merged_with_backlog",
@@ -104,8 +105,7 @@ final class StormReport {
     printRange(output, "checked_row_interval", checks, CheckRecord::samplingInterval);
     List<String> problems = listProblems();
     problems.forEach(problem -> output.println("problem: " + problem));
-    summarizeSyncs(
-            "storm", syncsByGroup.getOrDefault("no_fault", List.of()), SyncRecord::backlogSeconds)
+    summarizeSyncs("storm", syncsByGroup.getOrDefault("no_fault", List.of()))
         .addField("depots", plan.depotAddresses().size())
         .addField("laptops", plan.laptopCount())
         .addField("machines", plan.machineCount())
@@ -114,15 +114,17 @@ final class StormReport {
     return problems.isEmpty();
   }
 
-  /** Divides each time by the lone sync of its own machine, because machine speeds vary. */
-  private ResultLine summarizeSyncs(
-      String name, List<SyncRecord> members, ToDoubleFunction<SyncRecord> seconds) {
-    Latencies times = collectLatencies(members, seconds);
-    Latencies ratios =
-        collectLatencies(members, sync -> seconds.applyAsDouble(sync) / findLoneSeconds(sync));
+  /** Divides each time by the references of its own machine, because machine speeds vary. */
+  private ResultLine summarizeSyncs(String name, List<SyncRecord> members) {
+    Latencies times = collectLatencies(members, SyncRecord::backlogSeconds);
+    Latencies baselineRatios =
+        collectLatencies(
+            members, sync -> sync.backlogSeconds() / findMachine(sync).baselineSeconds());
+    Latencies loneRatios =
+        collectLatencies(members, sync -> sync.backlogSeconds() / findMachine(sync).loneSeconds());
     double maxExtraSeconds =
         members.stream()
-            .mapToDouble(sync -> seconds.applyAsDouble(sync) - findLoneSeconds(sync))
+            .mapToDouble(sync -> sync.backlogSeconds() - findMachine(sync).loneSeconds())
             .max()
             .orElse(Double.NaN);
     return new ResultLine(name)
@@ -130,13 +132,16 @@ final class StormReport {
         .addField("p50_s", times.getSecondsAt(50))
         .addField("p99_s", times.getSecondsAt(99))
         .addField("max_s", times.getSecondsAt(100))
-        .addField("p50_over_lone", ratios.getSecondsAt(50))
-        .addField("p99_over_lone", ratios.getSecondsAt(99))
-        .addField("max_minus_lone_s", maxExtraSeconds);
+        .addField("p50_over_baseline", baselineRatios.getSecondsAt(50))
+        .addField("p99_over_baseline", baselineRatios.getSecondsAt(99))
+        .addField("p50_over_lone", loneRatios.getSecondsAt(50))
+        .addField("p99_over_lone", loneRatios.getSecondsAt(99))
+        .addField("max_minus_lone_s", maxExtraSeconds)
+        .addField("failed_connections", members.stream().mapToLong(SyncRecord::failureCount).sum());
   }
 
-  private double findLoneSeconds(SyncRecord sync) {
-    return Objects.requireNonNull(machinesByIndex.get(sync.machineIndex())).loneSeconds();
+  private MachineRecord findMachine(SyncRecord sync) {
+    return Objects.requireNonNull(machinesByIndex.get(sync.machineIndex()));
   }
 
   private static Latencies collectLatencies(
@@ -219,6 +224,11 @@ final class StormReport {
         "distinct digests",
         1,
         convergences.stream().map(ConvergenceRecord::digest).distinct().count());
+    long savedRowCount = saves.stream().mapToLong(save -> save.seconds().size() + 1L).sum();
+    convergences.stream()
+        .mapToLong(ConvergenceRecord::savedRowCount)
+        .distinct()
+        .forEach(rowCount -> checkCount(problems, "saved rows", savedRowCount, rowCount));
     for (CheckRecord check : checks) {
       if (!check.authorHash().equals(findCoveredAuthors(check))) {
         problems.add(
