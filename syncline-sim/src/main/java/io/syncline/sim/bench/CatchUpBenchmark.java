@@ -35,7 +35,10 @@ final class CatchUpBenchmark extends BenchmarkCommand {
   @Option(names = "--writers", description = "Sites that wrote the backlog (default: 4000).")
   private int writerCount = 4_000;
 
-  @Option(names = "--sources", split = ",", description = "What to time: ${COMPLETION-CANDIDATES} (default: all).")
+  @Option(
+      names = "--sources",
+      split = ",",
+      description = "What to time: ${COMPLETION-CANDIDATES} (default: all).")
   private List<CatchUp> sources = List.of(CatchUp.values());
 
   @Option(names = "--throttled", description = "Uses 35/3 Mbit/s and 50 ms round trip.")
@@ -44,33 +47,46 @@ final class CatchUpBenchmark extends BenchmarkCommand {
   @Option(names = "--gigabit", description = "Uses 1 Gbit/s and 4 ms round trip.")
   private boolean isGigabit;
 
-  @Option(names = "--laptops", description = "Copies of the laptop that share the link and arrive evenly in ten minutes times the scale (default: 1).")
+  @Option(
+      names = "--laptops",
+      description =
+          "Copies of the laptop that share the link and arrive evenly in ten minutes times the scale (default: 1).")
   private int laptopCount = 1;
 
-  @Option(names = "--reuse-sites", description = "Reuses the sites of the previous run in the work directory.")
+  @Option(
+      names = "--reuse-sites",
+      description = "Reuses the sites of the previous run in the work directory.")
   private boolean isReuseAllowed;
 
   @Override
   void runBenchmark() throws Exception {
     if (writerCount < 1 || laptopCount < 1) {
-      throw new SynclineException(Text.format("writers=%d and laptops=%d must be at least 1", writerCount, laptopCount));
+      throw new SynclineException(
+          Text.format("writers=%d and laptops=%d must be at least 1", writerCount, laptopCount));
     } else if (isThrottled && isGigabit) {
       throw new SynclineException("--throttled and --gigabit exclude each other");
     }
     int editCount = options.getEditCount();
-    Fixture fixture = Fixture.prepareFiles(options,
-        new Fixture.Configuration(Fixture.Backlog.BALANCED, writerCount, editCount, editCount), isReuseAllowed);
+    Fixture fixture =
+        Fixture.prepareFiles(
+            options,
+            new Fixture.Configuration(Fixture.Backlog.BALANCED, writerCount, editCount, editCount),
+            isReuseAllowed);
     Map<CatchUp, List<Double>> secondsBySource = new LinkedHashMap<>();
     try (Testbed testbed = new Testbed(options, fixture, LAPTOP_HEAP_MEGABYTES)) {
       for (int runIndex = 0; runIndex < options.repeatCount; runIndex++) {
         for (CatchUp source : sources) {
-          secondsBySource.computeIfAbsent(source, unused -> new ArrayList<>()).addAll(runDepot(testbed, source));
+          secondsBySource
+              .computeIfAbsent(source, unused -> new ArrayList<>())
+              .addAll(runDepot(testbed, source));
         }
       }
     }
     ResultLine line = new ResultLine("catch_up").addField("edits", (long) writerCount * editCount);
-    secondsBySource.forEach((source, seconds) ->
-        line.addField(formatName(source) + "_s", ResultLine.computeMedian(seconds, value -> value)));
+    secondsBySource.forEach(
+        (source, seconds) ->
+            line.addField(
+                formatName(source) + "_s", ResultLine.computeMedian(seconds, value -> value)));
     printLine(line.addField("contents", "ok"));
   }
 
@@ -79,18 +95,23 @@ final class CatchUpBenchmark extends BenchmarkCommand {
     Address depot = testbed.startRun(source);
     ExecutorService threads = Executors.newCachedThreadPool();
     Queue<String> idleDirectoryNames = new ConcurrentLinkedQueue<>(List.of(Fixture.LAPTOP));
-    try (ThrottlingProxy proxy = new ThrottlingProxy(depot, isThrottled ? ThrottlingProxy.Link.DSL : ThrottlingProxy.Link.GIGABIT)) {
+    try (ThrottlingProxy proxy =
+        new ThrottlingProxy(
+            depot, isThrottled ? ThrottlingProxy.Link.DSL : ThrottlingProxy.Link.GIGABIT)) {
       Address address = isThrottled || isGigabit ? proxy.getAddress() : depot;
       List<Future<Double>> runs = new ArrayList<>();
       long startNanos = System.nanoTime();
       for (int index = 0; index < laptopCount; index++) {
-        Timer.sleepUntil(startNanos + (long) (options.scale * ARRIVAL_PERIOD.toNanos() * index / laptopCount));
+        Timer.sleepUntil(
+            startNanos + (long) (options.scale * ARRIVAL_PERIOD.toNanos() * index / laptopCount));
         String name = Objects.requireNonNullElse(idleDirectoryNames.poll(), Fixture.LAPTOP + index);
-        runs.add(threads.submit(() -> {
-          double seconds = runLaptop(testbed, name, address, source);
-          idleDirectoryNames.add(name);
-          return seconds;
-        }));
+        runs.add(
+            threads.submit(
+                () -> {
+                  double seconds = runLaptop(testbed, name, address, source);
+                  idleDirectoryNames.add(name);
+                  return seconds;
+                }));
       }
       List<Double> seconds = new ArrayList<>();
       for (Future<Double> run : runs) {
@@ -104,28 +125,34 @@ final class CatchUpBenchmark extends BenchmarkCommand {
   }
 
   /** A plain client saves from before the sync until after the checkpoint. */
-  private double runLaptop(Testbed testbed, String name, Address depot, CatchUp source) throws Exception {
+  private double runLaptop(Testbed testbed, String name, Address depot, CatchUp source)
+      throws Exception {
     Path directory = testbed.getDirectory(name);
     Path file = testbed.getDatabaseFile(name);
-    SiteFiles.restoreFiles(options.getDirectory().resolve(Fixture.TEMPLATES).resolve(Fixture.LAPTOP), directory);
+    SiteFiles.restoreFiles(
+        options.getDirectory().resolve(Fixture.TEMPLATES).resolve(Fixture.LAPTOP), directory);
     SyncSample sample;
     List<Double> saveSeconds;
     try (WorkerProcess laptop = new WorkerProcess("device", LAPTOP_HEAP_MEGABYTES)) {
       ProbeWriter client = ProbeWriter.startOnPlainConnection(file);
-      sample = laptop.sendRequest(new Request(Action.SYNC, directory.toString(), depot, source, false), SyncSample.class);
+      sample =
+          laptop.sendRequest(
+              new Request(Action.SYNC, directory.toString(), depot, source, false),
+              SyncSample.class);
       saveSeconds = client.stop().stream().sorted().toList();
     }
     SyncResult result = Objects.requireNonNull(sample.result());
-    ResultLine line = new ResultLine("run " + formatName(source))
-        .addField("seconds", sample.seconds())
-        .addField("checkpoint_s", sample.checkpointSeconds())
-        .addField("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
-        .addField("received_mb", result.receivedByteCount() / 1_000_000)
-        .addField("private_mb", sample.privateBytes() / 1_000_000)
-        .addField("replica_mb", Files.size(file) / 1_000_000)
-        .addField("saves", saveSeconds.size())
-        .addField("save_p99_s", saveSeconds.get(saveSeconds.size() * 99 / 100))
-        .addField("save_max_s", saveSeconds.get(saveSeconds.size() - 1));
+    ResultLine line =
+        new ResultLine("run " + formatName(source))
+            .addField("seconds", sample.seconds())
+            .addField("checkpoint_s", sample.checkpointSeconds())
+            .addField("snapshot_loaded", Boolean.toString(result.isSnapshotLoaded()))
+            .addField("received_mb", result.receivedByteCount() / 1_000_000)
+            .addField("private_mb", sample.privateBytes() / 1_000_000)
+            .addField("replica_mb", Files.size(file) / 1_000_000)
+            .addField("saves", saveSeconds.size())
+            .addField("save_p99_s", saveSeconds.get(saveSeconds.size() * 99 / 100))
+            .addField("save_max_s", saveSeconds.get(saveSeconds.size() - 1));
     sample.secondsByEvent().forEach(line::addField);
     printLine(line);
     testbed.checkContents(name);

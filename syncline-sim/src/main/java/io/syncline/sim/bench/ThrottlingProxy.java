@@ -19,12 +19,13 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ThrottlingProxy implements AutoCloseable {
   private static final int MIN_CHUNK_BYTES = 8192;
 
-/** A fast link carries a chunk in about a millisecond. */
-private static final int CHUNK_BYTES_PER_MBIT = 128;
+  /** A fast link carries a chunk in about a millisecond. */
+  private static final int CHUNK_BYTES_PER_MBIT = 128;
 
   /** A link as the client sees it. */
   record Link(double downloadMbitPerSecond, double uploadMbitPerSecond, int roundTripMillis) {
-    static final Link DSL = new Link(35, 3, 50); static final Link GIGABIT = new Link(1000, 1000, 4);
+    static final Link DSL = new Link(35, 3, 50);
+    static final Link GIGABIT = new Link(1000, 1000, 4);
   }
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -32,10 +33,10 @@ private static final int CHUNK_BYTES_PER_MBIT = 128;
   private final Address target;
   private final Link link;
 
-/** Per direction, when the link has sent the last chunk that was read. */
-private final AtomicLong uploadEndNanos = new AtomicLong(System.nanoTime());
+  /** Per direction, when the link has sent the last chunk that was read. */
+  private final AtomicLong uploadEndNanos = new AtomicLong(System.nanoTime());
 
-private final AtomicLong downloadEndNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong downloadEndNanos = new AtomicLong(System.nanoTime());
 
   ThrottlingProxy(Address target, Link link) throws IOException {
     this.target = target;
@@ -53,8 +54,10 @@ private final AtomicLong downloadEndNanos = new AtomicLong(System.nanoTime());
         Socket client = listener.accept();
         Socket server = new Socket(target.host(), target.port());
         Timer.sleepUntil(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(link.roundTripMillis()));
-        threads.execute(() -> forwardBytes(client, server, link.uploadMbitPerSecond(), uploadEndNanos));
-        threads.execute(() -> forwardBytes(server, client, link.downloadMbitPerSecond(), downloadEndNanos));
+        threads.execute(
+            () -> forwardBytes(client, server, link.uploadMbitPerSecond(), uploadEndNanos));
+        threads.execute(
+            () -> forwardBytes(server, client, link.downloadMbitPerSecond(), downloadEndNanos));
       }
     } catch (IOException e) {
       threads.shutdown(); // The listener is closed. Open connections end with their sockets.
@@ -68,11 +71,16 @@ private final AtomicLong downloadEndNanos = new AtomicLong(System.nanoTime());
     try {
       sink.setTcpNoDelay(true);
       InputStream input = source.getInputStream();
-      byte[] buffer = new byte[Math.max(MIN_CHUNK_BYTES, (int) mbitPerSecond * CHUNK_BYTES_PER_MBIT)];
-      
+      byte[] buffer =
+          new byte[Math.max(MIN_CHUNK_BYTES, (int) mbitPerSecond * CHUNK_BYTES_PER_MBIT)];
+
       for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
         byte[] chunk = Arrays.copyOf(buffer, count);
-        long sentNanos = endNanos.accumulateAndGet((long) (count * 8000L / mbitPerSecond), (previousNanos, durationNanos) -> Math.max(previousNanos, System.nanoTime()) + durationNanos);
+        long sentNanos =
+            endNanos.accumulateAndGet(
+                (long) (count * 8000L / mbitPerSecond),
+                (previousNanos, durationNanos) ->
+                    Math.max(previousNanos, System.nanoTime()) + durationNanos);
         long arrivalNanos = sentNanos + delayNanos;
         writer.execute(() -> writeChunk(sink, chunk, arrivalNanos));
         Timer.sleepUntil(sentNanos - delayNanos);

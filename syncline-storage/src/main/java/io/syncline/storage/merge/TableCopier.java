@@ -9,6 +9,7 @@ import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -33,8 +34,7 @@ final class TableCopier implements AutoCloseable {
 
   /** Returns whether copying is faster than joining the edited rows, and has the same effect. */
   boolean isCopyPreferred(Table table, Database snapshot) {
-    return hasSameDefinition(table)
-        && !hasLocalRules(table)
+    return canCopyTable(table, database, snapshot)
         && new RowClockStore(snapshot).getByteCount(table)
             > MIN_CLOCK_BYTES_PER_ROW
                 * database.queryLong("SELECT count(*) FROM snapshot." + quoteName(table));
@@ -79,17 +79,21 @@ final class TableCopier implements AutoCloseable {
     attachment.close();
   }
 
-  private boolean hasSameDefinition(Table table) {
-    return database.queryLong(
-            """
-            SELECT count(*) FROM main.sqlite_schema JOIN snapshot.sqlite_schema
-            USING (type, name, sql) WHERE name = ?""",
-            table.getName())
-        > 0;
+  /** Returns whether overwriting {@code table} of {@code database} has the effect of a join. */
+  static boolean canCopyTable(Table table, Database database, Database snapshot) {
+    return readDefinition(table, database).equals(readDefinition(table, snapshot))
+        && !hasLocalRules(table, database);
+  }
+
+  private static Optional<String> readDefinition(Table table, Database database) {
+    return database.queryFirst(
+        "SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE",
+        row -> row.getString(0),
+        table.getName());
   }
 
   /** A local trigger must fire once per changed row, and a local unique index names its row. */
-  private boolean hasLocalRules(Table table) {
+  private static boolean hasLocalRules(Table table, Database database) {
     return database.queryLong(
             """
             SELECT count(*) FROM main.sqlite_schema

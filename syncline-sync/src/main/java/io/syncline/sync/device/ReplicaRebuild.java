@@ -16,6 +16,7 @@ import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.Handshakes;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
@@ -230,7 +231,7 @@ final class ReplicaRebuild {
 
       return replica.rebuildFromSnapshot(file, agreement.clockSteps()::checkNoStep);
     } finally {
-      DurableFiles.deleteRecursively(file);
+      SnapshotCatchUp.deleteSnapshot(file);
     }
   }
 

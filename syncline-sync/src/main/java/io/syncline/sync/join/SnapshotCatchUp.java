@@ -3,6 +3,7 @@ package io.syncline.sync.join;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.merge.ReplacementNeededException;
 import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.Link;
@@ -13,6 +14,8 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -68,9 +71,12 @@ public final class SnapshotCatchUp {
   /**
    * Downloads the peer's snapshot, resuming an earlier attempt, and loads it durably. The result is
    * empty if the round should try the log instead.
+   *
+   * @param clockCheck throws unless the site may seal, which it must if the snapshot replaces its
+   *     tables
    */
   public CompletableFuture<Optional<MergeResult>> loadSnapshot(
-      Link link, TransferProgress progress) {
+      Link link, TransferProgress progress, Runnable clockCheck) {
     Path file = services.getSite().getSnapshotDownloadFile();
     return (isFirstSnapshot
             ? SnapshotExchange.downloadForCatchUp(link.getConnection(), file, progress)
@@ -80,18 +86,40 @@ public final class SnapshotCatchUp {
         .thenCompose(
             unused -> {
               isFirstSnapshot = false;
-              return services.getReplica().submit(replica -> loadFile(replica, file));
-            });
+              return services.getReplica().submit(replica -> loadFile(replica, file, clockCheck));
+            })
+        .thenCompose(result -> services.alignLog(false).thenApply(unused -> result));
   }
 
-  private Optional<MergeResult> loadFile(Replica replica, Path file) {
+  private Optional<MergeResult> loadFile(Replica replica, Path file, Runnable clockCheck) {
     try {
       services.getSite().applyMigrations(replica);
-      MergeResult result = replica.mergeSnapshot(file);
+      Optional<MergeResult> result = joinOrReplace(replica, file, clockCheck);
       replica.makeDurable();
-      return Optional.of(result);
+      return result;
     } finally {
-      DurableFiles.deleteRecursively(file);
+      deleteSnapshot(file);
     }
+  }
+
+  private static Optional<MergeResult> joinOrReplace(
+      Replica replica, Path file, Runnable clockCheck) {
+    try {
+      return Optional.of(replica.mergeSnapshot(file));
+    } catch (ReplacementNeededException e) {
+      return Optional.of(replica.rebuildFromSnapshot(file, clockCheck));
+    }
+  }
+
+  /**
+   * Deletes a loaded snapshot. It is emptied first, because the page writer keeps its descriptor.
+   */
+  public static void deleteSnapshot(Path file) {
+    try {
+      Files.write(file, new byte[0]);
+    } catch (IOException e) {
+      LOGGER.debug("cannot truncate {}", file, e);
+    }
+    DurableFiles.deleteRecursively(file);
   }
 }
