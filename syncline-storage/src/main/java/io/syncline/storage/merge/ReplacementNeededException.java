@@ -8,6 +8,6 @@ public final class ReplacementNeededException extends SynclineException {
 
   ReplacementNeededException() {
     super(
-        "cannot merge the snapshot: it or this site has collected the row clocks of edits that the other lacks");
+        "cannot merge the snapshot: it or this site has collected the row clocks of edits that the other lacks; use a newer snapshot");
   }
 }

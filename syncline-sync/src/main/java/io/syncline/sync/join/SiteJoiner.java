@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.SnapshotShrinker;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -11,6 +12,7 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Worker;
@@ -100,6 +102,10 @@ public final class SiteJoiner {
     }
     Clock clock = environment.getClock();
     moveRangesToLog(snapshot, clock);
+    if (!site.role().isDepot()) {
+      SnapshotShrinker.shrinkSnapshot(
+          snapshot, site.siteId(), SyncSettings.DEFAULT.deviceHistoryMillis(), clock);
+    }
     Site.installSnapshot(layout, snapshot, site.siteId(), clock);
     try (Replica replica = Replica.open(layout.getDatabaseFile(), clock)) {
       ReplicaSchema schema = replica.getSchema();

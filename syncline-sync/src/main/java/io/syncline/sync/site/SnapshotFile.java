@@ -3,6 +3,7 @@ package io.syncline.sync.site;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.SnapshotRecovery;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -74,6 +75,8 @@ public final class SnapshotFile {
       }
       try (Replica replica = site.openReplica()) {
         site.applyMigrations(replica);
+        SnapshotRecovery.dateCollectedEdits(
+            snapshot, replica.getDatabase(), replica.getOutbox(), replica.getSchema().getCatalog());
         replica.mergeSnapshot(snapshot);
       }
     }
