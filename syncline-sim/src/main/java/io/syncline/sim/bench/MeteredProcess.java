@@ -17,7 +17,11 @@ final class MeteredProcess implements AutoCloseable {
   private final Process process;
   private final @Nullable Path fsyncTraceFile;
 
-  /** Totals since the start of the process. A wakeup is a voluntary context switch. */
+  /**
+   * Totals since the start of the process. A wakeup is a voluntary context switch. Written bytes
+   * are those of write calls, because the kernel's own count includes the clean pages of a large
+   * folio.
+   */
   record Usage(
       double seconds,
       double cpuSeconds,
@@ -84,7 +88,7 @@ final class MeteredProcess implements AutoCloseable {
     return new Usage(
         System.nanoTime() / 1e9,
         process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3,
-        readCounter(directory.resolve("io"), "write_bytes:"),
+        readCounter(directory.resolve("io"), "wchar:"),
         fsyncTraceFile == null ? 0 : Files.readAllLines(fsyncTraceFile).size(),
         wakeupCounts);
   }

@@ -6,7 +6,9 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.sqlite.Database;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +28,9 @@ import java.util.function.BiConsumer;
 public final class AppliedBatches {
   /** A period of format version 1 is the clock without these low bits: about 70 minutes. */
   private static final int PERIOD_BITS = Timestamp.COUNTER_BITS + 22;
+
+  private static final long IDLE_MILLIS = Duration.ofDays(35).toMillis();
+  private static final int CHAINS_PER_TRANSACTION = 100;
 
   private static final String CREATE_CHAIN_TABLE =
       "CREATE TABLE _syncline_chain(site_id INTEGER PRIMARY KEY, record BLOB NOT NULL)";
@@ -125,6 +130,26 @@ public final class AppliedBatches {
     chains.forEach(this::writeChain);
   }
 
+  /**
+   * Keeps only the latest batch, about 45 bytes, of each site other than {@code ownSiteId} that has
+   * not written for 35 days. Runs short transactions, so call it outside one.
+   */
+  public void trimIdleChains(int ownSiteId, long nowMillis) {
+    long maxClock = Timestamp.toClock(nowMillis - IDLE_MILLIS);
+    List<Integer> siteIds = new ArrayList<>();
+    forEachChain(
+        (siteId, chain) -> {
+          if (siteId != ownSiteId && chain.getEntryCount() > 1 && chain.getMaxClock() < maxClock) {
+            siteIds.add(siteId);
+          }
+        });
+    for (int index = 0; index < siteIds.size(); index += CHAINS_PER_TRANSACTION) {
+      List<Integer> part =
+          siteIds.subList(index, Math.min(siteIds.size(), index + CHAINS_PER_TRANSACTION));
+      database.runInTransaction(() -> part.forEach(this::trimChain));
+    }
+  }
+
   /** Returns whether the record is new. */
   public boolean recordSkipped(int siteId, Hash hash) {
     return database.execute("INSERT OR IGNORE INTO _syncline_skipped VALUES (?, ?)", siteId, hash)
@@ -191,6 +216,12 @@ public final class AppliedBatches {
           }
         });
     return siteIds;
+  }
+
+  private void trimChain(int siteId) {
+    AppliedChain chain = readChain(siteId);
+    chain.retainEntries(1);
+    writeChain(siteId, chain);
   }
 
   private boolean isSkipped(int siteId, Hash hash) {

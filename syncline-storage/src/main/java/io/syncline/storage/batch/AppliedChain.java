@@ -58,6 +58,10 @@ final class AppliedChain {
     return writer.toByteArray();
   }
 
+  int getEntryCount() {
+    return entries.size();
+  }
+
   long getMaxClock() {
     return entries.values().stream().mapToLong(ChainHead::maxClock).reduce(floorClock, Math::max);
   }
@@ -87,7 +91,12 @@ final class AppliedChain {
 
   void addEntry(ChainHead entry) {
     entries.put(entry.hash(), entry);
-    if (entries.size() > MAX_ENTRY_COUNT) {
+    retainEntries(MAX_ENTRY_COUNT);
+  }
+
+  /** Moves all but the latest {@code entryCount} entries into the floor. */
+  void retainEntries(int entryCount) {
+    while (entries.size() > entryCount) {
       ChainHead oldest = entries.values().iterator().next();
       entries.remove(oldest.hash());
       if (oldest.sequence() == 0) {

@@ -67,7 +67,7 @@ public final class BatchCursor {
     long endOffset = Math.min(range.getEndOffset(), stream.remaining.endOffset());
     for (long offset = range.startOffset(); offset < endOffset; offset++) {
       Entry entry = range.entries().get((int) (offset - range.startOffset()));
-      if (entry.isFirst() && entry.isLast()) {
+      if (entry.isWholeBatch()) {
         readyBatches.add(new LoggedBatch(streamId, offset + 1, ByteSource.of(entry.getData())));
         stream.partialBatch = null;
       } else {

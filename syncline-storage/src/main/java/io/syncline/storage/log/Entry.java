@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One position in a stream: a whole encoded batch, or a fragment of one. A batch's fragments are
@@ -45,6 +46,10 @@ public final class Entry {
 
   public boolean isLast() {
     return isLast;
+  }
+
+  public boolean isWholeBatch() {
+    return isFirst && isLast;
   }
 
   /** Returns {@code prefix} followed by the entries, copying each byte once. */
@@ -91,13 +96,24 @@ public final class Entry {
     return Hash.fromBytes(link);
   }
 
-  /** Returns the edits of the batch that starts here; 0 if this entry has no readable header. */
-  long countEdits() {
+  /** Returns whether a batch of {@code siteId} starts here. */
+  public boolean startsBatchOf(int siteId) {
+    BatchHeader header = findBatchHeader();
+    return header != null && header.siteId() == siteId;
+  }
+
+  /** Returns the header of the batch that starts here; null if there is no readable one. */
+  public @Nullable BatchHeader findBatchHeader() {
     try {
-      return isFirst ? BatchHeader.read(new ByteReader(data)).editCount() : 0;
+      return isFirst ? BatchHeader.read(new ByteReader(data)) : null;
     } catch (MalformedDataException e) {
-      return 0; // The merge reports a batch that this release cannot read.
+      return null; // The merge reports a batch that this release cannot read.
     }
+  }
+
+  long countEdits() {
+    BatchHeader header = findBatchHeader();
+    return header == null ? 0 : header.editCount();
   }
 
   private int getHeader() {

@@ -10,4 +10,9 @@ public record Interval(long streamId, long startOffset, long endOffset) {
   public Interval skipTo(long offset) {
     return new Interval(streamId, Math.max(startOffset, offset), endOffset);
   }
+
+  /** Returns the interval from this one's start to the end of {@code later}. */
+  public Interval extendBy(Interval later) {
+    return new Interval(streamId, startOffset, later.endOffset);
+  }
 }

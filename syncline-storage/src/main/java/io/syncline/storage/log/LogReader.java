@@ -27,12 +27,18 @@ public final class LogReader {
    * @throws CorruptRangeException if a record is damaged
    */
   public Optional<Range> readRange(Interval interval, long maxByteCount) {
+    List<Range> records = listRecords(interval, maxByteCount);
+    return records.isEmpty() ? Optional.empty() : Optional.of(Range.concatenate(records));
+  }
+
+  /** Like {@link #readRange}, but neither joins nor decompresses the records. */
+  public List<Range> listRecords(Interval interval, long maxByteCount) {
     return database.callInSnapshot(
         () -> {
           long endOffset = Math.min(interval.endOffset(), findReadableEnd(interval));
           return endOffset <= interval.startOffset()
-              ? Optional.empty()
-              : Optional.of(readRecords(interval, endOffset, maxByteCount));
+              ? List.of()
+              : readRecords(interval, endOffset, maxByteCount);
         });
   }
 
@@ -113,7 +119,7 @@ public final class LogReader {
         interval.startOffset());
   }
 
-  private Range readRecords(Interval interval, long endOffset, long maxByteCount) {
+  private List<Range> readRecords(Interval interval, long endOffset, long maxByteCount) {
     List<Range> ranges = new ArrayList<>();
     long offset = interval.startOffset();
     long byteCount = 0;
@@ -132,7 +138,7 @@ public final class LogReader {
         offset = range.getEndOffset();
       }
     }
-    return Range.concatenate(ranges);
+    return ranges;
   }
 
   private long queryNextRecord(String column, long streamId, long offset) {

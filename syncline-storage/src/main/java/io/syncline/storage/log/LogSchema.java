@@ -6,7 +6,8 @@ import io.syncline.storage.sqlite.Database;
 
 /** Creates the tables of {@code log.db} and checks their format version. */
 final class LogSchema {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 2 adds packed records and the table packed_stream. */
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * A stream's records cover floor_offset to head_offset without a gap. Records outside those
@@ -23,6 +24,8 @@ final class LogSchema {
         id INTEGER PRIMARY KEY, stream_id INTEGER NOT NULL, start_offset INTEGER NOT NULL,
         end_offset INTEGER NOT NULL, start_byte INTEGER NOT NULL, end_byte INTEGER NOT NULL,
         received_millis INTEGER NOT NULL, record BLOB NOT NULL, UNIQUE(stream_id, end_offset));
+      CREATE TABLE IF NOT EXISTS packed_stream(
+        stream_id INTEGER PRIMARY KEY, end_offset INTEGER NOT NULL);
       CREATE TABLE IF NOT EXISTS damaged_range(
         stream_id INTEGER, start_offset INTEGER, end_offset INTEGER, record BLOB);
       CREATE TABLE IF NOT EXISTS upload(
@@ -40,7 +43,7 @@ final class LogSchema {
 
   static void prepareTables(Database database) {
     long formatVersion = database.queryLong("PRAGMA user_version");
-    if (formatVersion == 0) {
+    if (formatVersion < FORMAT_VERSION) {
       database.runInTransaction(
           () -> database.executeScript(TABLES + "PRAGMA user_version = " + FORMAT_VERSION));
     } else if (formatVersion != FORMAT_VERSION) {

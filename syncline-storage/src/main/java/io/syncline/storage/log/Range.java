@@ -42,20 +42,12 @@ public record Range(
 
   /** Returns the size of the entries' data. */
   public long countBytes() {
-    long byteCount = 0;
-    for (Entry entry : entries) {
-      byteCount += entry.getData().length;
-    }
-    return byteCount;
+    return PackedEntries.countBytes(entries);
   }
 
   /** Returns the edits of the batches that start in this range. */
   public long countEdits() {
-    long editCount = 0;
-    for (Entry entry : entries) {
-      editCount += entry.countEdits();
-    }
-    return editCount;
+    return PackedEntries.countEdits(entries);
   }
 
   /** Returns the stream id, the end offset and the end hash, big-endian. */
@@ -86,11 +78,18 @@ public record Range(
   }
 
   /** Joins ranges of which each starts where the previous one ends. */
-  static Range concatenate(List<Range> ranges) {
-    Range first = ranges.get(0);
-    Range last = ranges.get(ranges.size() - 1);
+  public static Range concatenate(List<Range> ranges) {
     List<Entry> entries = new ArrayList<>();
     ranges.forEach(range -> entries.addAll(range.entries));
+    return concatenate(ranges, entries);
+  }
+
+  /**
+   * Like {@link #concatenate(List)}, with {@code entries} as another form of the joined entries.
+   */
+  public static Range concatenate(List<Range> ranges, List<Entry> entries) {
+    Range first = ranges.get(0);
+    Range last = ranges.get(ranges.size() - 1);
     return new Range(
         first.streamId,
         first.startOffset,

@@ -5,27 +5,37 @@ import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
  * The stored form of a range, big-endian: CRC-32C u32 of all later bytes, stream id u64, start
  * offset u64, previous hash (16 bytes), end hash (16 bytes), the signature preceded by its varint
- * length, and the entries.
+ * length, and the entries. If the stream id has its top bit set, they are {@link PackedEntries}.
  */
 final class RangeRecord {
   private static final int CHECKSUM_BYTES = Integer.BYTES;
+  private static final long PACKED_FLAG = Long.MIN_VALUE;
 
   private RangeRecord() {}
 
   static byte[] encodeRange(Range range) {
+    List<Entry> entries = PackedEntries.joinParts(List.of(range.entries()));
     ByteWriter writer = new ByteWriter();
     writer.writeFixed(0, CHECKSUM_BYTES);
-    writer.writeFixed(range.streamId(), Long.BYTES);
+    writer.writeFixed(
+        range.streamId() | (entries instanceof PackedEntries ? PACKED_FLAG : 0), Long.BYTES);
     writer.writeFixed(range.startOffset(), Long.BYTES);
     writer.writeBytes(range.previousHash().toBytes());
     writer.writeBytes(range.endHash().toBytes());
     writer.writeSizedBytes(range.signature().toByteArray());
-    byte[] encoded = Entry.encodeEntries(writer.toByteArray(), range.entries());
+    byte[] encoded;
+    if (entries instanceof PackedEntries packed) {
+      packed.writeEntries(writer);
+      encoded = writer.toByteArray();
+    } else {
+      encoded = Entry.encodeEntries(writer.toByteArray(), entries);
+    }
     ByteBuffer.wrap(encoded).putInt(computeChecksum(encoded));
     return encoded;
   }
@@ -47,10 +57,14 @@ final class RangeRecord {
     Hash previousHash = Hash.read(reader);
     Hash endHash = Hash.read(reader);
     ByteString signature = ByteString.copyFrom(reader.readSizedBytes());
-    Range range =
-        new Range(
-            streamId, startOffset, previousHash, Entry.readEntries(reader), endHash, signature);
-    if (storedStreamId != streamId || offset < startOffset || offset >= range.getEndOffset()) {
+    List<Entry> entries =
+        (storedStreamId & PACKED_FLAG) != 0
+            ? PackedEntries.readEntries(reader)
+            : Entry.readEntries(reader);
+    Range range = new Range(streamId, startOffset, previousHash, entries, endHash, signature);
+    if ((storedStreamId & ~PACKED_FLAG) != streamId
+        || offset < startOffset
+        || offset >= range.getEndOffset()) {
       throw new CorruptRangeException(streamId, offset);
     }
     return range.skipTo(offset);

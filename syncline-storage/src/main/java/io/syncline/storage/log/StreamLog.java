@@ -56,6 +56,10 @@ public final class StreamLog implements AutoCloseable {
     return new LogTruncator(database, clock);
   }
 
+  public LogPacker getPacker() {
+    return new LogPacker(database);
+  }
+
   public UploadStore getUploads() {
     return new UploadStore(database, clock);
   }

@@ -206,10 +206,10 @@ class StreamLogTest {
 
   @Test
   void refusesANewerFormat() {
-    executeSql("PRAGMA user_version = 2");
+    executeSql("PRAGMA user_version = 3");
 
     assertThatThrownBy(() -> StreamLog.open(directory.resolve("log.db"), clock))
-        .hasMessageContaining("formatVersion=2")
+        .hasMessageContaining("formatVersion=3")
         .hasMessageContaining("upgrade");
   }
 

@@ -50,6 +50,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final GapFiller gapFiller;
   private final Readiness readiness;
   private final Retention retention;
+  private final PackScheduler packScheduler;
+  private final LiveForwarder liveForwarder;
   private final PublicationRecovery publicationRecovery;
   private final DepotComparisons comparisons;
   private final DepotStatistics statistics;
@@ -79,6 +81,12 @@ final class Depot implements Gossip.Host, LogService.Listener {
     gapFiller = new GapFiller(services, gossip, this::handleRaisedFloor);
     readiness = new Readiness(this, services, clockMonitor, gossip, gapFiller);
     retention = new Retention(services, gossip, this::handleRaisedFloor);
+    packScheduler = new PackScheduler(services);
+    liveForwarder =
+        new LiveForwarder(
+            services.getEnvironment().getEventLoop(),
+            services.getClock(),
+            advances -> List.copyOf(devices).forEach(device -> device.forwardAdvances(advances)));
     publicationRecovery = new PublicationRecovery(services);
     statistics = new DepotStatistics(services);
     comparisons = new DepotComparisons(this, services);
@@ -226,7 +234,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
   @Override
   public void onAdvance(List<Interval> intervals) {
     gossip.spreadAdvances(intervals);
-    devices.forEach(device -> device.forwardAdvances(intervals));
+    liveForwarder.forwardAdvances(intervals);
+    packScheduler.recordAdvances(intervals);
     services.getApplier().requestStep();
     statistics.invalidateLogSize();
     if (readiness.isCatchingUp()) {
@@ -256,6 +265,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     List.copyOf(links).forEach(link -> link.runHeartbeat(MAX_SILENT_TICK_COUNT));
     gossip.runHeartbeat();
     gapFiller.runHeartbeat();
+    packScheduler.runHeartbeat();
     publicationRecovery.runHeartbeat();
     localWriter.pushAllBatches();
     services.getApplier().requestStep();

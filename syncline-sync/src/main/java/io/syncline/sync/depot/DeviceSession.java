@@ -13,6 +13,7 @@ import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.RangeCodec;
+import io.syncline.sync.protocol.RangeReceiver;
 import io.syncline.sync.protocol.RangeSender;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.protocol.VectorCodec;
@@ -43,8 +44,13 @@ final class DeviceSession implements Link.Listener {
   private final NodeServices services;
   private final Link link;
   private final RangeSender rangeSender;
+  private final RangeReceiver rangeReceiver;
   private final PushReceiver pushReceiver;
   private final Set<Long> relayedStreamIds = new HashSet<>();
+
+  /** The heads when the pull began. Delayed advances can lie before them. */
+  private VersionVector initialHeads = new VersionVector();
+
   private boolean acceptsPushes;
   private boolean isWatching;
   private boolean isInRound = true;
@@ -57,6 +63,7 @@ final class DeviceSession implements Link.Listener {
     this.services = services;
     this.link = link;
     rangeSender = new RangeSender(link, services, streamIds -> {});
+    rangeReceiver = new RangeReceiver(link, services, null, (encoded, stored, isOwn) -> {});
     pushReceiver = depot.getIntake().createReceiver(link.getPeer().siteId());
   }
 
@@ -98,15 +105,25 @@ final class DeviceSession implements Link.Listener {
         plan -> {
           sendWelcome(welcome, plan, deviceVector);
           if (!plan.isSnapshotNeeded() && !isOlder) {
-            isWatching = hello.getMode() == Hello.Mode.WATCH;
-            rangeSender.setRangeByteCount(() -> chooseRangeBytes(plan));
-            if (hello.getFirstPartEditCount() > 0) {
-              rangeSender.limitFirstPart(hello.getFirstPartEditCount());
-            }
-            rangeSender.sendIntervals(backlog);
-            forwardAdvances(heads.listMissing(services.getLog().getHeads()));
+            startPull(hello, plan, backlog, heads);
           }
         });
+  }
+
+  private void startPull(Hello hello, PullPlan plan, List<Interval> backlog, VersionVector heads) {
+    isWatching = hello.getMode() == Hello.Mode.WATCH;
+    rangeSender.setRangeByteCount(() -> chooseRangeBytes(plan));
+    if (hello.getFirstPartEditCount() > 0) {
+      rangeSender.limitFirstPart(hello.getFirstPartEditCount());
+    }
+    if (hello.getAcceptsOwnEntries()) {
+      rangeSender.omitOwnBatches();
+    }
+    rangeSender.sendIntervals(backlog);
+    forwardAdvances(heads.listMissing(services.getLog().getHeads()));
+    if (isWatching) {
+      initialHeads = services.getLog().getHeads().createCopy();
+    }
   }
 
   Link getLink() {
@@ -120,7 +137,11 @@ final class DeviceSession implements Link.Listener {
 
   void forwardAdvances(List<Interval> advances) {
     if (isWatching) {
-      rangeSender.appendIntervals(advances);
+      rangeSender.appendIntervals(
+          advances.stream()
+              .map(advance -> advance.skipTo(initialHeads.getOffset(advance.streamId())))
+              .filter(advance -> !advance.isEmpty())
+              .toList());
     }
   }
 
@@ -246,7 +267,7 @@ final class DeviceSession implements Link.Listener {
       throw new SynclineException(
           Text.format("a device cannot relay ranges of the revoked depot siteId=%d", depotId));
     }
-    link.processMessage(message, services.storeRange(message.getRange()), unused -> {});
+    rangeReceiver.receiveRange(message);
   }
 
   private void receiveReport(Message message) {
@@ -271,7 +292,13 @@ final class DeviceSession implements Link.Listener {
     }
     link.processMessage(
         message,
-        depot.getGossip().publishSiteRecord(siteId, SiteRecord.newBuilder().setStatus(status)),
+        rangeReceiver
+            .awaitSubmission()
+            .thenCompose(
+                unused ->
+                    depot
+                        .getGossip()
+                        .publishSiteRecord(siteId, SiteRecord.newBuilder().setStatus(status))),
         unused -> answerReport());
   }
 

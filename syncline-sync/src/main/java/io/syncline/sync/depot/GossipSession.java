@@ -7,23 +7,24 @@ import io.syncline.sync.protocol.Handshakes;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.ProtocolException;
+import io.syncline.sync.protocol.RangeReceiver;
 import io.syncline.sync.protocol.RangeSender;
+import io.syncline.sync.protocol.StoredRange;
 import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Vector;
-import io.syncline.sync.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** An established link to another depot. Both ends behave the same, whichever dialed. */
-final class GossipSession implements Link.Listener, FetchScheduler.Source {
+final class GossipSession implements Link.Listener, FetchScheduler.Source, RangeReceiver.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(GossipSession.class);
 
   private final Link link;
@@ -34,6 +35,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
   private final VersionVector peerFloors = new VersionVector();
   private final Set<Long> followedStreamIds = new HashSet<>();
   private final RangeSender rangeSender;
+  private final RangeReceiver rangeReceiver;
   private final SiteRecordSender recordSender;
 
   /** What the peer had when the link opened; null once this depot has it too. */
@@ -55,6 +57,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
     catchUpTarget = peerHeads.createCopy();
     rangeSender =
         new RangeSender(link, services, streamIds -> streamIds.forEach(followedStreamIds::remove));
+    rangeReceiver = new RangeReceiver(link, services, null, this);
     recordSender = new SiteRecordSender(link, services.getLog());
   }
 
@@ -186,30 +189,22 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source {
     rangeSender.sendIntervals(intervals);
   }
 
+  @Override
+  public void onRangeStored(CompressedRange encoded, StoredRange stored, boolean isOwn) {}
+
   /** A fork ends the fetch of that stream only, so that one depot cannot stop the others. */
-  private void receiveRange(Message message) {
-    idleTickCount = 0;
-    CompletableFuture<Boolean> isStored =
-        services
-            .storeRange(message.getRange())
-            .handle((stored, failure) -> failure == null || reportConflict(failure));
-    link.processMessage(
-        message,
-        isStored,
-        hasStored -> {
-          if (!hasStored) {
-            giveUpStreams(Map.of(message.getRange().getStreamId(), 0L));
-          }
-        });
+  @Override
+  public void onRangeConflict(CompressedRange encoded, RangeConflictException conflict) {
+    if (!conflict.isFork()) {
+      throw conflict;
+    }
+    LOGGER.warn("{} sent a forked range: {}", link.getPeer(), conflict.getMessage());
+    giveUpStreams(Map.of(encoded.getStreamId(), 0L));
   }
 
-  private boolean reportConflict(Throwable failure) {
-    RuntimeException cause = Futures.unwrapFailure(failure);
-    if (!(cause instanceof RangeConflictException conflict && conflict.isFork())) {
-      throw cause;
-    }
-    LOGGER.warn("{} sent a forked range: {}", link.getPeer(), cause.getMessage());
-    return false;
+  private void receiveRange(Message message) {
+    idleTickCount = 0;
+    rangeReceiver.receiveRange(message);
   }
 
   /** Takes the peer's floors; 0 if the peer cannot serve the stream from any offset. */

@@ -48,8 +48,10 @@ final class DepotDialer {
     this.listener = listener;
   }
 
-  void startDialing() {
-    scheduleDoubling(services.getSettings().heartbeatMillis() * 3 / 4);
+  /** The first address has no head start unless {@code prefersFirst}. */
+  void startDialing(boolean prefersFirst) {
+    long heartbeatMillis = services.getSettings().heartbeatMillis();
+    scheduleDoubling(prefersFirst ? heartbeatMillis * 3 / 4 : heartbeatMillis / 5);
     startAttempts();
   }
 

@@ -11,11 +11,14 @@ import io.syncline.sync.protocol.Handshakes;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.OwnEntryResolver;
 import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.PushSender;
+import io.syncline.sync.protocol.RangeReceiver;
 import io.syncline.sync.protocol.RangeSender;
 import io.syncline.sync.protocol.StoredRange;
 import io.syncline.sync.protocol.VectorCodec;
+import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Rejection;
@@ -47,6 +50,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final Link link;
   private final PushSender pushSender;
   private final RangeSender relaySender;
+  private final RangeReceiver rangeReceiver;
   private final StatusReporter reporter;
   private final PartRequester parts;
   private final long distrustedDepotCount;
@@ -89,6 +93,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             agreement.clockSteps(),
             this);
     relaySender = new RangeSender(link, services, this::recordRelayStep);
+    rangeReceiver = new RangeReceiver(link, services, round.getOwnEntries(), this::recordRange);
     reporter = new StatusReporter(services, link, agreement.clockSteps());
     speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
@@ -142,6 +147,18 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     }
   }
 
+  /** Runs the periodic work that can write to {@code data.db}. */
+  void runBookkeeping() {
+    if (roundEnd.isDone() && link.isOpen()) {
+      pushSender.storeReceipts();
+      if (isPushing) {
+        pushSender.pushAllBatches();
+      }
+      reporter.reportIfDue();
+    }
+    services.getApplier().requestStep();
+  }
+
   void recordMerge(long byteCount) {
     mergedByteCount += byteCount;
     reportProgress(
@@ -152,11 +169,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   public void onMessage(Message message) {
     waitingTickCount = 0;
     switch (message.getBodyCase()) {
-      case RANGE ->
-          link.processMessage(
-              message,
-              services.storeRange(message.getRange()),
-              range -> recordRange(range, message.getRange().getIsPartEnd()));
+      case RANGE -> rangeReceiver.receiveRange(message);
       case RECEIPT -> pushSender.receiveReceipt(message.getReceipt());
       case REJECTION -> stopPush(describeRejection(message.getRejection()));
       case IS_ISOLATED -> isDepotIsolated = message.getIsIsolated();
@@ -191,19 +204,25 @@ final class DepotSession implements Link.Listener, PushSender.Target {
           Text.format("no progress for %d heartbeats", waitingTickCount));
     }
     if (roundEnd.isDone()) {
-      if (isPushing) {
-        pushSender.pushAllBatches();
-      }
-      reporter.reportIfDue();
       link.continueWith(services.getControl().refreshView(), unused -> {});
     }
-    services.getApplier().requestStep();
+    if (!isBookkeepingDeferred()) {
+      runBookkeeping();
+    }
+  }
+
+  @Override
+  public boolean defersReceipts() {
+    return isBookkeepingDeferred();
   }
 
   @Override
   public void onClose(@Nullable RuntimeException failure) {
     pushSender.stop();
-    roundEnd.completeExceptionally(Link.describeClose(failure));
+    roundEnd.completeExceptionally(
+        failure instanceof OwnEntryResolver.MissingBatchException
+            ? new Failover.ReconnectException()
+            : Link.describeClose(failure));
     closure.complete(Link.describeClose(failure));
   }
 
@@ -286,8 +305,12 @@ final class DepotSession implements Link.Listener, PushSender.Target {
         : new SynclineException(message);
   }
 
-  private void recordRange(StoredRange range, boolean isPartEnd) {
-    parts.recordRange(range, isPartEnd);
+  private boolean isBookkeepingDeferred() {
+    return roundEnd.isDone() && round.getSealPacer().isApplicationActive();
+  }
+
+  private void recordRange(CompressedRange encoded, StoredRange range, boolean isOwn) {
+    parts.recordRange(range, encoded.getIsPartEnd());
     if (pullState == PullState.RECEIVING) {
       reportProgress(
           SyncProgress.Phase.PULL,
@@ -300,7 +323,9 @@ final class DepotSession implements Link.Listener, PushSender.Target {
       }
     }
     mergeIfReceived();
-    services.getApplier().requestStep();
+    if (!isOwn || !isBookkeepingDeferred()) {
+      services.getApplier().requestStep();
+    }
   }
 
   private void mergeIfReceived() {

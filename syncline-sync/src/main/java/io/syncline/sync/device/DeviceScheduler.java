@@ -1,9 +1,11 @@
 package io.syncline.sync.device;
 
+import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.protocol.Backoff;
 import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OwnEntryResolver;
 import io.syncline.sync.protocol.PeriodicTask;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.runtime.Address;
@@ -23,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a device's rounds one at a time, and restarts a watching connection when it ends. */
-final class DeviceScheduler {
+final class DeviceScheduler implements SealPacer.Writer {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeviceScheduler.class);
   private static final int MAX_RECONNECT_HEARTBEATS = 15;
 
@@ -33,7 +35,10 @@ final class DeviceScheduler {
   private final AlternativeDepotProbe depotProbe;
   private final Deque<Request> requests = new ArrayDeque<>();
   private final List<Failover<?>> failovers = new ArrayList<>();
-  private final List<PeriodicTask> periodicTasks = new ArrayList<>();
+  private final OwnEntryResolver ownEntries;
+  private final SealPacer sealPacer;
+  private @Nullable PeriodicTask heartbeat;
+  private @Nullable CommitWatcher commitWatcher;
 
   private @Nullable List<Address> watchedDepots;
   private @Nullable SyncRound round;
@@ -56,6 +61,8 @@ final class DeviceScheduler {
     depotProbe = new AlternativeDepotProbe(services);
     eventLoop = services.getEnvironment().getEventLoop();
 
+    ownEntries = new OwnEntryResolver(services);
+    sealPacer = new SealPacer(eventLoop, services.getClock(), this);
     services.getApplier().setListener(this::reportStep);
     services.getControl().addListener(this::applyControlChange);
   }
@@ -74,6 +81,30 @@ final class DeviceScheduler {
       stopTimers();
       startTimers();
       startNextRound();
+    }
+  }
+
+  @Override
+  public void runBookkeeping() {
+    DepotSession session = getSession();
+    if (session != null) {
+      session.runBookkeeping();
+    }
+  }
+
+  /** A plain client records no commit point, and a batch can end only at one. */
+  @Override
+  public void handleCommits() {
+    DepotSession session = getSession();
+    if (session != null && session.getLink().isOpen()) {
+      pushNewEdits();
+    } else if (watchedDepots != null) {
+      services
+          .getReplica()
+          .executeAhead(
+              replica ->
+                  replica.runWithoutFsync(
+                      () -> replica.getDatabase().execute(Outbox.RECORD_COMMIT_POINT_SQL)));
     }
   }
 
@@ -102,7 +133,9 @@ final class DeviceScheduler {
 
   CompletableFuture<Void> stop() {
     if (stopped == null) {
-      stopped = services.close();
+      stopped =
+          stopPush()
+              .thenCompose(unused -> CompletableFuture.allOf(ownEntries.close(), services.close()));
       watchedDepots = null;
       requests.forEach(
           request -> request.result().completeExceptionally(StorageWorker.createStoppedError()));
@@ -112,6 +145,16 @@ final class DeviceScheduler {
       stopTimers();
     }
     return stopped;
+  }
+
+  /** Stores the deferred receipts, so that the next start does not push their batches again. */
+  private CompletableFuture<Boolean> stopPush() {
+    DepotSession session = getSession();
+    if (session == null || !isLive) {
+      return CompletableFuture.completedFuture(true);
+    }
+    session.getPushSender().stop();
+    return session.getPushSender().awaitReceiptsStored();
   }
 
   /** A request while watching replaces the live connection, whose round began before it. */
@@ -134,7 +177,8 @@ final class DeviceScheduler {
             : Objects.requireNonNullElse(watchedDepots, List.of());
     CompletableFuture<SyncResult> result =
         request == null ? new CompletableFuture<>() : request.result();
-    SyncRound started = new SyncRound(services, listener, watchedDepots != null);
+    SyncRound started =
+        new SyncRound(services, listener, ownEntries, sealPacer, watchedDepots != null);
     round = started;
     Failover<SyncResult> failover = createFailover(depots, started);
     Futures.handleOutcome(
@@ -173,6 +217,7 @@ final class DeviceScheduler {
     }
     failureCount = outcome.pullProblem() == null ? 0 : failureCount;
     isLive = true;
+    session.pushNewEdits();
     listener.onRoundComplete(outcome);
     Futures.handleOutcome(
         session.getClosure(),
@@ -182,6 +227,8 @@ final class DeviceScheduler {
   }
 
   private void endConnection(Failover<?> failover, @Nullable RuntimeException failure) {
+    DepotSession session = getSession();
+    boolean wasSilent = isLive && session != null && session.getLink().isSilent();
     lostAddress = isLive && failure != null ? failover.getLastAddress() : null;
     round = null;
     isLive = false;
@@ -194,7 +241,9 @@ final class DeviceScheduler {
               heartbeatMillis / 4,
               MAX_RECONNECT_HEARTBEATS * heartbeatMillis,
               services.getEnvironment().getRandom());
-      reconnectTimer = eventLoop.schedule(delayMillis, this::startNextRound);
+      reconnectTimer =
+          eventLoop.schedule(
+              wasSilent && failureCount == 1 ? 0 : delayMillis, this::startNextRound);
       listener.onFailure(failure);
     } else {
       startNextRound();
@@ -206,7 +255,7 @@ final class DeviceScheduler {
     if (lostAddress != null && addresses.remove(lostAddress)) {
       addresses.add(lostAddress);
     }
-    Failover<T> failover = new Failover<>(services, addresses, exchange);
+    Failover<T> failover = new Failover<>(services, addresses, lostAddress == null, exchange);
     failovers.add(failover);
     startTimers();
     return failover;
@@ -234,21 +283,34 @@ final class DeviceScheduler {
   }
 
   private void startTimers() {
-    if (periodicTasks.isEmpty()) {
-      periodicTasks.add(
-          new PeriodicTask(
-              eventLoop, services.getSettings().heartbeatMillis(), this::runHeartbeat));
-      if (watchedDepots != null) {
-        periodicTasks.add(
-            new PeriodicTask(
-                eventLoop, services.getSettings().localPollMillis(), this::pushNewEdits));
-      }
+    if (heartbeat == null) {
+      heartbeat =
+          new PeriodicTask(eventLoop, services.getSettings().heartbeatMillis(), this::runHeartbeat);
+    }
+    if (commitWatcher == null && watchedDepots != null) {
+      commitWatcher =
+          new CommitWatcher(
+              services.getEnvironment(),
+              services.getSite().getDirectory(),
+              services.getSettings().localPollMillis(),
+              this::readOutboxSequence,
+              sealPacer::recordCommit);
     }
   }
 
+  private CompletableFuture<Long> readOutboxSequence() {
+    return services.getReplica().submit(replica -> replica.getOutbox().getLastSequence());
+  }
+
   private void stopTimers() {
-    periodicTasks.forEach(PeriodicTask::cancel);
-    periodicTasks.clear();
+    if (heartbeat != null) {
+      heartbeat.cancel();
+      heartbeat = null;
+    }
+    if (commitWatcher != null) {
+      commitWatcher.close();
+      commitWatcher = null;
+    }
     depotProbe.stopProbe();
   }
 

@@ -9,6 +9,7 @@ import io.syncline.storage.log.RangeConflictException;
 import io.syncline.sync.control.PeerVersion;
 import io.syncline.sync.protocol.Backoff;
 import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.PeerBusyException;
@@ -48,6 +49,7 @@ final class Failover<T> implements DepotDialer.Listener {
 
   private final NodeServices services;
   private final List<Address> addresses;
+  private final boolean prefersFirst;
   private final Exchange<T> exchange;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final Map<Address, RuntimeException> failures = new LinkedHashMap<>();
@@ -87,7 +89,9 @@ final class Failover<T> implements DepotDialer.Listener {
     private static final long serialVersionUID = 1;
   }
 
-  Failover(NodeServices services, List<Address> addresses, Exchange<T> exchange) {
+  Failover(
+      NodeServices services, List<Address> addresses, boolean prefersFirst, Exchange<T> exchange) {
+    this.prefersFirst = prefersFirst;
     this.services = services;
     this.addresses = addresses;
     this.exchange = exchange;
@@ -112,7 +116,13 @@ final class Failover<T> implements DepotDialer.Listener {
             ? SHORT_SILENT_TICK_COUNT
             : SILENT_TICK_COUNT << failedPassCount;
     if (attempt != null && !attempt.handshake().getLink().isClosed()) {
-      attempt.handshake().getLink().runHeartbeat(maxSilentTickCount);
+      Link link = attempt.handshake().getLink();
+      link.runHeartbeat(maxSilentTickCount);
+      if (maxSilentTickCount == SHORT_SILENT_TICK_COUNT) {
+        link.scheduleSilenceTimeout(
+            services.getEnvironment().getEventLoop(),
+            maxSilentTickCount * services.getSettings().heartbeatMillis());
+      }
     } else if (dialer != null) {
       dialer.runHeartbeat(maxSilentTickCount);
     }
@@ -168,7 +178,7 @@ final class Failover<T> implements DepotDialer.Listener {
     }
     dialingTickCount = 0;
     dialer = new DepotDialer(services, remainingAddresses, exchange.prepareHello(), this);
-    dialer.startDialing();
+    dialer.startDialing(prefersFirst);
   }
 
   private CompletableFuture<T> startSession(OutboundHandshake.Agreement agreement) {

@@ -4,6 +4,7 @@ import io.syncline.storage.Replica;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.OwnEntryResolver;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Status;
 import java.util.Objects;
@@ -17,6 +18,8 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
 
   private final NodeServices services;
   private final SyncListener listener;
+  private final OwnEntryResolver ownEntries;
+  private final SealPacer sealPacer;
   private final boolean isWatching;
   private final ReplicaRebuild rebuild;
   private final long startNanos;
@@ -32,6 +35,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private long receivedByteCount;
   private long snapshotByteCount;
   private int snapshotCount;
+  private boolean acceptsOwnEntries;
   private boolean isSnapshotRequested;
 
   /** What a Hello needs. A whole status would also inspect the schema and count the outbox. */
@@ -44,7 +48,14 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     }
   }
 
-  SyncRound(NodeServices services, SyncListener listener, boolean isWatching) {
+  SyncRound(
+      NodeServices services,
+      SyncListener listener,
+      OwnEntryResolver ownEntries,
+      SealPacer sealPacer,
+      boolean isWatching) {
+    this.ownEntries = ownEntries;
+    this.sealPacer = sealPacer;
     this.services = services;
     this.listener = listener;
     this.isWatching = isWatching;
@@ -62,6 +73,15 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
 
   boolean isWatching() {
     return isWatching;
+  }
+
+  /** Returns null if the Hello accepts no references. */
+  @Nullable OwnEntryResolver getOwnEntries() {
+    return acceptsOwnEntries ? ownEntries : null;
+  }
+
+  SealPacer getSealPacer() {
+    return sealPacer;
   }
 
   SyncListener getListener() {
@@ -159,10 +179,12 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
 
   private Hello.Builder createHello(SchemaState schema) {
     initialSchema = initialSchema == null ? schema : initialSchema;
+    acceptsOwnEntries = ownEntries.acceptsOwnEntries();
     return Hello.newBuilder()
         .setMode(isWatching ? Hello.Mode.WATCH : Hello.Mode.ROUND)
         .setFirstPartEditCount(services.getSettings().firstPartEditCount())
         .setIsSnapshotRequested(isSnapshotRequested)
+        .setAcceptsOwnEntries(acceptsOwnEntries)
         .setMaxSnapshotVersion(
             snapshotCount > 0 || services.getApplier().getProblem() != null
                 ? 0

@@ -12,13 +12,16 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;
+import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,7 @@ public final class Link implements ConnectionHandler {
   private long pendingByteCount;
   private long unsentControlByteCount;
   private long lastReceivedByteCount;
+  private long lastFrameNanos;
   private int silentTickCount;
   private long lastTrafficByteCount;
   private int idleTickCount;
@@ -157,7 +161,11 @@ public final class Link implements ConnectionHandler {
 
   /** Like {@link #continueWith}, and counts {@code message} as unprocessed until then. */
   public <T> void processMessage(Message message, CompletableFuture<T> work, Consumer<T> action) {
-    long byteCount = estimateMemory(message);
+    processMessages(List.of(message), work, action);
+  }
+
+  <T> void processMessages(List<Message> messages, CompletableFuture<T> work, Consumer<T> action) {
+    long byteCount = messages.stream().mapToLong(Link::estimateMemory).sum();
     addPendingBytes(byteCount);
     continueWith(
         work,
@@ -198,6 +206,30 @@ public final class Link implements ConnectionHandler {
 
     if (!isClosed) {
       runCallback(listener::onHeartbeat);
+    }
+  }
+
+  /** Returns whether no byte arrived between the last two heartbeats. */
+  public boolean isSilent() {
+    return silentTickCount > 0;
+  }
+
+  /**
+   * Fails a silent link {@code timeoutMillis} after its last frame, which precedes the next tick.
+   */
+  public void scheduleSilenceTimeout(EventLoop eventLoop, long timeoutMillis) {
+    long remainingMillis =
+        timeoutMillis - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - lastFrameNanos);
+    if (isOpen && isSilent() && remainingMillis >= 0) {
+      long byteCount = lastReceivedByteCount;
+      eventLoop.schedule(
+          remainingMillis,
+          () -> {
+            if (isOpen && getConnection().getReceivedByteCount() == byteCount) {
+              closeWithFailure(
+                  createUnreachableError(Text.format("no answer for %d ms", timeoutMillis)));
+            }
+          });
     }
   }
 
@@ -282,6 +314,7 @@ public final class Link implements ConnectionHandler {
   public void onFrame(byte[] frame) {
     if (!isClosed) {
       counters.receivedByteCount += frame.length;
+      lastFrameNanos = clock.getMonotonicNanos();
       runCallback(() -> receiveMessage(parseMessage(frame)));
     }
   }

@@ -7,11 +7,16 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.Worker;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,9 +33,21 @@ import org.slf4j.LoggerFactory;
 public final class LogService {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
 
+  /** Bounds the heap of the received ranges that are decoded and not yet stored. */
+  private static final long MAX_ADMITTED_BYTES = 8 << 20;
+
+  /** Bounds the number of admitted groups, whose completions can nest. */
+  private static final long MIN_ADMISSION_BYTES = MAX_ADMITTED_BYTES / 128;
+
   private final StorageWorker<StreamLog> writer;
   private final List<StorageWorker<StreamLog>> readers = new ArrayList<>();
-  private final ReadLimiter backlogLimiter;
+  private final Deque<Worker> verifiers = new ArrayDeque<>();
+  private final WorkLimiter rangeLimiter = new WorkLimiter(MAX_ADMITTED_BYTES);
+  private final Set<CompletableFuture<?>> unstoredRanges = new LinkedHashSet<>();
+
+  /** With hundreds of backlogs to send, keeps the readers free for handshakes and live edits. */
+  private final WorkLimiter backlogLimiter;
+
   private Listener listener = new Listener() {};
   private final VersionVector heads = new VersionVector();
   private List<Write<?>> queuedWrites = new ArrayList<>();
@@ -47,9 +64,10 @@ public final class LogService {
   }
 
   LogService(Environment environment, Supplier<StreamLog> opener, int readerCount) {
-    backlogLimiter = new ReadLimiter(readerCount);
+    backlogLimiter = new WorkLimiter(readerCount);
     writer = new StorageWorker<>(environment.createWorker("log-writer"), opener, StreamLog::close);
     for (int index = 0; index < readerCount; index++) {
+      verifiers.add(environment.createWorker("log-verifier"));
       readers.add(
           new StorageWorker<>(environment.createWorker("log-reader"), opener, StreamLog::close));
     }
@@ -89,9 +107,27 @@ public final class LogService {
         });
   }
 
-  /** Completes after the queued writes, with the heads as the file has them. */
+  /** Completes after the queued writes and received ranges, with the heads as the file has them. */
   public CompletableFuture<Boolean> awaitWrites() {
-    return submitUpdate(log -> {});
+    return CompletableFuture.allOf(unstoredRanges.toArray(CompletableFuture<?>[]::new))
+        .handle((unused, failure) -> true)
+        .thenCompose(unused -> submitUpdate(log -> {}));
+  }
+
+  /**
+   * Starts {@code work}, which decodes and stores ranges, when {@code byteCount} bytes are free.
+   */
+  <T> CompletableFuture<T> admitRanges(long byteCount, Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<T> stored =
+        rangeLimiter.submitTask(Math.max(MIN_ADMISSION_BYTES, byteCount), work);
+    unstoredRanges.add(stored);
+    return stored.whenComplete((result, failure) -> unstoredRanges.remove(stored));
+  }
+
+  /** Runs {@code task}, which needs no connection, on the next verifier. */
+  <T> CompletableFuture<T> submitVerification(Supplier<T> task) {
+    verifiers.add(verifiers.remove());
+    return verifiers.getLast().submit(task);
   }
 
   /** Runs {@code task} on the least busy reader. */
@@ -103,7 +139,7 @@ public final class LogService {
 
   /** Like {@link #submitRead}, for one of many steps of a backlog. Other reads go first. */
   <T> CompletableFuture<T> readBacklog(Function<StreamLog, T> task) {
-    return backlogLimiter.submit(() -> submitRead(task));
+    return backlogLimiter.submitTask(1, () -> submitRead(task));
   }
 
   /** Truncates in steps, between which other writes commit. Returns whether it deleted a range. */

@@ -43,6 +43,8 @@ public final class PushSender {
   private boolean isListRequested = true;
   private boolean isReading;
   private int storingCount;
+  private boolean hasNewConfirmations;
+  private CompletableFuture<Boolean> lastStore = CompletableFuture.completedFuture(true);
   private boolean isStopped;
   private boolean hasFailed;
 
@@ -52,6 +54,11 @@ public final class PushSender {
 
     /** Called when the counts or {@link #isIdle} may have changed. */
     void onPushProgress();
+
+    /** Returns whether receipts wait for a call of {@link #storeReceipts()}. */
+    default boolean defersReceipts() {
+      return false;
+    }
 
     /** Called once; the sender has stopped. */
     void onPushFailure(RuntimeException failure);
@@ -105,20 +112,37 @@ public final class PushSender {
     if (batchCount > 0) {
       List<BatchHeader> headers = push.headers().subList(0, batchCount);
       confirmedEditCount += headers.stream().mapToLong(BatchHeader::editCount).sum();
+      hasNewConfirmations = true;
       unstoredConfirmations.add(
           new Confirmation(headers.get(0).sequence(), headers.get(batchCount - 1), receipt));
-      storingCount++;
-      Futures.handleOutcome(
-          replica.execute(this::storeReceipts), unused -> finishStoring(), this::failWork);
+      if (!target.defersReceipts()) {
+        storeReceipts();
+      }
     }
     startReading();
     target.onPushProgress();
+  }
+
+  /** Starts storing the receipts that have arrived. */
+  public void storeReceipts() {
+    if (hasNewConfirmations) {
+      hasNewConfirmations = false;
+      storingCount++;
+      lastStore = replica.execute(this::writeReceipts);
+      Futures.handleOutcome(lastStore, unused -> finishStoring(), this::failWork);
+    }
+  }
+
+  /** Completes when the last {@link #storeReceipts} has ended, even if it failed. */
+  public CompletableFuture<Boolean> awaitReceiptsStored() {
+    return lastStore.exceptionally(failure -> false);
   }
 
   /** Sends nothing more. The receipts received so far are still stored. */
   public void stop() {
     isStopped = true;
     unconfirmedPushes.clear();
+    storeReceipts();
   }
 
   /** Returns whether everything requested is confirmed, or stopped, and the receipts are stored. */
@@ -196,7 +220,7 @@ public final class PushSender {
   }
 
   /** A receipt that a power loss undoes only causes a second push, so it needs no fsync. */
-  private void storeReceipts(Replica opened) {
+  private void writeReceipts(Replica opened) {
     if (unstoredConfirmations.isEmpty()) {
       return;
     }

@@ -9,6 +9,7 @@ import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.log.Entry;
+import io.syncline.storage.log.PackedEntries;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.sync.protocol.wire.CompressedRange;
@@ -62,11 +63,17 @@ public final class RangeCodec {
   }
 
   public static Entries encodeEntries(List<Entry> entries) {
+    if (entries instanceof PackedEntries packed) {
+      return Entries.newBuilder()
+          .setData(UnsafeByteOperations.unsafeWrap(packed.getFrames()))
+          .setUncompressedByteCount(packed.getDecompressedSize())
+          .setIsPacked(true)
+          .build();
+    }
     byte[] plain = Entry.encodeEntries(new byte[0], entries);
     // A batch that is large enough for fragments has compressed its own streams.
     boolean isCompressible =
-        plain.length >= MIN_COMPRESSED_BYTES
-            && entries.stream().anyMatch(entry -> entry.isFirst() && entry.isLast());
+        plain.length >= MIN_COMPRESSED_BYTES && entries.stream().anyMatch(Entry::isWholeBatch);
     byte[] compressed = isCompressible ? compress(plain) : plain;
     boolean isSmaller = compressed.length < plain.length;
     return Entries.newBuilder()
@@ -77,17 +84,24 @@ public final class RangeCodec {
 
   public static List<Entry> decodeEntries(Entries encoded) {
     int plainCount = encoded.getUncompressedByteCount();
-    if (plainCount < 0 || Math.max(plainCount, encoded.getData().size()) > MAX_ENTRIES_BYTES) {
-      throw new ProtocolException(
-          Text.format("a message's entries exceed the limit of %d bytes", MAX_ENTRIES_BYTES));
-    }
+    checkEntriesSize(Math.max(Integer.toUnsignedLong(plainCount), encoded.getData().size()));
     byte[] data = encoded.getData().toByteArray();
     List<Entry> entries =
-        Entry.readEntries(new ByteReader(plainCount == 0 ? data : decompress(data, plainCount)));
+        encoded.getIsPacked()
+            ? PackedEntries.decodeFrames(data, plainCount)
+            : Entry.readEntries(
+                new ByteReader(plainCount == 0 ? data : decompress(data, plainCount)));
     if (entries.isEmpty()) {
       throw new ProtocolException("a message has no entries");
     }
     return entries;
+  }
+
+  static void checkEntriesSize(long byteCount) {
+    if (byteCount > MAX_ENTRIES_BYTES) {
+      throw new ProtocolException(
+          Text.format("a message's entries exceed the limit of %d bytes", MAX_ENTRIES_BYTES));
+    }
   }
 
   public static Range signRange(Range range, Signer signer) {
@@ -107,12 +121,17 @@ public final class RangeCodec {
 
   /** Decodes a range and verifies that the holder of {@code depotKey} signed it. */
   static Range decodeRange(CompressedRange encoded, VerifyingKey depotKey) {
+    return verifyRange(encoded, decodeEntries(encoded.getEntries()), depotKey);
+  }
+
+  /** Like {@link #decodeRange}, with {@code entries} in place of those in {@code encoded}. */
+  static Range verifyRange(CompressedRange encoded, List<Entry> entries, VerifyingKey depotKey) {
     Range range =
         Range.create(
             encoded.getStreamId(),
             VectorCodec.checkOffset(encoded.getStartOffset()),
             decodeHash(encoded.getPreviousHash()),
-            decodeEntries(encoded.getEntries()),
+            entries,
             encoded.getSignature());
     if (!hasValidSignature(range, depotKey)) {
       throw new ProtocolException(

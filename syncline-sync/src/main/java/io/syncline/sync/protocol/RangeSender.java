@@ -1,18 +1,21 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.Text;
+import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.PackedEntries;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.OwnEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends intervals of the log over one link, in {@link SendOrder} and optionally in parts. It reads
@@ -27,6 +30,7 @@ public final class RangeSender {
   private final Map<Long, Interval> unsentIntervals = new TreeMap<>();
   private final Listener listener;
   private IntSupplier rangeByteCount;
+  private @Nullable OwnEntryEncoder ownEntries;
 
   /** The part ends with the range that makes this negative. */
   private long remainingEditCount = Long.MAX_VALUE;
@@ -63,6 +67,11 @@ public final class RangeSender {
     isFirstPart = true;
   }
 
+  /** Sends references in place of the batches that the peer wrote. */
+  public void omitOwnBatches() {
+    ownEntries = new OwnEntryEncoder(link.getPeer().siteId());
+  }
+
   /** Ends the pause after a part. */
   public void startNextPart(long editCount) {
     if (remainingEditCount >= 0 || editCount <= 0) {
@@ -85,11 +94,7 @@ public final class RangeSender {
   /** Sends {@code intervals} after what is unsent of their streams. */
   public void appendIntervals(List<Interval> intervals) {
     for (Interval interval : intervals) {
-      unsentIntervals.merge(
-          interval.streamId(),
-          interval,
-          (unsent, added) ->
-              new Interval(unsent.streamId(), unsent.startOffset(), added.endOffset()));
+      unsentIntervals.merge(interval.streamId(), interval, Interval::extendBy);
     }
     resumeSending();
   }
@@ -146,6 +151,8 @@ public final class RangeSender {
     final int maxRangeByteCount;
     final long maxEditCount = remainingEditCount;
     final boolean isOwnDue = !isFirstPart;
+    final boolean canPack = !link.getPeerVersion().isOlder();
+    final List<CompressedRange.Builder> ranges = new ArrayList<>();
     final List<byte[]> frames = new ArrayList<>();
     final Map<Long, Long> sentOffsets = new TreeMap<>();
     final Map<Long, Long> unavailableFloors = new TreeMap<>();
@@ -160,6 +167,11 @@ public final class RangeSender {
     Step readRanges(StreamLog streamLog) {
       order.sortIntervals(intervals, streamLog.getReader(), isOwnDue);
       intervals.forEach(interval -> readInterval(streamLog, interval));
+      for (CompressedRange.Builder range : ranges) {
+        range.setIsFollowed(frames.size() < ranges.size() - 1);
+        frames.add(Message.newBuilder().setRange(range).build().toByteArray());
+      }
+      ranges.clear();
       return this;
     }
 
@@ -172,24 +184,37 @@ public final class RangeSender {
       long offset = interval.startOffset();
       while (offset < interval.endOffset() && !isFull()) {
         order.invalidateStream(streamId);
-        Optional<Range> range =
-            streamLog.getReader().readRange(interval.skipTo(offset), maxRangeByteCount);
-        if (range.isEmpty()) {
+        List<Range> records =
+            streamLog.getReader().listRecords(interval.skipTo(offset), maxRangeByteCount);
+        if (records.isEmpty()) {
           unavailableFloors.put(streamId, streamLog.getFloorOffset(streamId));
           return;
         }
-        addRange(range.get());
-        offset = range.get().getEndOffset();
+        addRange(records);
+        offset = records.get(records.size() - 1).getEndOffset();
       }
       sentOffsets.put(streamId, offset);
     }
 
-    private void addRange(Range range) {
-      byteCount += range.countBytes();
-      editCount += range.countEdits();
-      CompressedRange.Builder encoded =
-          RangeCodec.encodeRange(range).toBuilder().setIsPartEnd(editCount > maxEditCount);
-      frames.add(Message.newBuilder().setRange(encoded).build().toByteArray());
+    private void addRange(List<Range> records) {
+      List<List<Entry>> parts = new ArrayList<>();
+      List<OwnEntry> references = new ArrayList<>();
+      for (Range stored : records) {
+        byteCount += stored.countBytes();
+        editCount += stored.countEdits();
+        parts.add(
+            ownEntries == null
+                ? stored.entries()
+                : ownEntries.removeOwnData(stored, records.get(0).startOffset(), references));
+      }
+      Range range =
+          canPack
+              ? Range.concatenate(records, PackedEntries.joinParts(parts))
+              : Range.concatenate(records);
+      ranges.add(
+          RangeCodec.encodeRange(range).toBuilder()
+              .addAllOwnEntries(references)
+              .setIsPartEnd(editCount > maxEditCount));
     }
   }
 }

@@ -2,6 +2,8 @@ package io.syncline.sync.runtime;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.merge.StorageExecutors;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -33,5 +35,10 @@ public interface Environment {
   /** Returns the threads for one replica's merges and checkpoints. */
   default StorageExecutors createStorageExecutors() {
     return StorageExecutors.PARALLEL.withCheckpointExecutor(createSerialExecutor("checkpoint"));
+  }
+
+  /** Returns empty if writes to the files in {@code directory} cannot be observed. */
+  default Optional<FileWatch> watchFiles(Path directory, Runnable listener) {
+    return Optional.empty();
   }
 }

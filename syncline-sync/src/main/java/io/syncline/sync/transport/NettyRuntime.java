@@ -7,9 +7,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.syncline.core.Clock;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.FileWatch;
 import io.syncline.sync.runtime.Transport;
 import io.syncline.sync.security.VerifyingKey;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -89,6 +92,11 @@ public final class NettyRuntime implements AutoCloseable {
       @Override
       public Executor createSerialExecutor(String name) {
         return new SerialExecutor(name, workerPool);
+      }
+
+      @Override
+      public Optional<FileWatch> watchFiles(Path directory, Runnable listener) {
+        return NativeFileWatch.openWatch(directory, () -> eventLoop.execute(listener));
       }
     };
   }
