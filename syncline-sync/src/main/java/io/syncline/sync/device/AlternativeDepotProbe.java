@@ -35,7 +35,7 @@ final class AlternativeDepotProbe implements DepotDialer.Listener {
       Deque<Address> addresses = new ArrayDeque<>(depots.get());
       addresses.remove(link.getConnection().getRemoteAddress());
       dialer = new DepotDialer(services, addresses, new CompletableFuture<>(), this);
-      dialer.startDialing();
+      dialer.startDialing(true);
     }
   }
 
