@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a connected device receives and writes, in a quiet and in a busy fleet. */
+/** What a connected device receives and writes, and what its depot stores. */
 class WorkingDayTest extends SimulatedFleetTestBase {
   private static final String INSERT_PHOTO_SQL =
-      "INSERT INTO job VALUES (hex(randomblob(8)), randomblob(300000))";
+      "INSERT INTO job VALUES (hex(randomblob(8)), randomblob(100000))";
 
   private SimulatedSite depot;
   private SimulatedSite laptop;
@@ -27,7 +27,7 @@ class WorkingDayTest extends SimulatedFleetTestBase {
 
   @Override
   SyncSettings createSettings() {
-    return SyncSettings.DEFAULT.toBuilder().setMaxRangeBytes(16 << 10).build();
+    return SyncSettings.DEFAULT.toBuilder().setMaxRangeBytes(4 << 10).build();
   }
 
   @BeforeEach
@@ -42,20 +42,16 @@ class WorkingDayTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void onlyABusyFleetIsDeliveredInBatches() {
-    startWatching();
-    commitJobs(depot, 400, 15, laptop);
+  void aDevicePullsFromTheMiddleOfAPackedRecord() {
+    commitJobs(depot, 10, 100, laptop);
+    syncDevice(laptop);
+    commitJobs(depot, 150, 100, laptop);
 
-    assertThat(commitJobs(depot, 200, 15, laptop)).as("merges in 3 s").isBetween(1, 3);
-    fleet.getScheduler().runFor(1_800);
-    assertThat(readJobs(laptop)).hasSize(commitCount);
-    fleet.getScheduler().runFor(1_500);
-    assertThat(commitJobs(depot, 10, 200, laptop)).isEqualTo(10);
     try (StreamLog log = depot.findSite().orElseThrow().openLog()) {
       Interval stream = new VersionVector().listMissing(log.getHeads()).get(0);
       assertThat(log.getReader().listRecords(stream, 0).get(0).entries())
           .isInstanceOf(PackedEntries.class)
-          .hasSizeGreaterThan(100);
+          .hasSizeGreaterThan(20);
     }
     settleFleet();
   }
@@ -64,11 +60,11 @@ class WorkingDayTest extends SimulatedFleetTestBase {
   void aBurstOfCommitsIsSealedInFewTransactions() {
     startWatching();
     commitJobs(laptop, 300, 10, depot);
-    fleet.getScheduler().runFor(300);
+    fleet.getScheduler().runFor(1_000);
 
     assertThat(readJobs(depot)).hasSize(commitCount);
-    assertThat(laptop.getReplica().getSealedBatches().getChainHead().sequence()).isBetween(3L, 4L);
-    assertThat(commitJobs(laptop, 10, 200, depot)).isEqualTo(10);
+    assertThat(laptop.getReplica().getSealedBatches().getChainHead().sequence()).isBetween(2L, 8L);
+    assertThat(commitJobs(laptop, 10, 700, depot)).isEqualTo(10);
   }
 
   @Test

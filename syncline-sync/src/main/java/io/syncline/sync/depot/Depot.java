@@ -160,6 +160,10 @@ final class Depot implements Gossip.Host, LogService.Listener {
     return comparisons;
   }
 
+  PublicationRecovery getPublicationRecovery() {
+    return publicationRecovery;
+  }
+
   Intake getIntake() {
     return intake;
   }

@@ -101,6 +101,9 @@ final class DeviceSession implements Link.Listener {
                     .getLog()
                     .submitRead(log -> RestampRecords.readRanges(log, siteId))
                     .thenApply(welcome::setRestampedRanges),
+                (plan, unused) -> plan)
+            .thenCombine(
+                depot.getPublicationRecovery().findProblem().thenApply(welcome::setPullProblem),
                 (plan, unused) -> plan),
         plan -> {
           sendWelcome(welcome, plan, deviceVector);

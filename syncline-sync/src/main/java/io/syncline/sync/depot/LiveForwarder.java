@@ -13,12 +13,12 @@ import java.util.function.Consumer;
  * every 1.5 s while it is busy. Each delivery costs a device an fsync and a merge transaction.
  */
 final class LiveForwarder {
-  static final long BATCH_MILLIS = 1_500;
+  private static final long BATCH_MILLIS = 1_500;
 
   /** The fleet is busy once its advances exceed this rate by {@link #MAX_BURST_COUNT}. */
-  static final int MAX_QUIET_ADVANCES_PER_SECOND = 20;
+  private static final int MAX_QUIET_ADVANCES_PER_SECOND = 20;
 
-  static final int MAX_BURST_COUNT = 200;
+  private static final int MAX_BURST_COUNT = 200;
 
   private final EventLoop eventLoop;
   private final Clock clock;

@@ -22,6 +22,7 @@ final class CommitWatcher {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitWatcher.class);
   private static final long IDLE_POLL_MILLIS = 500;
+  private static final long MIN_EVENT_INTERVAL_MILLIS = 10;
 
   private final Environment environment;
   private final long pollMillis;
@@ -70,8 +71,8 @@ final class CommitWatcher {
     }
     isPolling = true;
     timer.cancel();
-    if (!isWriteAnnounced) {
-      watch.ifPresent(FileWatch::awaitNextWrite); // Only on a timer, which bounds the event rate.
+    if (!isWriteAnnounced && getIdleMillis() >= MIN_EVENT_INTERVAL_MILLIS) {
+      watch.ifPresent(FileWatch::awaitNextWrite);
     }
     Futures.handleOutcome(
         sequenceReader.get().exceptionally(failure -> lastSequence),
@@ -84,10 +85,9 @@ final class CommitWatcher {
     if (isClosed) {
       return;
     }
-    long nowNanos = environment.getClock().getMonotonicNanos();
-    writeNanos = isWriteAnnounced ? nowNanos : writeNanos;
+    writeNanos = isWriteAnnounced ? environment.getClock().getMonotonicNanos() : writeNanos;
     isWriteAnnounced = false;
-    long idleMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - writeNanos);
+    long idleMillis = getIdleMillis();
     boolean hasCommit = sequence != lastSequence && lastSequence != UNKNOWN_SEQUENCE;
     if (hasCommit) {
       areCommitsAnnounced = watch.isPresent() && idleMillis < IDLE_POLL_MILLIS;
@@ -99,5 +99,9 @@ final class CommitWatcher {
     if (hasCommit) {
       commitListener.run();
     }
+  }
+
+  private long getIdleMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(environment.getClock().getMonotonicNanos() - writeNanos);
   }
 }

@@ -6,6 +6,7 @@ import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.FleetView;
+import io.syncline.sync.integrity.HistoryFetcher;
 import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.protocol.Handshakes;
 import io.syncline.sync.protocol.Link;
@@ -52,6 +53,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final RangeSender relaySender;
   private final RangeReceiver rangeReceiver;
   private final StatusReporter reporter;
+  private final HistoryFetcher historyFetcher;
   private final PartRequester parts;
   private final long distrustedDepotCount;
   private final LinkSpeedProbe speedProbe;
@@ -94,6 +96,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             this);
     relaySender = new RangeSender(link, services, this::recordRelayStep);
     rangeReceiver = new RangeReceiver(link, services, round.getOwnEntries(), this::recordRange);
+    historyFetcher = new HistoryFetcher(services, agreement.address());
     reporter = new StatusReporter(services, link, agreement.clockSteps());
     speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
@@ -155,6 +158,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
         pushSender.pushAllBatches();
       }
       reporter.reportIfDue();
+      historyFetcher.runHeartbeat();
     }
     services.getApplier().requestStep();
   }
@@ -219,6 +223,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   @Override
   public void onClose(@Nullable RuntimeException failure) {
     pushSender.stop();
+    historyFetcher.close();
     roundEnd.completeExceptionally(
         failure instanceof OwnEntryResolver.MissingBatchException
             ? new Failover.ReconnectException()
@@ -333,7 +338,16 @@ final class DepotSession implements Link.Listener, PushSender.Target {
         && services.getLog().getHeads().covers(agreement.peerVector())) {
       pullState = PullState.MERGING;
       link.continueWith(
-          services.getApplier().awaitApplied(agreement.peerVector()), unused -> finishPull());
+          services
+              .getApplier()
+              .awaitApplied(agreement.peerVector())
+              .thenCompose(unused -> historyFetcher.applyLateBatches()),
+          problem -> {
+            if (pullProblem == null && !round.isWatching()) {
+              pullProblem = problem.orElse(null);
+            }
+            finishPull();
+          });
     }
   }
 

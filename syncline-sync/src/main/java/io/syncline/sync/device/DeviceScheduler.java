@@ -183,7 +183,11 @@ final class DeviceScheduler implements SealPacer.Writer {
     Failover<SyncResult> failover = createFailover(depots, started);
     Futures.handleOutcome(
         services
-            .restoreMissingDatabase(listAddresses(depots), started::reportDownload)
+            .getControl()
+            .checkNoOtherCopyServes()
+            .thenCompose(
+                unused ->
+                    services.restoreMissingDatabase(listAddresses(depots), started::reportDownload))
             .thenCompose(unused -> failover.start())
             .exceptionallyCompose(this::recordRefusal),
         outcome -> {

@@ -7,6 +7,7 @@ import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.OwnEntryResolver;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.runtime.PeerText;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -203,6 +204,10 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
 
   private SyncResult createResult(OutboundHandshake.Agreement agreement, Status status) {
     collectCounts();
+    String problem =
+        status.getProblem().isEmpty()
+            ? PeerText.sanitizeText(agreement.welcome().getPullProblem())
+            : status.getProblem();
     return new SyncResult(
         agreement.link().getPeer().name(),
         agreement.address(),
@@ -217,6 +222,6 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
         status.getConflictCount(),
         snapshotCount > 0,
         getElapsedMillis(),
-        status.getProblem().isEmpty() ? null : status.getProblem());
+        problem.isEmpty() ? null : problem);
   }
 }

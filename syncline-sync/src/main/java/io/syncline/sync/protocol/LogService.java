@@ -194,11 +194,15 @@ public final class LogService {
   }
 
   private static Map<Long, Long> commitGroup(StreamLog log, List<Write<?>> group) {
-    log.callInTransaction(
-        () -> {
-          group.forEach(write -> write.run(log));
-          return true;
-        });
+    if (group.size() == 1) {
+      group.get(0).run(log); // A savepoint would copy each changed page to a temporary file.
+    } else {
+      log.callInTransaction(
+          () -> {
+            group.forEach(write -> write.run(log));
+            return true;
+          });
+    }
     return log.readChangedHeads();
   }
 
