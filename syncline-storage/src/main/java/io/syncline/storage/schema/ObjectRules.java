@@ -103,11 +103,14 @@ final class ObjectRules {
     }
   }
 
-  /** A replicated trigger runs only at the author, so it cannot maintain a local table. */
+  /**
+   * A replicated trigger runs only at the author, so it cannot maintain a local_* or virtual table.
+   * An unreplicated table holds just its own site's writes.
+   */
   private void checkWithoutLocalObjects() {
     database.executeScript("SAVEPOINT without_local_objects");
     SchemaObject.readApplicationObjects(database).stream()
-        .filter(object -> target.catalog().hasLocalObject(object.name()))
+        .filter(object -> object.isLocal() || object.sql().startsWith("CREATE VIRTUAL"))
         .forEach(object -> object.drop(database));
     findings.addObstacles(
         ReferenceRules.findBrokenObjects(database, SchemaObject.readApplicationObjects(database)));

@@ -124,7 +124,9 @@ final class ScriptFixes {
         || trigger.isOutsideMainDatabase()) {
       return trigger.getSql();
     }
-    maintainedTables.addAll(writtenTables);
+    if (trigger.containsSequence("INTO")) {
+      maintainedTables.addAll(writtenTables);
+    }
     if (!trigger.changesReplicatedSchema()) {
       return trigger.getSql();
     }

@@ -150,7 +150,8 @@ final class StepPlanner {
               "%s %s, which is not replicated",
               foldCase(statement.getTokens().get(0).text()), statement.getObjectName()));
       ObjectRules.checkPortability(database, statement, findings);
-      if (entry.getKind() == StatementKind.CREATE_TABLE
+      if ((entry.getKind() == StatementKind.CREATE_TABLE
+              || entry.getKind() == StatementKind.CREATE_VIRTUAL_TABLE)
           && !SqlText.isLocalName(statement.getObjectName())) {
         findings.addWarning(
             Text.format(

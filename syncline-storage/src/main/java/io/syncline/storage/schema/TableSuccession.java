@@ -52,8 +52,7 @@ final class TableSuccession {
       if (lineage != null) {
         findings.setLocation(
             lineage.getLocation().isEmpty() ? object.getKey() : lineage.getLocation());
-        chooseKey(lineage)
-            .ifPresentOrElse(candidates::add, () -> refuseKeylessTable(object.name()));
+        chooseKey(lineage).ifPresentOrElse(candidates::add, () -> refuseKeylessTable(lineage));
       }
     }
     Map<Table, Successor> successorsByOrigin = new HashMap<>();
@@ -139,13 +138,19 @@ final class TableSuccession {
                     + " AS TEXT )"));
   }
 
-  private void refuseKeylessTable(String name) {
+  /** A table that has the name of a replicated one cannot stop replicating. */
+  private void refuseKeylessTable(TableLineage table) {
+    String name = table.getName();
+    Table origin = table.getOrigin();
+    boolean isRebuild = origin != null && isSameName(origin.getName(), name);
     findings.addObstacle(
         Text.format(
             "table %s has no primary key and no UNIQUE constraint on NOT NULL columns, so sites cannot identify its rows",
             name),
-        Text.format(
-            "declare one, for example with CREATE UNIQUE INDEX at the end of the file; or pass --unreplicated %s, and each site keeps its own rows in it",
-            name));
+        "declare one, with a column id INTEGER PRIMARY KEY or with CREATE UNIQUE INDEX at the end of the file"
+            + (isRebuild
+                ? ""
+                : Text.format(
+                    "; or pass --unreplicated %s, and each site keeps its own rows in it", name)));
   }
 }

@@ -381,6 +381,21 @@ class TableRebuildTest {
   }
 
   @Test
+  void acceptsViewAndTriggerThatUseUnreplicatedTable() {
+    fleet.migrate(
+        "CREATE TABLE log(job); CREATE VIEW removed AS SELECT job FROM log;"
+            + "CREATE TRIGGER audit AFTER DELETE ON job BEGIN INSERT INTO log VALUES (old.id); END",
+        "log");
+    fleet.editRows(fleet.laptop, "DELETE FROM job WHERE id = 'j1'");
+    fleet.syncAll();
+
+    assertThat(TestSite.queryRows(fleet.laptop.getDatabase(), "SELECT * FROM removed"))
+        .containsExactly("'j1'");
+    assertThat(TestSite.queryRows(fleet.joinFromSnapshot().getDatabase(), "SELECT * FROM removed"))
+        .isEmpty();
+  }
+
+  @Test
   void loadsBulkInsertsAndRefusesDeepNesting() throws SQLException {
     fleet.plain.getConnection().setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, Integer.MAX_VALUE);
     String rows =
