@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Classifies an application's SQL, and refuses what would damage the replica. */
 final class StatementGuard {
-  private static final List<String> WRITE_KEYWORDS =
-      List.of("insert", "update", "delete", "replace");
+  static final List<String> WRITE_KEYWORDS = List.of("insert", "update", "delete", "replace");
   private static final String INTERNAL_PREFIX = "_syncline_";
 
   private final SynclineConnection connection;

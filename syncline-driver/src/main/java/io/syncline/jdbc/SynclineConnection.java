@@ -32,6 +32,7 @@ final class SynclineConnection extends JDBC4Connection {
   private final TransactionControl transactions;
   private final StatementGuard guard;
   private final OpenQueries openQueries = new OpenQueries();
+  private final StatementCache statementCache = new StatementCache();
 
   /** False while the superclass's constructor applies its pragmas. */
   private final boolean isInitialized;
@@ -103,6 +104,10 @@ final class SynclineConnection extends JDBC4Connection {
       throws SQLException {
     checkOpen();
     return transactions.runStatement(sql, statement);
+  }
+
+  StatementCache getStatementCache() {
+    return statementCache;
   }
 
   StatementGuard getGuard() {

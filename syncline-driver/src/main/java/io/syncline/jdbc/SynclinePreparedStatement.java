@@ -6,11 +6,15 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreResultSet;
+import org.sqlite.core.DB;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
 
 /** A prepared statement that runs under the connection's {@link TransactionControl}. */
 class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQueries.Query {
+  private static final String TRIVIAL_SQL = "SELECT 1";
+
   private final SynclineConnection connection;
   private final CheckedSql checkedSql;
   private final boolean canInsert;
@@ -18,7 +22,22 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   SynclinePreparedStatement(SynclineConnection connection, CheckedSql statement)
       throws SQLException {
-    super(connection, statement.text());
+    this(connection, statement, connection.getStatementCache().takeProgram(statement.text()));
+  }
+
+  /** The superclass always compiles its SQL, so it gets a trivial one if {@code program} exists. */
+  private SynclinePreparedStatement(
+      SynclineConnection connection, CheckedSql statement, StatementCache.@Nullable Program program)
+      throws SQLException {
+    super(connection, program == null ? statement.text() : TRIVIAL_SQL);
+    if (program != null) {
+      pointer.close();
+      pointer = program.pointer();
+      sql = statement.text();
+      rs.colsMeta = pointer.safeRun(DB::column_names);
+      columnCount = rs.colsMeta.length;
+      paramCount = program.parameterCount();
+    }
     this.connection = connection;
     SynclineResultSet.installResultSet(this, rs);
     checkedSql = statement;
@@ -94,6 +113,12 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   @Override
   protected void internalClose() throws SQLException {
     connection.getOpenQueries().removeQuery(this);
+    if (!pointer.isClosed() && StatementCache.isCacheable(checkedSql)) {
+      rs.close();
+      StatementCache.Program program = new StatementCache.Program(pointer, paramCount);
+      pointer = new JDBC4PreparedStatement(connection, TRIVIAL_SQL).pointer;
+      connection.getStatementCache().returnProgram(checkedSql.text(), program);
+    }
     super.internalClose();
   }
 }

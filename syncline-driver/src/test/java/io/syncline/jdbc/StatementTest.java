@@ -224,4 +224,27 @@ class StatementTest extends FleetTestBase {
         .hasMessageContaining("not a Syncline site");
     assertThat(root.resolve("missing")).doesNotExist();
   }
+
+  @Test
+  void reusesProgramOfClosedWriteWithoutItsState() throws SQLException {
+    String sql = "INSERT INTO work_order(title) VALUES(?) RETURNING title";
+    PreparedStatement first = connection.prepareStatement(sql);
+    first.setString(1, "pump");
+    ResultSet unreadRows = first.executeQuery();
+    first.close();
+    fleet.publishMigration("ALTER TABLE work_order ADD note DEFAULT 'none'");
+
+    try (PreparedStatement second = connection.prepareStatement(sql)) {
+      first.close();
+      assertThat(first.isClosed() && unreadRows.isClosed()).isTrue();
+      assertThatThrownBy(first::execute).isInstanceOf(SQLException.class);
+      second.setString(1, "valve");
+      assertThat(TestFleet.readColumn(second.executeQuery())).containsExactly("valve");
+    }
+    try (PreparedStatement third = connection.prepareStatement(sql)) {
+      assertThatThrownBy(third::execute).hasMessageContaining("NOT NULL");
+    }
+    assertThat(queryColumn(connection, "SELECT note FROM work_order"))
+        .containsExactly("none", "none");
+  }
 }
