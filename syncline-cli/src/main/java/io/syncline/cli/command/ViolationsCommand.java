@@ -26,8 +26,15 @@ final class ViolationsCommand extends ReplicaCommand {
         new Report()
             .addField("violation_count", violationCount)
             .addField("violations", report.describeRows()));
-    if (violationCount > limitOption.getLimit()) {
-      printWarning("only the first " + limitOption.getLimit() + " are listed; raise --limit");
+    int listedCount = report.describeRows().size();
+    if (violationCount > listedCount) {
+      printWarning(
+          "only the first "
+              + listedCount
+              + " are listed; "
+              + (listedCount < limitOption.getLimit()
+                  ? "their values are very large, so resolve them first"
+                  : "raise --limit"));
     }
     return isChecking && violationCount > 0 ? ExitCode.FAILED : ExitCode.DONE;
   }

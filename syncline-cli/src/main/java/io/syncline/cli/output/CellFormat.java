@@ -1,33 +1,55 @@
 package io.syncline.cli.output;
 
-import static java.util.stream.Collectors.joining;
-
+import java.util.Collection;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the values of reports and query results as single lines of text. */
 final class CellFormat {
+  private static final int PIECE_LENGTH = 8_192;
+
   private CellFormat() {}
 
   static String formatCell(@Nullable Object value) {
+    StringBuilder text = new StringBuilder();
+    writeCell(value, text::append);
+    return text.toString();
+  }
+
+  /**
+   * Passes the text of {@code value} to {@code output} in pieces, because escapes can quadruple its
+   * size.
+   */
+  static void writeCell(@Nullable Object value, Consumer<String> output) {
     if (value == null) {
-      return "NULL";
-    } else if (value instanceof byte[] bytes) {
-      return formatBlob(bytes);
+      output.accept("NULL");
     } else if (value instanceof Boolean flag) {
-      return flag ? "yes" : "no";
-    } else if (value instanceof List<?> list) {
-      return list.stream().map(CellFormat::formatCell).collect(joining(", "));
+      output.accept(flag ? "yes" : "no");
+    } else if (value instanceof Collection<?> items) {
+      String separator = "";
+      for (Object item : items) {
+        output.accept(separator);
+        writeCell(item, output);
+        separator = ", ";
+      }
     } else if (value instanceof Report report) {
-      return formatCell(report.getFields());
+      writeCell(report.getFields(), output);
     } else if (value instanceof Map<?, ?> map) {
-      return map.entrySet().stream()
-          .map(entry -> formatCell(entry.getKey()) + "=" + formatCell(entry.getValue()))
-          .collect(joining(", "));
+      writeCell(map.entrySet(), output);
+    } else if (value instanceof Map.Entry<?, ?> entry) {
+      writeCell(entry.getKey(), output);
+      output.accept("=");
+      writeCell(entry.getValue(), output);
+    } else {
+      String text = value instanceof byte[] bytes ? formatBlob(bytes) : value.toString();
+      for (int start = 0; start < text.length(); start += PIECE_LENGTH) {
+        output.accept(
+            TextFormat.escapeControlCharacters(
+                text.substring(start, Math.min(text.length(), start + PIECE_LENGTH))));
+      }
     }
-    return TextFormat.escapeControlCharacters(value.toString());
   }
 
   static String formatBlob(byte[] bytes) {

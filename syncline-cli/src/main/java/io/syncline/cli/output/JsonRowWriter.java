@@ -30,7 +30,7 @@ final class JsonRowWriter implements RowWriter {
       row.addField(fieldNames.get(index), values.get(index));
     }
     output.print(separator);
-    output.print(JsonFormat.formatJson(row));
+    JsonFormat.writeJson(row, output);
     separator = ",";
   }
 

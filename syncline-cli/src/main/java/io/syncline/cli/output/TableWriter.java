@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Prints aligned columns. The first rows set the widths; a longer cell is never truncated. */
@@ -14,19 +15,18 @@ final class TableWriter implements RowWriter {
 
   private final PrintWriter output;
   private final int[] widths;
-  private final List<List<String>> measuredRows = new ArrayList<>();
+  private final List<List<?>> measuredRows = new ArrayList<>();
   private long measuredCharacterCount;
   private boolean isHeaderPrinted;
 
   TableWriter(PrintWriter output, List<String> columnNames) {
     this.output = output;
     this.widths = new int[columnNames.size()];
-    measureRow(columnNames.stream().map(CellFormat::formatCell).toList());
+    measureRow(columnNames);
   }
 
   @Override
-  public void writeRow(List<@Nullable Object> values) {
-    List<String> cells = values.stream().map(CellFormat::formatCell).toList();
+  public void writeRow(List<@Nullable Object> cells) {
     if (isHeaderPrinted) {
       printRow(cells);
       return;
@@ -45,10 +45,10 @@ final class TableWriter implements RowWriter {
     }
   }
 
-  private void measureRow(List<String> cells) {
+  private void measureRow(List<?> cells) {
     measuredRows.add(cells);
     for (int index = 0; index < widths.length; index++) {
-      int length = cells.get(index).length();
+      int length = writeCell(cells.get(index), piece -> {});
       widths[index] = Math.min(MAX_PADDED_WIDTH, Math.max(widths[index], length));
       measuredCharacterCount += length;
     }
@@ -61,14 +61,20 @@ final class TableWriter implements RowWriter {
     isHeaderPrinted = true;
   }
 
-  private void printRow(List<String> cells) {
-    StringBuilder line = new StringBuilder();
+  private void printRow(List<?> cells) {
     for (int index = 0; index < widths.length; index++) {
-      line.append(cells.get(index));
+      int length = writeCell(cells.get(index), output::print);
       if (index < widths.length - 1) {
-        line.append(" ".repeat(Math.max(0, widths[index] - cells.get(index).length()) + 2));
+        output.print(" ".repeat(Math.max(0, widths[index] - length) + 2));
       }
     }
-    output.println(line);
+    output.println();
+  }
+
+  /** Returns the length of the text that {@code consumer} receives. */
+  private static int writeCell(@Nullable Object cell, Consumer<String> consumer) {
+    int[] length = {0};
+    CellFormat.writeCell(cell, consumer.andThen(piece -> length[0] += piece.length()));
+    return length[0];
   }
 }

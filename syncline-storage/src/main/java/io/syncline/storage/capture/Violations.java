@@ -16,13 +16,17 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the rows that break a UNIQUE, FOREIGN KEY or CHECK constraint. Nothing is stored, so a case
  * disappears as soon as an edit resolves it. Each constraint costs a scan of its index or table.
  */
 public final class Violations {
+  private static final long MAX_LISTED_BYTES = 64 << 20;
+
   /** The rows {@code t} of a table that satisfy {@code clauses}, and the values to report. */
   private record Query(
       Kind kind,
@@ -49,13 +53,25 @@ public final class Violations {
     this.catalog = catalog;
   }
 
-  /** Returns up to {@code maxCount} violations by table. Rows of one clash are adjacent. */
+  /**
+   * Returns up to {@code maxCount} violations by table, or fewer if their values are very large.
+   * Rows of one clash are adjacent.
+   */
   public List<Violation> listViolations(int maxCount) {
     return database.callInSnapshot(
         () -> {
           List<Violation> violations = new ArrayList<>();
+          long[] byteCount = {0};
           for (Query query : createQueries()) {
-            violations.addAll(runQuery(query, maxCount - violations.size()));
+            runQuery(
+                query,
+                maxCount - violations.size(),
+                violation -> {
+                  if (byteCount[0] < MAX_LISTED_BYTES) {
+                    violations.add(violation);
+                    byteCount[0] += countBytes(violation);
+                  }
+                });
           }
           return violations;
         });
@@ -82,7 +98,13 @@ public final class Violations {
                 .toList());
   }
 
-  private List<Violation> runQuery(Query query, int maxCount) {
+  private static long countBytes(Violation violation) {
+    return Stream.concat(violation.key().stream(), violation.values().stream())
+        .mapToLong(value -> value instanceof Value.BytesValue bytes ? bytes.getBytes().length : 0)
+        .sum();
+  }
+
+  private void runQuery(Query query, int maxCount, Consumer<Violation> consumer) {
     List<String> columns = new ArrayList<>(query.key);
     int keyCount = columns.size();
     String order = String.join(",", columns);
@@ -90,16 +112,17 @@ public final class Violations {
       order = String.join(",", query.values) + "," + order;
     }
     columns.addAll(query.values);
-    return database.queryList(
+    database.forEachRow(
         Text.format(
             "SELECT %s %s ORDER BY %s LIMIT ?", String.join(",", columns), query.clauses, order),
         row ->
-            new Violation(
-                query.kind,
-                query.tableName,
-                query.constraint,
-                readValues(row, 0, keyCount),
-                readValues(row, keyCount, columns.size())),
+            consumer.accept(
+                new Violation(
+                    query.kind,
+                    query.tableName,
+                    query.constraint,
+                    readValues(row, 0, keyCount),
+                    readValues(row, keyCount, columns.size()))),
         maxCount);
   }
 
