@@ -6,7 +6,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** A scatter chart with linear axes that start at zero. */
-record SvgChart(String title, String xLabel, List<Series> seriesList) {
+public record SvgChart(String title, String xLabel, List<Series> seriesList) {
   private static final int WIDTH = 520;
   private static final int HEIGHT = 340;
   private static final int MARGIN = 55;
@@ -14,9 +14,11 @@ record SvgChart(String title, String xLabel, List<Series> seriesList) {
   private static final int MAX_TICK_COUNT = 6;
   private static final List<String> COLORS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7");
 
-  record Point(double x, double y) {}
+  /** One dot. */
+  public record Point(double x, double y) {}
 
-  record Series(String name, List<Point> points) {}
+  /** The dots of one colour. */
+  public record Series(String name, List<Point> points) {}
 
   /** Maps values to pixels, from zero to the first round number at or above the maximum. */
   private record Axis(double step, int tickCount, double startPixel, double endPixel) {
@@ -42,7 +44,7 @@ record SvgChart(String title, String xLabel, List<Series> seriesList) {
   }
 
   /** Returns an SVG document with the charts in a grid. */
-  static String renderDocument(List<SvgChart> charts) {
+  public static String renderDocument(List<SvgChart> charts) {
     int rowCount = (charts.size() + CHARTS_PER_ROW - 1) / CHARTS_PER_ROW;
     StringBuilder svg = new StringBuilder("<svg xmlns='http://www.w3.org/2000/svg'");
     svg.append(

@@ -10,6 +10,7 @@ import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -61,7 +62,7 @@ public final class Collector {
    * Moves the horizon to {@code historyMillis} before {@code nowMillis}, if that is due. Call it
    * outside a transaction, with the reading of a checked clock.
    */
-  public void advanceIfDue(long nowMillis, long historyMillis) {
+  public void advanceIfDue(long nowMillis, long historyMillis, boolean isDevice) {
     cuts.settleCut();
     long periodMillis = historyMillis / ADVANCES_PER_HISTORY;
     long nextClock = Horizon.readHorizon(database).clock() + Timestamp.toClock(periodMillis);
@@ -75,6 +76,7 @@ public final class Collector {
           () -> {
             metadata.setValue(ADVANCE_MILLIS, nowMillis);
             metadata.setValue(HISTORY_MILLIS, historyMillis);
+            new RowClockStore(database).setDevice(isDevice);
             advanceHorizon(computeTarget(nowMillis, historyMillis));
           });
     }

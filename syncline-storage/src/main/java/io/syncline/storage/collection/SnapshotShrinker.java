@@ -38,7 +38,7 @@ public final class SnapshotShrinker {
               clock.getEpochMillis(),
               Timestamp.toEpochMillis(new Metadata(snapshot).getLong(Collector.MAX_CLOCK)));
       new Collector(snapshot, schema, new Outbox(snapshot, siteId, clock), clock)
-          .advanceIfDue(nowMillis, historyMillis);
+          .advanceIfDue(nowMillis, historyMillis, true);
       if (Horizon.readHorizon(snapshot).clock() == 0) {
         return;
       }

@@ -2,8 +2,8 @@ package io.syncline.storage.row;
 
 import io.syncline.core.row.RowKey;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +17,16 @@ final class ClockCompactor {
   private final TableRuns table;
   private final List<ClockRun> runs;
 
-  private final Predicate<ClockBlock.Reader> isCollected;
+  private final BiConsumer<ClockBlock.Reader, ClockRunWriter> filter;
 
   ClockCompactor(TableRuns table) {
-    this(table, entry -> false);
+    this(table, ClockBlock.Reader::copyEntry);
   }
 
-  /**
-   * A merge that includes the oldest run omits the entries for which {@code isCollected} is true.
-   */
-  ClockCompactor(TableRuns table, Predicate<ClockBlock.Reader> isCollected) {
+  /** A merge that includes the oldest run copies its entries through {@code filter}. */
+  ClockCompactor(TableRuns table, BiConsumer<ClockBlock.Reader, ClockRunWriter> filter) {
     this.table = table;
-    this.isCollected = isCollected;
+    this.filter = filter;
     runs = table.getRuns();
   }
 
@@ -129,8 +127,10 @@ final class ClockCompactor {
     for (ClockBlock.Reader entry = scanner.readEntry();
         entry != null;
         entry = scanner.readEntry()) {
-      if (hasOlderRun || !(entry.isRecordEmpty() || isCollected.test(entry))) {
+      if (hasOlderRun) {
         entry.copyEntry(writer);
+      } else if (!entry.isRecordEmpty()) {
+        filter.accept(entry, writer);
       }
       if (isLimitReached.getAsBoolean()) {
         return entry.copyKey();

@@ -3,8 +3,8 @@ package io.syncline.storage.row;
 import io.syncline.core.row.RowKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the newest entry of each key in several runs, in ascending key order. */
@@ -52,14 +52,11 @@ final class ClockScanner {
     return least.getEntry();
   }
 
-  /**
-   * Appends the remaining entries, except empty ones and those for which {@code isCollected} is
-   * true.
-   */
-  void copyClocks(ClockRunWriter writer, Predicate<ClockBlock.Reader> isCollected) {
+  /** Appends the remaining clocks through {@code filter}, without the entries that remove one. */
+  void copyClocks(ClockRunWriter writer, BiConsumer<ClockBlock.Reader, ClockRunWriter> filter) {
     for (ClockBlock.Reader entry = readEntry(); entry != null; entry = readEntry()) {
-      if (!entry.isRecordEmpty() && !isCollected.test(entry)) {
-        entry.copyEntry(writer);
+      if (!entry.isRecordEmpty()) {
+        filter.accept(entry, writer);
       }
     }
   }

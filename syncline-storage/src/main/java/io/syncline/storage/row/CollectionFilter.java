@@ -1,5 +1,6 @@
 package io.syncline.storage.row;
 
+import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -12,14 +13,14 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 
 /**
- * Selects the row clocks of one table that a compaction omits. It takes a clock whole or not at
- * all, so the row then reads as adopted or as never inserted. Every edit that the {@link Horizon}
- * does not exclude has the same effect on that row as on the original.
+ * Copies the row clocks of one table, except those that are collected. It omits a clock whole or
+ * not at all, so the row then reads as adopted or as never inserted. Every edit that the {@link
+ * Horizon} does not exclude has the same effect on that row as on the original.
  */
-final class CollectionFilter implements Predicate<ClockBlock.Reader> {
+final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWriter> {
   /** The site's own DELETE stays this much longer, in case it loses to a concurrent INSERT. */
   private static final long OWN_TOMBSTONE_CLOCKS =
       Timestamp.toClock(Duration.ofDays(30).toMillis());
@@ -27,24 +28,32 @@ final class CollectionFilter implements Predicate<ClockBlock.Reader> {
   private final Table table;
   private final Horizon horizon;
   private final int siteId;
-  private final Set<RowKey> shadowedKeys;
+  private final boolean shortensRecords;
+  private final ByteWriter record = new ByteWriter();
+
+  /** The rows that are shadowed or have a listed conflict. */
+  private final Set<RowKey> protectedKeys;
 
   /** The sources and targets of the transforms that a batch inside the horizon can precede. */
   private final BitSet transformedIds = new BitSet();
 
-  static Predicate<ClockBlock.Reader> createFilter(
-      Database database, Table table, Horizon horizon) {
-    return horizon.clock() == 0 ? entry -> false : new CollectionFilter(database, table, horizon);
+  static BiConsumer<ClockBlock.Reader, ClockRunWriter> createFilter(
+      Database database, Table table, Horizon horizon, boolean shortensRecords) {
+    return horizon.clock() == 0
+        ? ClockBlock.Reader::copyEntry
+        : new CollectionFilter(database, table, horizon, shortensRecords);
   }
 
-  private CollectionFilter(Database database, Table table, Horizon horizon) {
+  private CollectionFilter(
+      Database database, Table table, Horizon horizon, boolean shortensRecords) {
     this.table = table;
     this.horizon = horizon;
     siteId = (int) new Metadata(database).getLong("site_id");
-    shadowedKeys =
+    this.shortensRecords = shortensRecords;
+    protectedKeys =
         new HashSet<>(
             database.queryList(
-                "SELECT row_key FROM main._syncline_shadowed WHERE table_id = ?",
+                "SELECT row_key FROM main._syncline_shadowed WHERE table_id = ?1 UNION SELECT row_key FROM main._syncline_conflict WHERE table_id = ?1",
                 row -> RowKey.fromBytes(row.getBytes(0)),
                 table.getId()));
     for (Column target : table.getColumns()) {
@@ -58,9 +67,29 @@ final class CollectionFilter implements Predicate<ClockBlock.Reader> {
   }
 
   @Override
-  public boolean test(ClockBlock.Reader entry) {
-
+  public void accept(ClockBlock.Reader entry, ClockRunWriter writer) {
     RowState clock = RowClockCodec.readRecord(table, RowKey.MINIMUM, entry.openRecord());
+    boolean isCollected = isCollected(clock);
+    if (!(isCollected || isShortened(entry, clock))
+        || (!protectedKeys.isEmpty() && protectedKeys.contains(entry.copyKey()))) {
+      entry.copyEntry(writer);
+    } else if (!isCollected) {
+      record.clear();
+      RowClockCodec.writeShortRecord(table, clock, record);
+      byte[] key = entry.copyKey().getBytes();
+      writer.appendEntry(key, key.length, record.toByteArray(), 0, record.getSize());
+    }
+  }
+
+  /** The replaced times of other sites' merged writes serve only a site that loads a snapshot. */
+  private boolean isShortened(ClockBlock.Reader entry, RowState clock) {
+    return shortensRecords
+        && !RowClockCodec.isShortRecord(entry.openRecord())
+        && !clock.hasAuthor(siteId)
+        && (clock.isVisible() || clock.cells().isEmpty());
+  }
+
+  private boolean isCollected(RowState clock) {
     long maxClock = clock.getMaxClock();
     if (maxClock >= horizon.clock()
         || (clock.hasAuthor(siteId)
@@ -75,6 +104,6 @@ final class CollectionFilter implements Predicate<ClockBlock.Reader> {
         return false;
       }
     }
-    return shadowedKeys.isEmpty() || !shadowedKeys.contains(entry.copyKey());
+    return true;
   }
 }

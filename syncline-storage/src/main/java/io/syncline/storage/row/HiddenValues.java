@@ -17,10 +17,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,22 +35,18 @@ public final class HiddenValues {
 
   private static final int CLOCK_BYTES_PER_ROW = 16;
 
+  private final Database database;
+  private final Table previous;
   private final Table table;
-
-  private final RowClocks clocks;
   private final List<Column> sources;
   private final BitSet jointlyReadIds = new BitSet();
-  private final Function<RowClocks, RowClocks.Cursor> cursorOpener;
-  private RowClocks.Cursor cursor;
-  private long savedByteCount;
+  private List<ClockRun> expectedRuns;
+  private RowKey lastKey = RowKey.MINIMUM;
 
-  private HiddenValues(
-      Database database,
-      Table previous,
-      Table table,
-      Function<RowClocks, RowClocks.Cursor> cursorOpener) {
+  private HiddenValues(Database database, Table previous, Table table) {
+    this.database = database;
+    this.previous = previous;
     this.table = table;
-    this.cursorOpener = cursorOpener;
     BitSet readIds = new BitSet();
     for (Column column : table.getLineage().getDerivedColumns()) {
       BitSet ids = new BitSet();
@@ -67,19 +61,12 @@ public final class HiddenValues {
     }
     sources =
         previous.getCellColumns().stream().filter(column -> readIds.get(column.id())).toList();
-    clocks = new RowClocks(database);
-    cursor = cursorOpener.apply(clocks);
+    expectedRuns = readRuns(database, table);
   }
 
   /** Call in the migration's transaction, while the stored table still matches {@code previous}. */
   public static void saveValues(Database database, Table previous, Table table) {
-    HiddenValues values =
-        new HiddenValues(database, previous, table, clocks -> clocks.openCursor(table));
-    if (!values.sources.isEmpty()) {
-      database.forEachRow(values.formatQuery(previous), values::saveRow);
-      values.cursor.finish();
-      values.clocks.flushBlocks();
-    }
+    new HiddenValues(database, previous, table).saveSources(database, Runnable::run);
   }
 
   /**
@@ -87,54 +74,129 @@ public final class HiddenValues {
    * values have no effect if the migration does not follow. Call it outside a transaction.
    *
    * @return what to run in the migration's transaction; it repeats the work if another connection
-   *     has changed the clocks
+   *     has changed the table's clocks
    */
   public static Runnable saveValuesInSteps(
       Database database, Table previous, Table table, Consumer<Runnable> transactionRunner) {
-    RowClockStore store = new RowClockStore(database);
-    String[] changeToken = {store.readChangeToken()};
-    BooleanSupplier isUnchanged = () -> changeToken[0].equals(store.readChangeToken());
-    // The previous version keeps the clocks of the columns that the migration drops.
-    Supplier<HiddenValues> stepFactory =
-        () ->
-            new HiddenValues(
-                database, previous, table, clocks -> clocks.openCursor(previous, database));
-    HiddenValues plan = stepFactory.get();
-    if (!plan.sources.isEmpty()
-        && (!plan.jointlyReadIds.isEmpty() || store.getByteCount(previous) > 0)) {
-      try (Database reader = Database.openReadOnly(database.getFile());
-          Statement rows = reader.prepare(plan.formatQuery(previous))) {
-        for (boolean hasMoreRows = true; hasMoreRows; ) {
-          HiddenValues step = stepFactory.get();
-          hasMoreRows =
-              database.callInSnapshot(() -> isUnchanged.getAsBoolean() && step.saveRows(rows));
-          transactionRunner.accept(
-              () -> {
-                if (isUnchanged.getAsBoolean()) {
-                  step.clocks.flushBlocks();
-                  changeToken[0] = store.readChangeToken();
-                }
-              });
-        }
-      }
+    HiddenValues values = new HiddenValues(database, previous, table);
+    try (Database reader = Database.openReadOnly(database.getFile())) {
+      values.saveSources(reader, transactionRunner);
     }
     return () -> {
-      if (!isUnchanged.getAsBoolean()) {
+      if (!values.hasExpectedRuns()) {
         saveValues(database, previous, table);
       }
     };
   }
 
-  /** Saves the rows of one step, and returns whether {@code rows} can have more. */
-  private boolean saveRows(Statement rows) {
-    while (savedByteCount < STEP_BYTES && rows.step()) {
-      saveRow(rows);
+  /** Scans the table through {@code reader}, unless only the rows with a clock are needed. */
+  private void saveSources(Database reader, Consumer<Runnable> transactionRunner) {
+    if (!jointlyReadIds.isEmpty()) {
+      try (Statement rows = reader.prepare(formatQuery())) {
+        runSteps(step -> step.saveScannedRows(rows), transactionRunner);
+      }
+    } else if (!sources.isEmpty() && !expectedRuns.isEmpty()) {
+      runSteps(Step::saveEditedRows, transactionRunner);
     }
-    cursor.finish();
-    return savedByteCount >= STEP_BYTES;
   }
 
-  private String formatQuery(Table previous) {
+  private void runSteps(Consumer<Step> filler, Consumer<Runnable> transactionRunner) {
+    for (boolean hasMoreRows = true; hasMoreRows; ) {
+      Step step =
+          database.callInSnapshot(
+              () -> {
+                Step filled = new Step();
+                if (hasExpectedRuns()) {
+                  filler.accept(filled);
+                  filled.cursor.finish();
+                }
+                return filled;
+              });
+      transactionRunner.accept(
+          () -> {
+            if (hasExpectedRuns()) {
+              step.clocks.flushBlocks();
+              expectedRuns = readRuns(database, table);
+            }
+          });
+      hasMoreRows = step.isFull();
+    }
+  }
+
+  private boolean hasExpectedRuns() {
+    return expectedRuns.equals(readRuns(database, table));
+  }
+
+  private static List<ClockRun> readRuns(Database database, Table table) {
+    return new RowClocks(database).getRuns(table.getId(), database).getRuns();
+  }
+
+  /**
+   * The clocks of one transaction. They keep the columns that the migration drops, in case it
+   * fails.
+   */
+  private final class Step {
+    private final RowClocks clocks = new RowClocks(database);
+    private RowClocks.Cursor cursor = clocks.openCursor(previous, database);
+    private long byteCount;
+
+    boolean isFull() {
+      return byteCount >= STEP_BYTES;
+    }
+
+    void saveEditedRows() {
+      int[] valueIndexes = sources.stream().mapToInt(previous.getCellColumns()::indexOf).toArray();
+      try (TableRows rows = new TableRows(database, previous)) {
+        new RowClocks(database)
+            .forEachClock(
+                previous,
+                lastKey,
+                clock -> {
+                  lastKey = clock.key();
+                  List<Value> values = lacksSourceValue(clock) ? rows.findValues(lastKey) : null;
+                  if (values != null) {
+                    putClock(addValues(lastKey, clock, index -> values.get(valueIndexes[index])));
+                  }
+                  return !isFull();
+                });
+      }
+    }
+
+    void saveScannedRows(Statement rows) {
+      while (!isFull() && rows.step()) {
+        List<Value> keyValues = new ArrayList<>(table.getKeyColumns().size());
+        while (keyValues.size() < table.getKeyColumns().size()) {
+          keyValues.add(rows.getValue(sources.size() + keyValues.size()));
+        }
+        RowKey key = RowKey.of(table, keyValues);
+        if (!cursor.isBefore(key)) { // SQL orders reals among the integers, and RowKey after them.
+          cursor.finish();
+          cursor = clocks.openCursor(previous, database);
+        }
+        putClock(addValues(key, cursor.findClock(key), rows::getValue));
+      }
+    }
+
+    private void putClock(RowState clock) {
+      cursor.putClock(clock, true);
+      byteCount += CLOCK_BYTES_PER_ROW + clock.key().getBytes().length;
+      for (Cell cell : clock.cells()) {
+        byteCount += cell.value() == null ? 0 : cell.value().getByteCount();
+      }
+    }
+  }
+
+  private boolean lacksSourceValue(RowState clock) {
+    for (Column source : sources) {
+      Cell cell = clock.findCell(source.id());
+      if (cell != null && cell.value() == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private String formatQuery() {
     return Text.format(
         "SELECT %s FROM main.%s ORDER BY %s",
         Stream.concat(sources.stream(), previous.getKeyColumns().stream())
@@ -153,32 +215,12 @@ public final class HiddenValues {
         column.keyCollation());
   }
 
-  private void saveRow(Statement row) {
-    List<Value> keyValues = new ArrayList<>(table.getKeyColumns().size());
-    while (keyValues.size() < table.getKeyColumns().size()) {
-      keyValues.add(row.getValue(sources.size() + keyValues.size()));
-    }
-    RowKey key = RowKey.of(table, keyValues);
-    if (!cursor.isBefore(key)) { // SQL orders reals among the integers, and RowKey after them.
-      cursor.finish();
-      cursor = cursorOpener.apply(clocks);
-    }
-    RowState clock = cursor.findClock(key);
-    if (clock != null || !jointlyReadIds.isEmpty()) {
-      RowState saved = addValues(key, clock, row);
-      cursor.putClock(saved, true);
-      savedByteCount += CLOCK_BYTES_PER_ROW + key.getBytes().length;
-      for (Cell cell : saved.cells()) {
-        savedByteCount += cell.value() == null ? 0 : cell.value().getByteCount();
-      }
-    }
-  }
-
   /**
    * A stored value may be that of an unsealed edit. That edit is later than the clock's cell, and
    * replaces it when it is sealed.
    */
-  private RowState addValues(RowKey key, @Nullable RowState clock, Statement row) {
+  private RowState addValues(
+      RowKey key, @Nullable RowState clock, IntFunction<Value> sourceValues) {
     RowState state = clock != null ? clock : RowState.ofInsert(key, Timestamp.ZERO, List.of());
     boolean hasTimeZeroValues = state.isVisible() && state.deleteTime() == null;
     List<Cell> cells = new ArrayList<>(state.cells());
@@ -186,9 +228,9 @@ public final class HiddenValues {
       int columnId = sources.get(index).id();
       Cell cell = state.findCell(columnId);
       if (cell != null && cell.value() == null) {
-        cells.set(cells.indexOf(cell), cell.withValue(row.getValue(index)));
+        cells.set(cells.indexOf(cell), cell.withValue(sourceValues.apply(index)));
       } else if (cell == null && hasTimeZeroValues && jointlyReadIds.get(columnId)) {
-        cells.add(new Cell(columnId, Timestamp.ZERO, row.getValue(index)));
+        cells.add(new Cell(columnId, Timestamp.ZERO, sourceValues.apply(index)));
       }
     }
     cells.sort(Comparator.comparingInt(Cell::columnId));

@@ -26,14 +26,17 @@ import org.jspecify.annotations.Nullable;
  * consecutive column ids and equal times. A group starts with the varint {@code columnIdGap << 4 |
  * hasCount << 3 | hasValues << 2 | timeSource}, followed by its cell count if that is not 1, its
  * new times, and its values. Times use {@link TimestampCodec}. An INSERT that precedes the DELETE
- * decides nothing, and is omitted.
+ * decides nothing, and is omitted. A flag omits the {@code DeletedRow} and every {@code
+ * replacedTime}, which are then unknown.
  */
 public final class RowClockCodec {
   private static final int HAS_INSERT = 1;
   private static final int HAS_DELETE = 2;
   private static final int HAS_INSERT_REPLACED_TIME = 4;
 
-  /** Flags 8 to 64 are reserved. */
+  private static final int OMITS_REPLACED_TIMES = 8;
+
+  /** Flags 16 to 64 are reserved. */
   private static final int IS_VERSION_2 = 128;
 
   private static final int INSERT_TIMES = 0;
@@ -49,12 +52,16 @@ public final class RowClockCodec {
   private static final Timestamp BASE_TIME =
       new Timestamp(Timestamp.toClock(2_051_222_400_000L), 0);
 
+  private final boolean hasReplacedTimes;
   private @Nullable Timestamp insertTime;
   private Timestamp insertReplacedTime = ReplacedTime.UNKNOWN;
   private Timestamp time = BASE_TIME;
-  private Timestamp replacedTime = Timestamp.ZERO;
+  private Timestamp replacedTime;
 
-  private RowClockCodec() {}
+  private RowClockCodec(boolean hasReplacedTimes) {
+    this.hasReplacedTimes = hasReplacedTimes;
+    replacedTime = selectReplacedTime(Timestamp.ZERO);
+  }
 
   /**
    * Packs {@code row}. A time-zero cell whose value is not stored is omitted: absence means the
@@ -63,14 +70,28 @@ public final class RowClockCodec {
    * @param hasValues whether to store the values of live columns too
    */
   public static void writeRecord(Table table, RowState row, boolean hasValues, ByteWriter writer) {
-    RowClockCodec codec = new RowClockCodec();
+    writeRecord(new RowClockCodec(true), table, row, hasValues, writer);
+  }
+
+  /** Packs {@code row} with the values that it has, and without replaced times. */
+  static void writeShortRecord(Table table, RowState row, ByteWriter writer) {
+    writeRecord(new RowClockCodec(false), table, row, true, writer);
+  }
+
+  static boolean isShortRecord(ByteReader reader) {
+    return (reader.peekByte() & (IS_VERSION_2 | OMITS_REPLACED_TIMES))
+        == (IS_VERSION_2 | OMITS_REPLACED_TIMES);
+  }
+
+  private static void writeRecord(
+      RowClockCodec codec, Table table, RowState row, boolean hasValues, ByteWriter writer) {
     codec.writeRowTimes(row, writer);
     List<Cell> cells = row.cells();
     for (int start = 0, end = 0, nextColumnId = 1; start < cells.size(); start = end) {
       Cell first = cells.get(end++);
       boolean isStored = isValueStored(table, first, hasValues);
       while (end < cells.size()
-          && isSameGroup(cells.get(end - 1), cells.get(end))
+          && codec.isSameGroup(cells.get(end - 1), cells.get(end))
           && isValueStored(table, cells.get(end), hasValues) == isStored) {
         end++;
       }
@@ -91,11 +112,14 @@ public final class RowClockCodec {
       return new RowClockCodecVersion1(reader).readRecord(table, key);
     }
     int flags = reader.readByte();
+    RowClockCodec codec = new RowClockCodec((flags & OMITS_REPLACED_TIMES) == 0);
     Timestamp deleteTime =
         (flags & HAS_DELETE) != 0 ? TimestampCodec.readTimestamp(BASE_TIME, reader) : null;
     DeletedRow deletedRow =
-        deleteTime != null ? DeletedRow.readTimes(deleteTime, reader) : DeletedRow.UNKNOWN;
-    RowClockCodec codec = new RowClockCodec();
+        deleteTime != null && codec.hasReplacedTimes
+            ? DeletedRow.readTimes(deleteTime, reader)
+            : DeletedRow.UNKNOWN;
+
     if ((flags & HAS_INSERT) != 0) {
       Timestamp insertTime = TimestampCodec.readTimestamp(BASE_TIME, reader);
       codec.setInsertTimes(
@@ -134,17 +158,17 @@ public final class RowClockCodec {
     return cell.value() != null && (hasValues || table.getLineage().isSource(cell.columnId()));
   }
 
-  private static boolean isSameGroup(Cell previous, Cell cell) {
+  private boolean isSameGroup(Cell previous, Cell cell) {
     return cell.columnId() == previous.columnId() + 1
         && cell.timestamp().equals(previous.timestamp())
-        && cell.replacedTime().equals(previous.replacedTime());
+        && (!hasReplacedTimes || cell.replacedTime().equals(previous.replacedTime()));
   }
 
   /** The first UPDATE of a column replaces the INSERT's value, so that time need not be stored. */
   private void setInsertTimes(Timestamp newInsertTime, Timestamp newInsertReplacedTime) {
     insertTime = newInsertTime;
-    insertReplacedTime = newInsertReplacedTime;
-    replacedTime = newInsertTime;
+    insertReplacedTime = selectReplacedTime(newInsertReplacedTime);
+    replacedTime = selectReplacedTime(newInsertTime);
     time = newInsertTime.clock() != 0 ? newInsertTime : BASE_TIME;
   }
 
@@ -152,15 +176,20 @@ public final class RowClockCodec {
     Timestamp deleteTime = row.deleteTime();
     Timestamp visibleTime = row.isVisible() ? row.insertTime() : null;
     boolean hasReplacedTime =
-        visibleTime != null && !row.insertReplacedTime().equals(ReplacedTime.NO_ROW);
+        hasReplacedTimes
+            && visibleTime != null
+            && !row.insertReplacedTime().equals(ReplacedTime.NO_ROW);
     writer.writeByte(
         IS_VERSION_2
+            | (hasReplacedTimes ? 0 : OMITS_REPLACED_TIMES)
             | (visibleTime != null ? HAS_INSERT : 0)
             | (deleteTime != null ? HAS_DELETE : 0)
             | (hasReplacedTime ? HAS_INSERT_REPLACED_TIME : 0));
     if (deleteTime != null) {
       TimestampCodec.writeTimestamp(deleteTime, BASE_TIME, writer);
-      row.deletedRow().writeTimes(deleteTime, writer);
+      if (hasReplacedTimes) {
+        row.deletedRow().writeTimes(deleteTime, writer);
+      }
     }
     if (visibleTime != null) {
       TimestampCodec.writeTimestamp(visibleTime, BASE_TIME, writer);
@@ -192,10 +221,15 @@ public final class RowClockCodec {
     }
   }
 
+  private Timestamp selectReplacedTime(Timestamp knownTime) {
+    return hasReplacedTimes ? knownTime : ReplacedTime.UNKNOWN;
+  }
+
   private int chooseTimeSource(Cell cell) {
-    if (cell.timestamp().equals(insertTime) && cell.replacedTime().equals(insertReplacedTime)) {
+    Timestamp cellReplacedTime = selectReplacedTime(cell.replacedTime());
+    if (cell.timestamp().equals(insertTime) && cellReplacedTime.equals(insertReplacedTime)) {
       return INSERT_TIMES;
-    } else if (!cell.replacedTime().equals(replacedTime)) {
+    } else if (!cellReplacedTime.equals(replacedTime)) {
       return NEW_TIME_AND_REPLACED_TIME;
     }
     return cell.timestamp().equals(time) ? PREVIOUS_TIMES : NEW_TIME;

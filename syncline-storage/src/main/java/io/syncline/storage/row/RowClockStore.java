@@ -25,6 +25,8 @@ public final class RowClockStore {
   /** The tables from this id on have not been compacted since the horizon moved. */
   static final String SWEEP_TABLE_ID = "sweep_table_id";
 
+  private static final String IS_DEVICE = "is_device";
+
   private final Database database;
 
   public RowClockStore(Database database) {
@@ -71,6 +73,11 @@ public final class RowClockStore {
         + Horizon.readHorizon(database).clock();
   }
 
+  /** On a device, collection also removes the replaced times that only snapshots need. */
+  public void setDevice(boolean isDevice) {
+    new Metadata(database).setValue(IS_DEVICE, isDevice);
+  }
+
   /** Returns the size of the table's clocks, including superseded ones. */
   public long getByteCount(Table table) {
     return database.queryLong(
@@ -95,7 +102,7 @@ public final class RowClockStore {
                   .copyClocks(
                       writer,
                       CollectionFilter.createFilter(
-                          database, table, Horizon.readHorizon(database))));
+                          database, table, Horizon.readHorizon(database), false)));
     }
   }
 
@@ -105,7 +112,7 @@ public final class RowClockStore {
         table.getId(),
         (runs, writer) ->
             new ClockScanner(runs.getRuns(), RowKey.MINIMUM, runs::readBlockOrEmpty)
-                .copyClocks(writer, entry -> false));
+                .copyClocks(writer, ClockBlock.Reader::copyEntry));
   }
 
   /** Returns whether {@link #runCompactionStep} has work. It needs no write lock. */
@@ -156,7 +163,10 @@ public final class RowClockStore {
         return maxByteCount;
       }
       ClockCompactor compactor =
-          new ClockCompactor(runs, CollectionFilter.createFilter(database, table, horizon));
+          new ClockCompactor(
+              runs,
+              CollectionFilter.createFilter(
+                  database, table, horizon, new Metadata(database).getLong(IS_DEVICE) != 0));
       if (table.getId() < sweepTableId || compactor.hasUnfinishedRun()) {
         return compactor.runStep(maxByteCount);
       }

@@ -1,10 +1,12 @@
 package io.syncline.sync.depot;
 
+import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.integrity.ComparisonServer;
 import io.syncline.sync.integrity.ContentComparer;
 import io.syncline.sync.integrity.HistoryFetcher;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.PeriodicTask;
+import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.runtime.Address;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +28,11 @@ final class DepotComparisons {
   private final ComparisonServer server;
   private final HistoryFetcher historyFetcher;
   private @Nullable PeriodicTask historyPoll;
+
+  /** The log's heads at an earlier heartbeat since which the depot has been in contact. */
+  private @Nullable VersionVector awaitedHeads;
+
+  private CompletableFuture<Boolean> advance = CompletableFuture.completedFuture(true);
   private int pollCount;
 
   DepotComparisons(Depot depot, NodeServices services) {
@@ -54,7 +61,7 @@ final class DepotComparisons {
         new PeriodicTask(
             services.getEnvironment().getEventLoop(),
             services.getSettings().heartbeatMillis(),
-            historyFetcher::runHeartbeat);
+            this::runHeartbeat);
     comparer.startPolling(this::choosePeers);
   }
 
@@ -65,6 +72,24 @@ final class DepotComparisons {
     }
     historyFetcher.close();
     return comparer.close(() -> CompletableFuture.allOf(server.close(), depotStop.get()));
+  }
+
+  private void runHeartbeat() {
+    historyFetcher.runHeartbeat();
+    if (!depot.getClockMonitor().allowsRetention()
+        || depot.getGossip().isIsolated()
+        || depot.getReadiness().getUnavailableReason() != null) {
+      awaitedHeads = null;
+    } else if (advance.isDone()
+        && (awaitedHeads == null || services.getApplier().getApplied().covers(awaitedHeads))) {
+      if (awaitedHeads != null) {
+        advance =
+            new Pruner(services)
+                .advanceHorizon()
+                .thenCompose(unused -> new Pruner(services).finishCollection());
+      }
+      awaitedHeads = services.getLog().getHeads().createCopy();
+    }
   }
 
   /** Returns the connected neighbours, each first in turn; empty while the depot has other work. */

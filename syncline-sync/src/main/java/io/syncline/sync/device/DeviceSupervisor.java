@@ -8,6 +8,7 @@ import io.syncline.sync.integrity.ContentComparer;
 import io.syncline.sync.integrity.NodeSupervisor;
 import io.syncline.sync.integrity.Resolution;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -40,7 +41,7 @@ final class DeviceSupervisor
       CompletableFuture.failedFuture(new IllegalStateException("no round has completed"));
   private boolean hasOpenedFiles;
 
-  record Instance(DeviceScheduler scheduler, ContentComparer comparer) {}
+  record Instance(DeviceScheduler scheduler, ContentComparer comparer, Pruner pruner) {}
 
   DeviceSupervisor(
       Environment environment, Site site, SyncSettings settings, SyncListener listener) {
@@ -60,8 +61,18 @@ final class DeviceSupervisor
             runRound(instance, depots)
                 .thenApply(
                     result -> {
+                      // A command that syncs once exits after the comparison, which also reports
+                      // damaged clocks.
                       comparison =
-                          instance.comparer().compareDueParts(listDepots(result, depots), true);
+                          instance
+                              .comparer()
+                              .compareDueParts(listDepots(result, depots), true)
+                              .thenCombine(
+                                  instance
+                                      .pruner()
+                                      .finishCollection()
+                                      .exceptionally(failure -> false),
+                                  (outcome, unused) -> outcome);
                       return result;
                     }));
   }
@@ -117,7 +128,8 @@ final class DeviceSupervisor
         new Instance(
             new DeviceScheduler(services, this),
             new ContentComparer(
-                services, result -> onMerge(result, services.getApplier().getApplied())));
+                services, result -> onMerge(result, services.getApplier().getApplied())),
+            new Pruner(services));
     instance.comparer().open();
     if (watchedDepots != null) {
       startWatching(instance, watchedDepots);

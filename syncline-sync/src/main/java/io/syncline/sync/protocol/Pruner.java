@@ -1,14 +1,21 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.sync.security.Role;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Deletes what a site no longer needs. Use it only while the site's clock is checked. */
 public final class Pruner {
+  /** The history of headquarters. */
+  public static final long UNLIMITED_HISTORY_MILLIS = Duration.ofDays(365_000).toMillis();
+
   private static final String LAST_PRUNE_KEY = "last_prune_millis";
   private static final int PRUNES_PER_RETENTION = 32;
   private static final long DROPPED_VALUE_RETENTION_MILLIS = Duration.ofDays(30).toMillis();
@@ -47,6 +54,50 @@ public final class Pruner {
               return applied.intersectWith(limit);
             })
         .thenCompose(durable -> services.getLog().truncateStreams(durable, ageMillis));
+  }
+
+  /**
+   * Moves the horizon of the row clocks, if that is due. Call it only while the site is in contact
+   * with the fleet: other sites infer from a horizon that its site has seen their earlier writes.
+   */
+  public CompletableFuture<Boolean> advanceHorizon() {
+    long nowMillis = services.getClock().getEpochMillis();
+    return services.getReplica().execute(replica -> advanceHorizon(replica, nowMillis));
+  }
+
+  private void advanceHorizon(Replica replica, long nowMillis) {
+    SyncSettings settings = services.getSettings();
+    Role role = services.getSite().getIdentity().role();
+    long historyMillis =
+        switch (role) {
+          case DEVICE -> settings.deviceHistoryMillis();
+          case DEPOT -> settings.depotHistoryMillis();
+          case HEADQUARTERS -> UNLIMITED_HISTORY_MILLIS;
+        };
+    Collector collector =
+        new Collector(
+            replica.getDatabase(), replica.getSchema(), replica.getOutbox(), services.getClock());
+    replica
+        .getDatabase()
+        .runWithoutFsync(
+            () -> {
+              new DeliveryTimes(replica.getDatabase())
+                  .recordContact(nowMillis, settings.deviceHistoryMillis());
+              collector.advanceIfDue(nowMillis, historyMillis, !role.isDepot());
+            });
+  }
+
+  /** Completes when the row clocks before the horizon are deleted, if the site has a horizon. */
+  public CompletableFuture<Boolean> finishCollection() {
+    return services
+        .getReplica()
+        .submit(
+            replica ->
+                Horizon.readHorizon(replica.getDatabase()).clock() > 0
+                    && replica.compactRowClocks())
+        .thenCompose(
+            hasProgress ->
+                hasProgress ? finishCollection() : CompletableFuture.completedFuture(true));
   }
 
   private void pruneIfDue(Replica replica, VersionVector replicated, long nowMillis) {
