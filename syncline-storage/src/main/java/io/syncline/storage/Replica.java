@@ -28,6 +28,7 @@ import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.merge.RowRepairer;
 import io.syncline.storage.merge.SealPreparer;
+import io.syncline.storage.merge.SnapshotLoader;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.page.PageWriter;
@@ -389,6 +390,10 @@ public final class Replica implements AutoCloseable {
                 new DroppedValues(database).getValueCount(),
                 schema.findDrift().stream().map(Obstacle::toString).toList(),
                 schema.findUnreplicatedTables()));
+  }
+
+  public SnapshotLoader getSnapshotLoader() {
+    return getMerger().getSnapshotLoader();
   }
 
   public RowRepairer getRepairer() {

@@ -115,6 +115,10 @@ public final class Merger implements AutoCloseable {
     return new RowRepairer(stores);
   }
 
+  public SnapshotLoader getSnapshotLoader() {
+    return new SnapshotLoader(stores);
+  }
+
   public long getMaxEditCount() {
     return selector.getMaxEditCount();
   }
