@@ -14,8 +14,12 @@ import io.syncline.storage.row.StoredRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +83,8 @@ public final class ConflictDetector {
    */
   public void cancelConflicts(RowState clock, RowState unsealedEdits) {
     List<SiteWrite> writes = conflicts.listWrites(table, clock.key(), context.siteId);
-    addSiteWrites(clock, writes, cell -> !isShown(cell, clock, unsealedEdits));
+    RowState shown = SeenRows.joinTimestamps(clock, unsealedEdits);
+    addSiteWrites(clock, writes, cell -> !isShown(cell, shown));
     writes.stream()
         .filter(write -> write.loss() == null)
         .forEach(write -> Conflicts.deleteConflict(writer, table, clock.key(), write.cell()));
@@ -153,7 +158,9 @@ public final class ConflictDetector {
         isListed ? conflicts.listWrites(table, key, context.siteId) : new ArrayList<>();
     if (clock != null) {
 
-      addSiteWrites(clock, writes, cell -> isShown(cell, clock, unsealedEdits));
+      RowState shown =
+          unsealedEdits == null ? clock : SeenRows.joinTimestamps(clock, unsealedEdits);
+      addSiteWrites(clock, writes, cell -> isShown(cell, shown));
     }
     int knownCount = writes.size();
     for (RowState change : changes) {
@@ -162,8 +169,7 @@ public final class ConflictDetector {
     ConflictRules rules = new ConflictRules(table, clock, changes, merged, deliveries);
     for (int index = 0; index < writes.size(); index++) {
       Cell tiedCell =
-          rules.findTieLoser(
-              writes.get(index), cell -> findValue(key, cell.columnId(), cell, Value.NULL));
+          rules.findTieLoser(writes.get(index), cell -> findValue(key, cell.columnId(), cell));
       if (tiedCell != null) {
         storeLoss(merged, new SiteWrite(tiedCell, null), ConflictRules.classifyTie(tiedCell));
         continue;
@@ -203,18 +209,22 @@ public final class ConflictDetector {
     } else if (deleteTime != null) {
       cells.add(new Cell(SiteWrite.DELETE_COLUMN_ID, deleteTime, Value.NULL));
     }
+    Set<Cell> knownWrites = new HashSet<>();
+    writes.forEach(
+        write ->
+            knownWrites.add(new Cell(write.cell().columnId(), write.cell().timestamp(), null)));
     for (Cell cell : cells) {
       if (cell.timestamp().siteId() == context.siteId
           && filter.test(cell)
-          && writes.stream().noneMatch(write -> write.isSameWrite(cell))) {
+          && (knownWrites.isEmpty()
+              || !knownWrites.contains(new Cell(cell.columnId(), cell.timestamp(), null)))) {
         writes.add(new SiteWrite(cell, null));
       }
     }
   }
 
-  /** Any other write in {@code clock} was classified when it lost, or this site has replaced it. */
-  private boolean isShown(Cell cell, RowState clock, @Nullable RowState unsealedEdits) {
-    RowState shown = unsealedEdits == null ? clock : SeenRows.joinTimestamps(clock, unsealedEdits);
+  /** Any other write in a clock was classified when it lost, or this site has replaced it. */
+  private boolean isShown(Cell cell, RowState shown) {
     return switch (cell.columnId()) {
       case SiteWrite.DELETE_COLUMN_ID ->
           !shown.isVisible() && cell.timestamp().equals(shown.deleteTime());
@@ -236,7 +246,7 @@ public final class ConflictDetector {
       Value value =
           write.loss() != null
               ? conflicts.readValue(table, key, cell)
-              : findValue(key, cell.columnId(), cell, Value.NULL);
+              : findValue(key, cell.columnId(), cell);
       // A conflict dated by a slow clock would be purged as soon as the clock is corrected.
       long detectionMillis =
           Math.max(
@@ -251,7 +261,7 @@ public final class ConflictDetector {
     List<Value> values = row.key().toStoredKey(table).getValues();
     for (int index = 0; table.hasAmbiguousKey() && index < values.size(); index++) {
       int columnId = table.getKeyColumns().get(index).id();
-      Value value = findValue(row.key(), columnId, row.findCell(columnId), Value.NULL);
+      Value value = findValue(row.key(), columnId, row.findCell(columnId));
       if (!value.equals(Value.NULL)) { // An unsealed DELETE has removed the stored spelling.
         values.set(index, value);
       }
@@ -259,8 +269,8 @@ public final class ConflictDetector {
     return values;
   }
 
-  /** Returns the value in {@code cell}, or else in the table, or else {@code defaultValue}. */
-  private Value findValue(RowKey key, int columnId, @Nullable Cell cell, Value defaultValue) {
+  /** Returns the value in {@code cell}, or else in the table, or else NULL. */
+  private Value findValue(RowKey key, int columnId, @Nullable Cell cell) {
     if (cell != null && cell.value() != null) {
       return cell.value();
     }
@@ -268,12 +278,9 @@ public final class ConflictDetector {
       storedKey = key;
       storedValues = storedRows.findValues(key);
     }
-    List<Column> columns = table.getCellColumns();
-    for (int index = 0; storedValues != null && index < columns.size(); index++) {
-      if (columns.get(index).id() == columnId) {
-        return storedValues.get(index);
-      }
-    }
-    return defaultValue;
+    int index =
+        Collections.binarySearch(
+            table.getCellColumns(), table.getColumn(columnId), Comparator.comparingInt(Column::id));
+    return storedValues != null && index >= 0 ? storedValues.get(index) : Value.NULL;
   }
 }

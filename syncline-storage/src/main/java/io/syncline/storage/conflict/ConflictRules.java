@@ -9,6 +9,7 @@ import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.conflict.Conflict.Kind;
 import io.syncline.storage.conflict.DeliveryTimes.Reception;
@@ -88,15 +89,29 @@ final class ConflictRules {
   /** Returns whether a later cell in {@code row} hides {@code cell}, across a column transform. */
   static boolean isSuperseded(Table table, Cell cell, RowState row) {
     return table.getLineage().hasDerivedColumns()
-        && row.cells().stream()
-            .anyMatch(
-                other ->
-                    other.timestamp().isAfter(cell.timestamp())
-                        && isSameColumn(table, cell.columnId(), other.columnId()));
+        && listColumnCells(table, row, cell.columnId()).stream()
+            .anyMatch(other -> other.timestamp().isAfter(cell.timestamp()));
+  }
+
+  /**
+   * Returns the cells of {@code row} for {@code columnId} and for the columns that a migration has
+   * turned it into or from.
+   */
+  static List<Cell> listColumnCells(Table table, RowState row, int columnId) {
+    if (table.getLineage().hasDerivedColumns()) {
+      Column column = table.getColumn(columnId);
+      if (column.isDropped() || column.derivation() != null) {
+        return row.cells().stream()
+            .filter(cell -> isSameColumn(table, columnId, cell.columnId()))
+            .toList();
+      }
+    }
+    Cell cell = row.findCell(columnId);
+    return cell == null ? List.of() : List.of(cell);
   }
 
   /** Returns whether the ids are equal, or a migration has replaced one by the other. */
-  static boolean isSameColumn(Table table, int columnId, int otherColumnId) {
+  private static boolean isSameColumn(Table table, int columnId, int otherColumnId) {
     return columnId == otherColumnId
         || table
             .getLineage()
@@ -273,9 +288,8 @@ final class ConflictRules {
       }
       Timestamp insertTime = state.insertTime();
       if (cell.columnId() != INSERT_COLUMN_ID) {
-        for (Cell other : state.cells()) {
-          if (other.timestamp().isAfter(cell.timestamp())
-              && isSameColumn(table, cell.columnId(), other.columnId())) {
+        for (Cell other : listColumnCells(table, state, cell.columnId())) {
+          if (other.timestamp().isAfter(cell.timestamp())) {
             writes.add(new LaterWrite(state, other.timestamp(), other.replacedTime(), false));
           }
         }

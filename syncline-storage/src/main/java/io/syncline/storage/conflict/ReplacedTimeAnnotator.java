@@ -15,6 +15,7 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,13 +159,12 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     if (edit.insertTime() != null || edit.deleteTime() != null) {
       return seen;
     }
-    List<Cell> cells = new ArrayList<>(seen.cells());
-    cells.removeIf(
-        cell ->
-            edit.cells().stream()
-                .noneMatch(
-                    written ->
-                        ConflictRules.isSameColumn(table, written.columnId(), cell.columnId())));
+    List<Cell> cells =
+        edit.cells().stream()
+            .flatMap(cell -> ConflictRules.listColumnCells(table, seen, cell.columnId()).stream())
+            .distinct()
+            .sorted(Comparator.comparingInt(Cell::columnId))
+            .toList();
     return RowState.ofUpdate(seen.key(), cells);
   }
 
@@ -226,14 +226,9 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
   }
 
   private static Timestamp findShownTime(Table table, RowState seen, int columnId) {
-    if (!table.getLineage().hasDerivedColumns()) {
-      Cell cell = seen.findCell(columnId);
-      return cell == null ? Timestamp.ZERO : cell.timestamp();
-    }
     Timestamp time = Timestamp.ZERO;
-    for (Cell cell : seen.cells()) {
-      if (ConflictRules.isSameColumn(table, columnId, cell.columnId())
-          && cell.timestamp().isAfter(time)) {
+    for (Cell cell : ConflictRules.listColumnCells(table, seen, columnId)) {
+      if (cell.timestamp().isAfter(time)) {
         time = cell.timestamp();
       }
     }
