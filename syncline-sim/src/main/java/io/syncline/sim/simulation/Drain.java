@@ -96,10 +96,16 @@ final class Drain {
                 site, stats.unavailableReason(), stats.unappliedByteCount(), stats.problem()));
       }
       ReplicaStatus status = site.getReplica().getStatus();
+      // Only an operator resolves the edits that devices received from a revoked depot.
+      List<String> heldReasons =
+          site.getDatabase()
+              .queryList(
+                  "SELECT reason FROM syncline_quarantine WHERE reason != 'revoked_depot'",
+                  row -> row.getString(0));
       if (status.pendingEditCount() > 0
-          || status.quarantinedEditCount() > 0
+          || !heldReasons.isEmpty()
           || status.schemaVersion() < status.latestSchemaVersion()) {
-        return Optional.of(site + " has " + status);
+        return Optional.of(site + " has " + status + " with the reasons " + heldReasons);
       }
       if (!ReferenceRow.isIntact(site.getReplica().getDatabase())) {
         return Optional.of(site + " has a flipped bit");

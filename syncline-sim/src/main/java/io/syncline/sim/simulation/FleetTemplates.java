@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation;
 
+import io.syncline.sim.simulation.fleet.PreviousRelease;
 import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
@@ -8,9 +9,13 @@ import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.security.Role;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directories of newly joined fleets, one for each size. A run copies one instead of issuing
@@ -18,14 +23,18 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class FleetTemplates {
   private static final long SEED = 0;
+  private static final String SCHEMA_SQL =
+      MigrationGenerator.INITIAL_SCHEMA + ReferenceRow.CREATE_SQL;
 
   /** A run starts this long after its template was built. */
   private static final long AGE_MILLIS = Duration.ofHours(1).toMillis();
 
   private final Path directory;
+  private final @Nullable PreviousRelease previousRelease;
   private final Map<Path, List<String>> siteNamesByTemplate = new ConcurrentHashMap<>();
 
-  FleetTemplates(Path directory) {
+  FleetTemplates(Path directory, @Nullable PreviousRelease previousRelease) {
+    this.previousRelease = previousRelease;
     this.directory = directory;
   }
 
@@ -36,24 +45,38 @@ final class FleetTemplates {
     for (String name :
         siteNamesByTemplate.computeIfAbsent(
             template, path -> buildTemplate(path, depotCount, deviceCount))) {
-      fleet.addClone(name, template.resolve(name));
+      SimulatedSite site = fleet.addClone(name, template.resolve(name));
+      if (previousRelease != null) {
+        site.setPreviousRelease(previousRelease);
+      }
     }
   }
 
-  private static List<String> buildTemplate(Path template, int depotCount, int deviceCount) {
+  private List<String> buildTemplate(Path template, int depotCount, int deviceCount) {
+    Map<String, Role> rolesByName = new LinkedHashMap<>();
+    IntStream.rangeClosed(2, depotCount)
+        .forEach(number -> rolesByName.put("depot" + number, Role.DEPOT));
+    IntStream.rangeClosed(1, deviceCount)
+        .forEach(number -> rolesByName.put("device" + number, Role.DEVICE));
+    if (previousRelease != null) {
+      previousRelease.createFleet(template, SCHEMA_SQL, ReferenceRow.INSERT_SQL, rolesByName);
+    } else {
+      createFleet(template, rolesByName);
+    }
+    return Stream.concat(Stream.of(SimulatedFleet.HEADQUARTERS_NAME), rolesByName.keySet().stream())
+        .toList();
+  }
+
+  private static void createFleet(Path template, Map<String, Role> rolesByName) {
     try (SimulatedFleet fleet = new SimulatedFleet(template, SEED, SyncSettings.DEFAULT)) {
-      fleet
-          .createHeadquarters(MigrationGenerator.INITIAL_SCHEMA + ReferenceRow.CREATE_SQL)
-          .getReplica()
-          .getDatabase()
-          .execute(ReferenceRow.INSERT_SQL);
-      for (int number = 2; number <= depotCount; number++) {
-        fleet.addSite("depot" + number, Role.DEPOT);
-      }
-      for (int number = 1; number <= deviceCount; number++) {
-        fleet.awaitResult(fleet.addSite("device" + number, Role.DEVICE).sync());
-      }
-      return fleet.getSites().stream().map(SimulatedSite::getName).toList();
+      fleet.createHeadquarters(SCHEMA_SQL).getDatabase().execute(ReferenceRow.INSERT_SQL);
+      rolesByName.forEach(
+          (name, role) -> {
+            SimulatedSite site = fleet.addSite(name, role);
+            if (!role.isDepot()) {
+              fleet.awaitResult(site.sync());
+            }
+          });
     }
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.sim.simulation;
 import io.syncline.sim.simulation.fault.Fault;
 import io.syncline.sync.protocol.SyncSettings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -23,6 +24,9 @@ record RunProfile(
   /** Each of these can remove the only other copy of an edit that a sole depot loses. */
   private static final Set<Fault> DEVICE_LOSSES =
       Set.of(Fault.DEVICE_RESTORE, Fault.DEVICE_REVOCATION, Fault.SINGLE_FILE_RESTORE);
+
+  private static final Set<Fault> HEADQUARTERS_LOSSES =
+      Set.of(Fault.HEADQUARTERS_RESTORE, Fault.SINGLE_FILE_RESTORE, Fault.FLIPPED_BIT);
 
   static RunProfile generateProfile(RandomGenerator random) {
     int depotCount = chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5);
@@ -55,6 +59,14 @@ record RunProfile(
     }
     if (random.nextInt(6) == 0) {
       settings.setMinSnapshotBacklogBytes(0);
+    }
+    if (random.nextInt(3) == 0) {
+      int historyMillis = chooseValue(random, 2_000, 10_000, 7_200_000);
+      settings.setDeviceHistoryMillis(historyMillis);
+      // Headquarters alone keeps every row clock, and a snapshot could take them from it.
+      if (random.nextBoolean() && Collections.disjoint(faults, HEADQUARTERS_LOSSES)) {
+        settings.setDepotHistoryMillis(2L * historyMillis);
+      }
     }
     // Small ranges come with small parts, so that pulls pause and resume under every fault.
     settings.setFirstPartEditCount(settings.build().maxRangeBytes() / 100);

@@ -2,6 +2,7 @@ package io.syncline.sim.simulation;
 
 import io.syncline.cli.CommandProvider;
 import io.syncline.sim.simulation.check.Violation;
+import io.syncline.sim.simulation.fleet.PreviousRelease;
 import io.syncline.sim.simulation.fleet.ScratchOption;
 import io.syncline.sim.simulation.scale.ScaleCommand;
 import io.syncline.sync.files.DurableFiles;
@@ -17,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,6 +57,13 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
       description = "Start no further seed once PROMISE, such as P3, is violated.")
   String stopPromiseName = "";
 
+  @Option(
+      names = "--previous-release",
+      paramLabel = "DIR",
+      description =
+          "Start every site on the release 0.1.0 that is built in DIR, and upgrade them during each run.")
+  @Nullable Path previousHome;
+
   @Mixin ScratchOption scratch = new ScratchOption();
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -82,7 +91,8 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
     Path directory = scratch.createDirectory();
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     try {
-      Simulator simulator = new Simulator(directory);
+      Simulator simulator =
+          new Simulator(directory, previousHome == null ? null : new PreviousRelease(previousHome));
       Callable<Object> task = Executors.callable(() -> runSeeds(simulator));
       for (Future<Object> worker : executor.invokeAll(Collections.nCopies(threadCount, task))) {
         worker.get();

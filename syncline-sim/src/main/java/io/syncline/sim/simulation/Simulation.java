@@ -1,8 +1,6 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.sim.simulation.check.History;
 import io.syncline.sim.simulation.check.HistoryRecorder;
-import io.syncline.sim.simulation.check.Round;
 import io.syncline.sim.simulation.check.Violation;
 import io.syncline.sim.simulation.fault.Fault;
 import io.syncline.sim.simulation.fault.FaultInjector;
@@ -15,9 +13,7 @@ import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.runtime.Futures;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.LogRecord;
 import java.util.random.RandomGenerator;
@@ -33,7 +29,6 @@ final class Simulation implements SiteListener {
   private final RunProfile profile;
   private final SimulatedFleet fleet;
   private final HistoryRecorder recorder;
-  private final Map<String, Long> counters = new TreeMap<>();
 
   Simulation(long seed, Path directory) {
     this.seed = seed;
@@ -57,13 +52,13 @@ final class Simulation implements SiteListener {
         .getNetwork()
         .getHandlerFailures()
         .forEach(failure -> recorder.recordIfUnexpected("a connection handler", failure));
-    countTotals();
+    new Coverage(recorder.getHistory()).countCases(fleet);
     return new RunResult(
         seed,
         Violation.findViolations(recorder.getHistory()),
         trace.getHash(),
         trace.getLines(),
-        counters);
+        recorder.getHistory().counters());
   }
 
   @Override
@@ -74,7 +69,7 @@ final class Simulation implements SiteListener {
   private void runFleet() {
     fleet.setListener(this);
     FaultInjector injector = new FaultInjector(fleet, recorder);
-    injector.endFaults(1);
+    injector.startSites();
     fleet.getScheduler().runFor(random.nextInt(2_000));
     for (int stepIndex = 0; stepIndex < profile.stepCount(); stepIndex++) {
       runStep(injector);
@@ -107,7 +102,7 @@ final class Simulation implements SiteListener {
     } else {
       Fault fault = profile.faults().get(random.nextInt(profile.faults().size()));
       if (injector.injectFault(fault)) {
-        addToCounter("fault " + fault, 1);
+        recorder.getHistory().addToCounter("fault " + fault, 1);
       }
     }
   }
@@ -123,28 +118,50 @@ final class Simulation implements SiteListener {
     SimulatedSite depot = fleet.getDepots().get(random.nextInt(fleet.getDepots().size()));
     Trace trace = fleet.getScheduler().getTrace();
     CompletableFuture<?> command =
-        switch (random.nextInt(20)) {
-          case 0 -> {
-            if (!profile.allowsWatching()) {
-              yield recorder.startRound(device);
-            }
-            trace.recordStep(device + " watches");
-            yield device.watch();
-          }
-          case 1 -> {
-            trace.recordStep(device + " replays offline");
-            yield device.callDevice(DeviceNode::replayOffline);
-          }
-          case 2 -> {
-            trace.recordStep(device + " exits");
-            device.stop();
-            yield CompletableFuture.completedFuture(true);
-          }
-          case 3, 4, 5, 6, 7 -> recorder.startRound(device);
-          default -> recorder.startRound(device, depot);
-        };
+        device.hasPreviousRelease()
+            ? startPreviousCommand(device, depot)
+            : switch (random.nextInt(20)) {
+              case 0 -> {
+                if (!profile.allowsWatching()) {
+                  yield recorder.startRound(device);
+                }
+                trace.recordStep(device + " watches");
+                yield device.watch();
+              }
+              case 1 -> {
+                trace.recordStep(device + " replays offline");
+                yield device.callDevice(DeviceNode::replayOffline);
+              }
+              case 2 -> {
+                trace.recordStep(device + " exits");
+                device.stop();
+                yield CompletableFuture.completedFuture(true);
+              }
+              case 3, 4, 5, 6, 7 -> recorder.startRound(device);
+              default -> recorder.startRound(device, depot);
+            };
     Futures.handleOutcome(
         command, result -> {}, failure -> recorder.recordIfUnexpected(device.getName(), failure));
+  }
+
+  private CompletableFuture<?> startPreviousCommand(SimulatedSite device, SimulatedSite depot) {
+    boolean isWatching = profile.allowsWatching() && random.nextInt(10) == 0;
+    fleet
+        .getScheduler()
+        .getTrace()
+        .recordStep(device + (isWatching ? " watches and" : "") + " syncs with " + depot);
+    recorder
+        .getHistory()
+        .addToCounter(
+            "rounds of the previous release with an upgraded depot",
+            depot.hasPreviousRelease() ? 0 : 1);
+    return device.callPreviousNode(
+        node -> {
+          if (isWatching) {
+            node.watchDepots();
+          }
+          return node.syncOnce(List.of(depot.getAddress()));
+        });
   }
 
   private void recordLogMessage(LogRecord record) {
@@ -152,39 +169,5 @@ final class Simulation implements SiteListener {
     if (record.getThrown() != null) {
       recorder.recordIfUnexpected(record.getMessage(), record.getThrown());
     }
-  }
-
-  private void countTotals() {
-    History history = recorder.getHistory();
-    addToCounter("seeds", 1);
-    addToCounter("events", fleet.getScheduler().getExecutedEventCount());
-    addToCounter("transactions", history.transactions().size());
-    history
-        .transactions()
-        .forEach(transaction -> addToCounter("edits", transaction.edits().size()));
-    addToCounter(
-        "edits with an observed clock error", history.observedErrorEditIds().cardinality());
-    addToCounter("edits of unauthorized authors", history.unauthorizedEditIds().cardinality());
-    addToCounter("edits of stolen depots", history.forgedEditIds().cardinality());
-    addToCounter(
-        "observations of other sites with a stolen depot's edit",
-        history.observations().stream()
-            .filter(
-                item ->
-                    item.editIds().intersects(history.forgedEditIds())
-                        && !item.ownEditIds().intersects(history.forgedEditIds()))
-            .count());
-    addToCounter("observations", history.observations().size());
-    addToCounter("checked rounds", history.rounds().size());
-    addToCounter(
-        "checked rounds that loaded a snapshot",
-        history.rounds().stream().filter(Round::isSnapshotLoaded).count());
-    fleet
-        .getSites()
-        .forEach(site -> addToCounter("commits undone by power loss", site.getLostCommitCount()));
-  }
-
-  private void addToCounter(String name, long amount) {
-    counters.merge(name, amount, Long::sum);
   }
 }

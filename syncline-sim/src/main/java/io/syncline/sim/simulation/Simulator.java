@@ -1,8 +1,10 @@
 package io.syncline.sim.simulation;
 
+import io.syncline.sim.simulation.fleet.PreviousRelease;
 import io.syncline.sync.files.DurableFiles;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Runs seeds in a scratch directory. Thread-safe: each seed runs on its caller's thread. */
 public final class Simulator {
@@ -12,8 +14,16 @@ public final class Simulator {
 
   /** The caller deletes {@code directory}. One in a RAM file system makes fsync free. */
   public Simulator(Path directory) {
+    this(directory, null);
+  }
+
+  /**
+   * Each fleet starts under {@code previousRelease}, if there is one, and is upgraded during its
+   * run.
+   */
+  Simulator(Path directory, @Nullable PreviousRelease previousRelease) {
     this.directory = directory;
-    templates = new FleetTemplates(directory);
+    templates = new FleetTemplates(directory, previousRelease);
   }
 
   /** Returns the same result for the same {@code seed} and code. */

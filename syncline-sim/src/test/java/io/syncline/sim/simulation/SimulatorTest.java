@@ -41,9 +41,13 @@ class SimulatorTest {
     assertThat(results)
         .allSatisfy(
             result -> assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty());
-    assertThat(results)
-        .as("some power loss undoes a commit")
-        .anyMatch(result -> result.counters().get("commits undone by power loss") > 0);
+    for (String name :
+        List.of(
+            "commits undone by power loss",
+            "edits kept from a revoked depot",
+            "devices restored from before a revocation")) {
+      assertThat(results).as(name).anyMatch(result -> result.counters().getOrDefault(name, 0L) > 0);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
 import io.syncline.sim.model.EditTime;
+import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.workload.ItemEdit;
 import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
@@ -15,9 +16,6 @@ import io.syncline.sim.simulation.workload.Transaction;
 final class ClockSkewChecker implements PromiseChecker {
   /** The error of an offset that was measured across the network and a stalled worker. */
   private static final long MEASUREMENT_ERROR_MILLIS = 2_000;
-
-  /** Exceeds the time between the clock checks in a fleet's template and its first read. */
-  private static final long SETUP_MILLIS = 70 * 60_000;
 
   @Override
   public String getPromiseName() {
@@ -65,8 +63,8 @@ final class ClockSkewChecker implements PromiseChecker {
       History history, Transaction transaction, long stampMillis) {
     long runMillis =
         history.observations().get(history.observations().size() - 1).epochMillis()
-            - history.observations().get(0).epochMillis()
-            + SETUP_MILLIS;
+            - SimulatedFleet.START_EPOCH_MILLIS
+            + 2 * Clock.MAX_SKEW_MILLIS;
     long offsetMillis = transaction.clockOffsetMillis();
     // A wall time before the run is certainly slow, so a measured error moves it forward.
     boolean isMovedForward = offsetMillis < -runMillis && isErrorMeasured(history, transaction);

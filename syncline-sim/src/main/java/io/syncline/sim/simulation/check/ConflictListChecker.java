@@ -100,7 +100,8 @@ final class ConflictListChecker implements PromiseChecker {
         boolean mayBePurged =
             observation.epochMillis() - Timestamp.toEpochMillis(time.clock())
                 > Conflicts.RETENTION_MILLIS;
-        if (!expectation.allowsKind(kind, !isShown) && !(kind == null && mayBePurged)) {
+        boolean mayBeMissing = mayBePurged || history.upgradedEditIds().get(edit.id());
+        if (!expectation.allowsKind(kind, !isShown) && !(kind == null && mayBeMissing)) {
           throw new ViolationException(
               Text.format(
                   "%s lists column %s of edit %d with kind=%s, expected %s",

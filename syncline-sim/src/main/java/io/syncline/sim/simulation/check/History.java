@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What the applications of one run committed and read, and what the injected faults permit. The run
@@ -30,6 +31,10 @@ import java.util.Set;
  *     revocation
  * @param depotHosts the unrevoked depots at the time of the last forged edit
  * @param confidentialEditIds by revoked host, the edits made after every depot knew its revocation
+ * @param upgradedEditIds edits whose author merged other sites' edits under the previous release,
+ *     which lists no conflicts
+ * @param earlierViolations those found before a fault made their evidence permissible
+ * @param counters the numbers of edits, rounds and faults by name
  * @param failures unexpected exceptions, and the reason why the fleet did not drain
  */
 public record History(
@@ -48,6 +53,10 @@ public record History(
     BitSet forgedEditIds,
     Set<String> depotHosts,
     Map<String, BitSet> confidentialEditIds,
+    BitSet upgradedEditIds,
+    List<VersionGap> versionGaps,
+    List<Violation> earlierViolations,
+    Map<String, Long> counters,
     List<String> failures) {
 
   public static History createEmpty() {
@@ -67,7 +76,15 @@ public record History(
         new BitSet(),
         new HashSet<>(),
         new HashMap<>(),
+        new BitSet(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new TreeMap<>(),
         new ArrayList<>());
+  }
+
+  public void addToCounter(String name, long amount) {
+    counters.merge(name, amount, Long::sum);
   }
 
   /** Returns whether the edit reached the final replicas and only ever had one sealed timestamp. */

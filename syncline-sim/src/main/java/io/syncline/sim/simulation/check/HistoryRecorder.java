@@ -9,6 +9,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
 import io.syncline.sim.model.EditTime;
+import io.syncline.sim.model.RowId;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.ItemEdit;
@@ -16,6 +17,8 @@ import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
 import io.syncline.sim.simulation.workload.TransactionGenerator;
 import io.syncline.storage.Replica;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.ClockSkewException;
@@ -26,8 +29,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the application's transactions and rounds on a fleet, and records them in a history. */
@@ -53,16 +58,19 @@ public final class HistoryRecorder {
   /** Reads the replica of {@code site}, and records the result if it has changed. */
   public Observation observeReplica(SimulatedSite site) {
     SiteRecord record = getRecord(site);
-    Replica replica = site.getReplica();
+    Database database = site.getDatabase();
     Observation observation =
         Observation.readReplica(
             site.getName(),
             fleet.getScheduler().getEpochMillis(),
-            replica.getSchema().getVersion(),
+            (int) database.queryLong("SELECT schema_version FROM syncline_status"),
             record.ownEditIds,
-            replica.getDatabase());
+            database);
     if (record.lastObservation == null || !record.lastObservation.hasSameContents(observation)) {
       history.observations().add(observation);
+      if (site.hasReplica() && record.lastObservation != null) {
+        countLateEdits(site.getReplica(), record.lastObservation, observation);
+      }
       record.lastObservation = observation;
       recordStep(
           Text.format(
@@ -77,10 +85,33 @@ public final class HistoryRecorder {
     return observation;
   }
 
+  /** Counts the merged edits that are older than one whose row clock the replica has collected. */
+  private void countLateEdits(Replica replica, Observation before, Observation after) {
+    BitSet newEditIds = before.findMissingEdits(after.editIds());
+    if (newEditIds.isEmpty() || Horizon.readHorizon(replica.getDatabase()).clock() == 0) {
+      return;
+    }
+    before.editIds().stream()
+        .filter(
+            editId ->
+                editId > newEditIds.nextSetBit(0)
+                    && !before.ownEditIds().get(editId)
+                    && readEditTime(replica, editId) == null)
+        .max()
+        .ifPresent(
+            collectedId ->
+                history.addToCounter(
+                    "edits merged after a later one was collected",
+                    newEditIds.get(0, collectedId).cardinality()));
+  }
+
   public Transaction commitTransaction(SimulatedSite site) {
     SiteRecord record = getRecord(site);
     Observation before = observeReplica(site);
-    List<ItemEdit> edits = generator.commitTransaction(site.getReplica().getDatabase(), before);
+    List<ItemEdit> edits = generator.commitTransaction(site.getDatabase(), before);
+    if (site.hasPreviousRelease()) {
+      history.addToCounter("edits under the previous release", edits.size());
+    }
     record.ownEditIds = (BitSet) record.ownEditIds.clone();
     edits.forEach(edit -> record.ownEditIds.set(edit.id()));
     recordStep(site + " commits " + edits.stream().map(ItemEdit::toString).toList());
@@ -135,6 +166,52 @@ public final class HistoryRecorder {
     failure.printStackTrace(new PrintWriter(stackTrace));
     fleet.getScheduler().getTrace().recordNote(source + " failed: " + stackTrace);
     history.failures().add(source + " failed: " + failure);
+  }
+
+  /** Keeps a violation of P8 up to now. Call it before exempting any edit from that check. */
+  public void checkAuthorization() {
+    Violation.findViolation(new AuthorizationChecker(), history)
+        .ifPresent(history.earlierViolations()::add);
+  }
+
+  /** Lets the revoked {@code site} show {@code editIds} from now on. */
+  public void permitEdits(SimulatedSite site, BitSet editIds) {
+    BitSet confidentialIds = history.confidentialEditIds().get(site.getName());
+    if (confidentialIds != null && confidentialIds.intersects(editIds)) {
+      checkAuthorization();
+      confidentialIds.andNot(editIds);
+    }
+  }
+
+  /** Exempts from the conflict list the site's edits of rows for which it has merged another's. */
+  public void recordUpgrade(SimulatedSite site) {
+    Observation shown = getRecord(site).lastObservation;
+    if (shown == null) {
+      return;
+    }
+    List<ItemEdit> edits =
+        history.transactions().stream()
+            .flatMap(transaction -> transaction.edits().stream())
+            .filter(edit -> shown.editIds().get(edit.id()))
+            .toList();
+    Set<RowId> mergedRowIds =
+        edits.stream()
+            .filter(edit -> !shown.ownEditIds().get(edit.id()))
+            .map(ItemEdit::rowId)
+            .collect(Collectors.toSet());
+    edits.stream()
+        .filter(edit -> shown.ownEditIds().get(edit.id()) && mergedRowIds.contains(edit.rowId()))
+        .forEach(edit -> history.upgradedEditIds().set(edit.id()));
+  }
+
+  /** Records that {@code cause} involves a replica at {@code oldVersion}. */
+  public void recordVersionGap(String cause, int oldVersion) {
+    int newVersion =
+        history.observations().stream()
+            .mapToInt(Observation::schemaVersion)
+            .max()
+            .orElse(oldVersion);
+    history.versionGaps().add(new VersionGap(cause, oldVersion, newVersion));
   }
 
   public void recordClockStep(SimulatedSite site) {
@@ -214,6 +291,9 @@ public final class HistoryRecorder {
 
   private void recordRound(SiteState device, @Nullable SiteState depot, SyncResult result) {
     recordStep(device.site() + " completes " + result);
+    if (result.isSnapshotLoaded() && device.observation() != null) {
+      recordVersionGap("snapshot loads", device.observation().schemaVersion());
+    }
     if (depot == null || !isUndisturbed(device) || !isUndisturbed(depot)) {
       return;
     }
@@ -260,7 +340,7 @@ public final class HistoryRecorder {
     }
   }
 
-  /** Returns null while the edit is unsealed. */
+  /** Returns null while the edit is unsealed, and once its clock is collected. */
   private static @Nullable EditTime readEditTime(Replica replica, int editId) {
     Table table = replica.getSchema().getCatalog().findLiveTable("marker").orElseThrow();
     Timestamp time =

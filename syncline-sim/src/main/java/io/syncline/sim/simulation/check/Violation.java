@@ -1,7 +1,8 @@
 package io.syncline.sim.simulation.check;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The first contradiction of one promise in a run. */
 public record Violation(String promiseName, String description) {
@@ -19,15 +20,20 @@ public record Violation(String promiseName, String description) {
 
   /** Runs the checker of every promise. */
   public static List<Violation> findViolations(History history) {
-    List<Violation> violations = new ArrayList<>();
-    for (PromiseChecker checker : CHECKERS) {
-      try {
-        checker.checkHistory(history);
-      } catch (ViolationException e) {
-        violations.add(new Violation(checker.getPromiseName(), String.valueOf(e.getMessage())));
-      }
+    return Stream.concat(
+            history.earlierViolations().stream().limit(1),
+            CHECKERS.stream().flatMap(checker -> findViolation(checker, history).stream()))
+        .distinct()
+        .toList();
+  }
+
+  static Optional<Violation> findViolation(PromiseChecker checker, History history) {
+    try {
+      checker.checkHistory(history);
+      return Optional.empty();
+    } catch (ViolationException e) {
+      return Optional.of(new Violation(checker.getPromiseName(), String.valueOf(e.getMessage())));
     }
-    return violations;
   }
 
   @Override

@@ -17,7 +17,9 @@ final class Backups {
       Path path,
       boolean isArchive,
       DiskContents contents,
-      boolean hadClockFault) {}
+      boolean hadClockFault,
+      int schemaVersion,
+      int revocationCount) {}
 
   private final FaultContext context;
   private final List<Copy> copies = new ArrayList<>();
@@ -45,9 +47,14 @@ final class Backups {
             path,
             openSite.isPresent(),
             context.recorder.getDiskContents(site),
-            hadClockFault);
+            hadClockFault,
+            context.recorder.observeReplica(site).schemaVersion(),
+            context.revokedSiteNames.size());
+    if (site.hasPreviousRelease()) {
+      context.recorder.recordUpgrade(site);
+    }
     if (openSite.isPresent()) {
-      try (Site secondProcess = Site.open(site.getDirectory(), site.getHost())) {
+      try (Site secondProcess = Site.open(site.getDirectory(), site.getApplicationClock())) {
         Backup.createBackup(secondProcess, path);
       }
     } else {
@@ -61,6 +68,16 @@ final class Backups {
   void restoreCopy(Copy copy, SimulatedSite target) {
     context.recordStep("restore " + copy.path().getFileName() + " on " + target);
     context.powerOff(target);
+    context.upgradeSite(target);
+    context.recorder.recordVersionGap(
+        target.equals(copy.source()) ? "restores" : "clones", copy.schemaVersion());
+    if (copy.revocationCount() < context.revokedSiteNames.size()) {
+      context
+          .recorder
+          .getHistory()
+          .addToCounter(
+              (target.isDepot() ? "depots" : "devices") + " restored from before a revocation", 1);
+    }
     if (copy.isArchive()) {
       DurableFiles.deleteRecursively(target.getDirectory());
       target.clearUnsyncedWrites();

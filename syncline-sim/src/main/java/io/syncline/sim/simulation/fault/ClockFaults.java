@@ -26,7 +26,7 @@ final class ClockFaults implements FaultGroup {
         Fault.DEVICE_CLOCK_STEP,
         () ->
             context.applyToSite(
-                site -> !site.isDepot() && hasRightClock(site), this::stepDeviceClock),
+                site -> !site.isDepot() && canStepClock(site), this::stepDeviceClock),
         Fault.DEPOT_CLOCK_STEP,
         this::stepDepotClock);
   }
@@ -67,7 +67,7 @@ final class ClockFaults implements FaultGroup {
   private boolean stepDepotClock() {
     List<SimulatedSite> depots =
         context.fleet.getDepots().stream().filter(context::isMember).toList();
-    if (depots.size() < MIN_DEPOT_COUNT || !depots.stream().allMatch(ClockFaults::hasRightClock)) {
+    if (depots.size() < MIN_DEPOT_COUNT || !depots.stream().allMatch(ClockFaults::canStepClock)) {
       return false;
     }
     long offsetMillis = drawLargeOffset();
@@ -97,6 +97,11 @@ final class ClockFaults implements FaultGroup {
     context.recordStep(site + " has clock offset " + Duration.ofMillis(offsetMillis));
     site.getHost().setWallOffsetMillis(offsetMillis);
     context.recorder.recordClockStep(site);
+  }
+
+  /** The previous release does not restamp within the checker's bounds. */
+  private static boolean canStepClock(SimulatedSite site) {
+    return hasRightClock(site) && !site.hasPreviousRelease();
   }
 
   private static boolean hasRightClock(SimulatedSite site) {

@@ -51,7 +51,7 @@ final class DiskFaults implements FaultGroup {
 
   /** Restores an earlier copy. Without one, and sometimes with one, makes a copy for later. */
   private boolean restoreSite(Predicate<SimulatedSite> filter) {
-    SimulatedSite site = context.chooseSite(filter.and(SimulatedSite::hasReplica)).orElse(null);
+    SimulatedSite site = context.chooseSite(filter.and(SimulatedSite::hasDatabase)).orElse(null);
     if (site == null) {
       return false;
     }
@@ -72,6 +72,7 @@ final class DiskFaults implements FaultGroup {
     List<String> lostFiles = context.chooseElement(LOST_FILE_SETS);
     context.recordStep(depot + " loses " + lostFiles);
     context.powerOff(depot);
+    context.upgradeSite(depot);
     if (lostFiles.contains("identity")) {
       DurableFiles.deleteRecursively(depot.getDirectory());
     }
@@ -96,7 +97,7 @@ final class DiskFaults implements FaultGroup {
         .chooseSite(
             site ->
                 isDevice(site)
-                    && site.hasReplica()
+                    && site.hasDatabase()
                     && context.fleet.getSites().size() < MAX_SITE_COUNT)
         .map(
             device ->

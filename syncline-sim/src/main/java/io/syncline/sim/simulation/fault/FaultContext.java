@@ -51,7 +51,7 @@ final class FaultContext {
   }
 
   boolean isRevoked(SimulatedSite site) {
-    return revokedSiteNames.contains(site.getCredentials().getIdentity().name());
+    return revokedSiteNames.contains(site.getSiteName());
   }
 
   boolean canLoseDepot() {
@@ -99,6 +99,19 @@ final class FaultContext {
   void powerOff(SimulatedSite site) {
     site.crash(CrashKind.POWER_LOSS);
     fleet.stopSite(site);
+  }
+
+  void startSite(SimulatedSite site) {
+    site.start();
+    observeOperation(site + " starts", site.getStartup());
+  }
+
+  void upgradeSite(SimulatedSite site) {
+    if (site.hasPreviousRelease()) {
+      recordStep("upgrade " + site);
+      recorder.recordUpgrade(site);
+      site.upgradeRelease();
+    }
   }
 
   /** Records the outcome of an operation that is allowed to fail with a clear error. */

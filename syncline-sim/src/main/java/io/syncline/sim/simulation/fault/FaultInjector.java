@@ -20,17 +20,23 @@ public final class FaultInjector {
   public FaultInjector(SimulatedFleet fleet, HistoryRecorder recorder) {
     context = new FaultContext(fleet, recorder);
     Backups backups = new Backups(context);
+    LeakTracker leaks = new LeakTracker(context);
     membership = new MembershipFaults(context);
     groups =
         List.of(
             new NetworkFaults(context),
+            new UpgradeFaults(context),
             new ProcessFaults(context),
             new ClockFaults(context),
             new DiskFaults(context, backups),
-            new FileFaults(context, backups),
+            new FileFaults(context, backups, leaks),
             new SchemaFaults(context, backups),
             membership);
     groups.forEach(group -> injectors.putAll(group.getInjectors()));
+  }
+
+  public void startSites() {
+    context.fleet.getSites().forEach(context::startSite);
   }
 
   /** Returns false if {@code fault} is not possible now, or if it was only prepared. */
@@ -48,7 +54,7 @@ public final class FaultInjector {
   /** Commits a transaction on a random site that passes {@code filter}. */
   public void commitTransaction(Predicate<SimulatedSite> filter) {
     context.applyToSite(
-        filter.and(site -> site.hasReplica() && !site.getHost().isPaused()),
+        filter.and(site -> site.hasDatabase() && !site.getHost().isPaused()),
         site -> membership.classifyTransaction(site, context.recorder.commitTransaction(site)));
   }
 

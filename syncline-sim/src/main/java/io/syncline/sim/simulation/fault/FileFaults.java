@@ -20,9 +20,11 @@ final class FileFaults implements FaultGroup {
 
   private final FaultContext context;
   private final Backups backups;
+  private final LeakTracker leaks;
   private boolean hasFlippedBit;
 
-  FileFaults(FaultContext context, Backups backups) {
+  FileFaults(FaultContext context, Backups backups, LeakTracker leaks) {
+    this.leaks = leaks;
     this.context = context;
     this.backups = backups;
   }
@@ -76,6 +78,9 @@ final class FileFaults implements FaultGroup {
       copyDatabase(image.path(), site, fileName);
       context.recorder.recordDiskReplacement(
           site, new DiskContents(contents.ownEditIds(), new BitSet(), new BitSet()));
+    }
+    if (fileName.equals("control.db")) {
+      leaks.recordControlLoss(site);
     }
     if (site.isDepot()) {
       context.recordDepotLoss(site);

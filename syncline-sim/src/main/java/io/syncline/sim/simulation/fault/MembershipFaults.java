@@ -7,11 +7,9 @@ import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.Transaction;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
-import io.syncline.sync.site.Site;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -36,7 +34,6 @@ final class MembershipFaults implements FaultGroup {
   MembershipFaults(FaultContext context) {
     this.context = context;
     fleet = context.fleet;
-    fleet.getNetwork().addObserver(this::observeFrame);
   }
 
   @Override
@@ -69,11 +66,11 @@ final class MembershipFaults implements FaultGroup {
   /** An operator repeats a revocation that failed or that a restore has undone. */
   @Override
   public void endFaults(double probability) {
-    Site headquarters = fleet.getHeadquarters().findSite().orElse(null);
+    SimulatedSite headquarters = fleet.getHeadquarters();
     for (SimulatedSite site : fleet.getSites()) {
-      if (headquarters != null
+      if (headquarters.findSite().isPresent()
           && context.isRevoked(site)
-          && !hasRevocation(headquarters, site)
+          && !headquarters.hasRevocation(site)
           && context.drawOutcome(probability)) {
         revokeSite(site);
       }
@@ -109,6 +106,7 @@ final class MembershipFaults implements FaultGroup {
   void clearRevocationsAfterDepotLoss() {
     if (knownDepotLossCount != context.getDepotLossCount()) {
       knownDepotLossCount = context.getDepotLossCount();
+      context.recorder.checkAuthorization();
       context.recorder.getHistory().unauthorizedEditIds().andNot(revokedEditIds);
 
       context.recorder.getHistory().forgedEditIds().clear();
@@ -117,44 +115,14 @@ final class MembershipFaults implements FaultGroup {
     }
   }
 
-  /**
-   * A revoked site may have only what a site sent it that lacked the revocation at that moment, as
-   * one that was offline or rolled back does.
-   */
-  private void observeFrame(String sourceHost, String destinationHost, byte[] frame) {
-    if (context.revokedSiteNames.isEmpty()) {
-      return;
-    }
-    Site source = findHost(sourceHost).flatMap(SimulatedSite::findSite).orElse(null);
-    SimulatedSite destination = findHost(destinationHost).orElse(null);
-    if (source == null || destination == null) {
-      return;
-    }
-    if (!hasRevocation(source, destination)) {
-      context.recorder.getHistory().confidentialEditIds().remove(destinationHost);
-    }
-  }
-
-  private Optional<SimulatedSite> findHost(String name) {
-    return fleet.getSites().stream().filter(site -> site.getName().equals(name)).findFirst();
-  }
-
   private boolean isRevocationEnforced(SimulatedSite site) {
     if (confirmedSiteNames.contains(site.getCredentials().getIdentity().name())
         && fleet.getDepots().stream()
             .filter(context::isMember)
-            .allMatch(
-                depot -> depot.findSite().filter(open -> hasRevocation(open, site)).isPresent())) {
+            .allMatch(depot -> depot.hasRevocation(site))) {
       enforcedSiteNames.add(site.getName());
     }
     return enforcedSiteNames.contains(site.getName());
-  }
-
-  private static boolean hasRevocation(Site observer, SimulatedSite site) {
-    return observer
-        .getControlStore()
-        .getView()
-        .isRevoked(site.getCredentials().getIdentity().siteId());
   }
 
   private boolean enrollSite() {

@@ -50,8 +50,7 @@ final class ProcessFaults implements FaultGroup {
       if (site.isDown()
           && !context.destroyedSites.contains(site)
           && context.drawOutcome(3 * probability)) {
-        site.start();
-        context.observeOperation(site + " starts", site.getStartup());
+        context.startSite(site);
       }
     }
   }

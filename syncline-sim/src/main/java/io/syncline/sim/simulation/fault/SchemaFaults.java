@@ -42,6 +42,7 @@ final class SchemaFaults implements FaultGroup {
           && device.getReplica().getSchema().getPin().isPresent()) {
         context.recordStep("unpin " + device);
         Replica replica = device.getReplica();
+        context.recorder.recordVersionGap("pins", replica.getSchema().getPin().orElseThrow());
         replica.getDatabase().runInTransaction(replica.getSchema()::clearPin);
         context.recorder.recordDisturbance(device);
       }

@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.Clock;
+import io.syncline.core.Uptime;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.sqlite.CommitObserver;
@@ -47,6 +48,11 @@ record ProcessEnvironment(SimulatedEnvironment delegate, CommitObserver observer
   @Override
   public long getMonotonicNanos() {
     return delegate.getClock().getMonotonicNanos();
+  }
+
+  @Override
+  public Uptime getUptime() {
+    return delegate.getClock().getUptime();
   }
 
   @Override

@@ -90,7 +90,11 @@ public final class SimulatedFleet implements AutoCloseable {
   }
 
   public SimulatedSite getHeadquarters() {
-    return Objects.requireNonNull(sites.get(HEADQUARTERS_NAME), "the fleet has no headquarters");
+    return getSite(HEADQUARTERS_NAME);
+  }
+
+  public SimulatedSite getSite(String hostName) {
+    return Objects.requireNonNull(sites.get(hostName), () -> "the fleet has no host " + hostName);
   }
 
   /** Creates and starts headquarters, and publishes {@code schemaSql} as version 1. */

@@ -1,8 +1,10 @@
 package io.syncline.sim.simulation.fleet;
 
+import io.syncline.core.Clock;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.storage.Replica;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.device.DeviceNode;
@@ -41,6 +43,8 @@ public final class SimulatedSite {
 
   private @Nullable SiteProcess process;
   private @Nullable Replica replica;
+  private @Nullable PreviousRelease previousRelease;
+  private @Nullable Database previousDatabase;
   private boolean isStopping;
   private CrashKind armedCrashKind = CrashKind.KILL;
   private int commitsUntilCrash;
@@ -56,6 +60,10 @@ public final class SimulatedSite {
   /** Returns the host's name, which is the site's name unless this is a clone. */
   public String getName() {
     return host.getName();
+  }
+
+  public String getSiteName() {
+    return credentials.getIdentity().name();
   }
 
   public SimulatedHost getHost() {
@@ -96,17 +104,68 @@ public final class SimulatedSite {
   }
 
   /** Returns whether an application can open the database. */
-  public boolean hasReplica() {
+  public boolean hasDatabase() {
     return !isStopping
         && (replica != null
             || (Files.exists(getDirectory().resolve(IDENTITY_FILE_NAME))
                 && Files.exists(getDirectory().resolve(DATABASE_FILE_NAME))));
   }
 
+  /** Returns whether {@link #getReplica} may be called, which upgrades the database. */
+  public boolean hasReplica() {
+    return hasDatabase() && !hasPreviousRelease();
+  }
+
+  public boolean hasPreviousRelease() {
+    return previousRelease != null;
+  }
+
+  /** Makes the site's processes run {@code release}, which wrote its files. */
+  public void setPreviousRelease(PreviousRelease release) {
+    previousRelease = release;
+  }
+
+  /** Stops the process. The next one runs this release. */
+  public void upgradeRelease() {
+    stop();
+    closeReplica();
+    previousRelease = null;
+  }
+
+  /** Returns the application's connection, under either release. */
+  public Database getDatabase() {
+    if (!hasPreviousRelease()) {
+      return getReplica().getDatabase();
+    } else if (previousDatabase == null) {
+      previousDatabase =
+          Database.open(getDirectory().resolve(DATABASE_FILE_NAME), getApplicationClock());
+    }
+    return previousDatabase;
+  }
+
+  /**
+   * Returns the clock for connections outside the process, which tells the disk of their commits.
+   */
+  public Clock getApplicationClock() {
+    return new ProcessEnvironment(
+        new SimulatedEnvironment(host, fleet.getNetwork()), disk::recordCommit);
+  }
+
+  /** Returns whether the process has opened the site and knows the revocation of {@code other}. */
+  public boolean hasRevocation(SimulatedSite other) {
+    return findSite()
+        .filter(
+            site ->
+                site.getControlStore()
+                    .getView()
+                    .isRevoked(other.credentials.getIdentity().siteId()))
+        .isPresent();
+  }
+
   /** Returns the application's connection. A crash or a stop closes it. */
   public Replica getReplica() {
     if (replica == null) {
-      replica = Replica.open(getDirectory().resolve(DATABASE_FILE_NAME), host);
+      replica = Replica.open(getDirectory().resolve(DATABASE_FILE_NAME), getApplicationClock());
     }
     return replica;
   }
@@ -141,8 +200,11 @@ public final class SimulatedSite {
     SimulatedEnvironment simulated = new SimulatedEnvironment(host, fleet.getNetwork());
     ProcessEnvironment environment = new ProcessEnvironment(simulated, this::handleCommit);
     SiteProcess started =
-        new SiteProcess(
-            environment, getDirectory(), credentials, fleet.getSettings(), listenAddress);
+        previousRelease != null
+            ? new SiteProcess(
+                environment, getDirectory(), previousRelease, isDepot() ? listenAddress : null)
+            : new SiteProcess(
+                environment, getDirectory(), credentials, fleet.getSettings(), listenAddress);
     process = started;
     Futures.handleOutcome(
         started.getStartup(),
@@ -172,6 +234,11 @@ public final class SimulatedSite {
 
   public <T> CompletableFuture<T> callDevice(Function<DeviceNode, CompletableFuture<T>> operation) {
     return requireProcess().callDevice(operation);
+  }
+
+  public CompletableFuture<?> callPreviousNode(
+      Function<PreviousNode, CompletableFuture<?>> operation) {
+    return requireProcess().callPreviousNode(operation);
   }
 
   /** Runs {@code operation} inside the site's process. */
@@ -223,6 +290,10 @@ public final class SimulatedSite {
       replica.close();
       replica = null;
     }
+    if (previousDatabase != null) {
+      previousDatabase.close();
+      previousDatabase = null;
+    }
   }
 
   @Override
@@ -272,7 +343,7 @@ public final class SimulatedSite {
       return;
     }
     disk.recordCommit(file, isDurable);
-    if (file.equals(getDirectory().resolve(DATABASE_FILE_NAME)) && hasReplica()) {
+    if (file.equals(getDirectory().resolve(DATABASE_FILE_NAME)) && hasDatabase()) {
       fleet.getListener().onReplicaCommit(this);
     }
     if (commitsUntilCrash > 0 && --commitsUntilCrash == 0) {

@@ -34,11 +34,34 @@ final class SiteProcess {
 
   private boolean hasCrashed;
 
-  /** Exactly one of the two is not null. */
-  private record Node(@Nullable DeviceNode device, @Nullable DepotNode depot) {
+  /** Exactly one of the components is not null. */
+  private record Node(
+      @Nullable DeviceNode device, @Nullable DepotNode depot, @Nullable PreviousNode previous) {
     CompletableFuture<Void> stop() {
+      if (previous != null) {
+        return previous.stopNode();
+      }
       return device != null ? device.stop() : Objects.requireNonNull(depot).stop();
     }
+  }
+
+  /**
+   * Runs {@code release}, in which only {@link #callPreviousNode} succeeds. A device has no {@code
+   * address}.
+   */
+  SiteProcess(
+      ProcessEnvironment environment,
+      Path directory,
+      PreviousRelease release,
+      @Nullable Address address) {
+    this.environment = environment;
+    site =
+        CompletableFuture.failedFuture(new SynclineException("the site runs the previous release"));
+    node =
+        environment
+            .getEventLoop()
+            .startOperation(() -> PreviousNode.startNode(release, environment, directory, address))
+            .thenApply(previous -> new Node(null, null, previous));
   }
 
   SiteProcess(
@@ -69,6 +92,14 @@ final class SiteProcess {
     return trackOperation(
         node.thenCompose(
             started -> operation.apply(Objects.requireNonNull(started.device(), "not a device"))));
+  }
+
+  CompletableFuture<?> callPreviousNode(Function<PreviousNode, CompletableFuture<?>> operation) {
+    return trackOperation(
+        node.thenCompose(
+            started ->
+                operation.apply(
+                    Objects.requireNonNull(started.previous(), "the site is upgraded"))));
   }
 
   <T> CompletableFuture<T> callSite(BiFunction<Environment, Site, CompletableFuture<T>> operation) {
@@ -116,10 +147,10 @@ final class SiteProcess {
       Site openSite, SyncSettings settings, @Nullable Address address) {
     if (address != null && openSite.getIdentity().role().isDepot()) {
       return DepotNode.start(environment, openSite, settings, address, address)
-          .thenApply(depot -> new Node(null, depot));
+          .thenApply(depot -> new Node(null, depot, null));
     }
     return CompletableFuture.completedFuture(
-        new Node(new DeviceNode(environment, openSite, settings, SyncListener.NONE), null));
+        new Node(new DeviceNode(environment, openSite, settings, SyncListener.NONE), null, null));
   }
 
   private static <T> Optional<T> findResult(CompletableFuture<T> future) {

@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation.runtime;
 
-/** Sees each frame as it reaches the receiving host. It must not modify the frame. */
+/** Sees frames between hosts. It must not modify them. */
 @FunctionalInterface
 public interface FrameObserver {
   void observeFrame(String sourceHost, String destinationHost, byte[] frame);

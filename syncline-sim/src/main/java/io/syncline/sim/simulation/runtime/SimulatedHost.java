@@ -15,6 +15,7 @@ public final class SimulatedHost implements Clock {
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long wallOffsetMillis;
   private long monotonicOriginMicros;
+  private long bootId;
   private long bootNanos;
   private long pauseStartMicros;
   private boolean isPaused;
@@ -23,6 +24,7 @@ public final class SimulatedHost implements Clock {
     this.name = name;
     this.scheduler = scheduler;
     monotonicOriginMicros = scheduler.getTimeMicros();
+    bootId = name.hashCode() + monotonicOriginMicros;
   }
 
   public String getName() {
@@ -42,11 +44,12 @@ public final class SimulatedHost implements Clock {
   /** Stands still during a suspend, as in a paused virtual machine. */
   @Override
   public Uptime getUptime() {
-    return new Uptime(name.hashCode() + bootNanos, (getMonotonicNanos() - bootNanos) / 1_000_000);
+    return new Uptime(bootId, (getMonotonicNanos() - bootNanos) / 1_000_000);
   }
 
   /** Restarts the uptime. Call it while no process runs. */
   public void reboot() {
+    bootId++;
     bootNanos = getMonotonicNanos();
   }
 

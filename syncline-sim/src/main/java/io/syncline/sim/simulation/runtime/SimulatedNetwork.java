@@ -28,6 +28,7 @@ public final class SimulatedNetwork {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<FrameObserver> observers = new ArrayList<>();
+  private final List<FrameObserver> sendObservers = new ArrayList<>();
   private final List<RuntimeException> handlerFailures = new ArrayList<>();
   private final Set<String> corruptingHosts = new HashSet<>();
   private final Set<String> hostsIgnoringRevocation = new HashSet<>();
@@ -61,6 +62,12 @@ public final class SimulatedNetwork {
     return bandwidthLimits.getOrDefault(destinationHost, settings.bytesPerSecond());
   }
 
+  /** Shows {@code observer} each frame as it is sent. */
+  public void addSendObserver(FrameObserver observer) {
+    sendObservers.add(observer);
+  }
+
+  /** Shows {@code observer} each frame as it reaches the receiving host. */
   public void addObserver(FrameObserver observer) {
     observers.add(observer);
   }
@@ -117,6 +124,7 @@ public final class SimulatedNetwork {
 
   /** Returns the receiver's copy of a frame that {@code sourceHost} sends. */
   byte[] copyFrame(String sourceHost, String destinationHost, byte[] frame) {
+    sendObservers.forEach(observer -> observer.observeFrame(sourceHost, destinationHost, frame));
     if (hostsIgnoringRevocation.contains(destinationHost)
         && frame.length > 1
         && frame[0] == 0

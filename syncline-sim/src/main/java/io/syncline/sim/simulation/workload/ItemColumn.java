@@ -52,6 +52,10 @@ public record ItemColumn(int id, String name, String defaultText) {
         Integer.parseInt(defaultText.substring(0, defaultText.indexOf(':'))), name, defaultText);
   }
 
+  public boolean isSuccessorOf(ItemColumn source) {
+    return equals(source.createSuccessor(id, name));
+  }
+
   ItemColumn createSuccessor(int newId, String newName) {
     return new ItemColumn(newId, newName, newId + ":" + defaultText);
   }
