@@ -163,6 +163,15 @@
             </executions>
           </plugin>
           <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <!-- Fails a test that hangs. The fuzzers' long runs use -Dquick. -->
+                <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+          <plugin>
             <groupId>de.thetaphi</groupId>
             <artifactId>forbiddenapis</artifactId>
             <version>3.11</version>
