@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       ReconnectBenchmark.class,
       CatchUpBenchmark.class,
+      WorkingDayBenchmark.class,
+      GrowthBenchmark.class,
       ConnectionsBenchmark.class,
       ReplayBenchmark.class,
       LatencyBenchmark.class,

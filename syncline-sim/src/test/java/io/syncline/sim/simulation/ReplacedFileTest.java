@@ -8,6 +8,9 @@ import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.SnapshotFile;
 import java.io.IOException;
@@ -85,23 +88,27 @@ class ReplacedFileTest extends SimulatedFleetTestBase {
 
   @Test
   void publishesAgainWhatOnlyTheReplicaOfHeadquartersHas() throws IOException {
-    Path file = headquarters.getDirectory().resolve("control.db");
-    fleet.stopSite(headquarters);
-    Path copy = Files.copy(file, directory.resolve("control.copy"));
-    fleet.startSite(headquarters);
-    syncDevice(laptop);
-    fleet.getScheduler().runFor(30_000);
-    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
-    fleet.getScheduler().runFor(5_000);
-    fleet.stopSite(headquarters);
-    DatabaseFiles.deleteDatabase(file);
-    Files.copy(copy, file);
-    fleet.startSite(headquarters);
+    publishMigrationAndRestoreControlFile();
     commitSql(headquarters, "INSERT INTO job VALUES ('a', 'new', 'noted')");
 
     settleFleet();
 
     assertThat(queryStrings(laptop, "SELECT note FROM job")).containsExactly("noted");
+  }
+
+  @Test
+  void roundIsIncompleteUntilLostMigrationIsRepublished() throws IOException {
+    SimulatedSite tablet = addDevice("tablet");
+    publishMigrationAndRestoreControlFile();
+
+    assertThat(fleet.awaitResult(laptop.sync()).pullProblem())
+        .contains("signed migrations only up to version 1");
+
+    fleet.awaitResult(tablet.sync());
+    fleet.getScheduler().runFor(60_000);
+    SyncResult result = fleet.awaitResult(laptop.sync());
+    assertThat(result.pullProblem()).isNull();
+    assertThat(result.schemaVersion()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -195,6 +202,18 @@ class ReplacedFileTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  void secondCopyOfHeadquartersDoesNotSync() {
+    insertJob(headquarters, "a");
+    SimulatedSite staging = createStagingCopy();
+    staging.startWithoutServing();
+
+    assertThatThrownBy(() -> syncDepotDirectory(staging))
+        .hasMessageContaining("is a copy of headquarters, which is running");
+    syncDepotDirectory(headquarters);
+    assertThat(readJobIds(headquarters)).containsExactly("a");
+  }
+
+  @Test
   void neighbourStopsSecondCopyThatCannotReachFirst() {
     SimulatedSite north = fleet.addSite("north", Role.DEPOT);
     insertJob(headquarters, "a");
@@ -211,6 +230,33 @@ class ReplacedFileTest extends SimulatedFleetTestBase {
     assertThat(readJobIds(north)).containsExactly("a");
     assertThat(north.findSite().orElseThrow().getDepotAddresses())
         .containsExactly(headquarters.getAddress());
+  }
+
+  private void publishMigrationAndRestoreControlFile() throws IOException {
+    Path file = headquarters.getDirectory().resolve("control.db");
+    fleet.stopSite(headquarters);
+    Path copy = Files.copy(file, directory.resolve("control.copy"));
+    fleet.startSite(headquarters);
+    syncDevice(laptop);
+    fleet.getScheduler().runFor(30_000);
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
+    fleet.getScheduler().runFor(5_000);
+    fleet.stopSite(headquarters);
+    DatabaseFiles.deleteDatabase(file);
+    Files.copy(copy, file);
+    fleet.startSite(headquarters);
+  }
+
+  private void syncDepotDirectory(SimulatedSite depot) {
+    fleet.awaitResult(
+        depot.callSite(
+            (environment, site) -> {
+              DeviceNode device =
+                  new DeviceNode(environment, site, createSettings(), SyncListener.NONE);
+              return device
+                  .syncOnce(List.of(headquarters.getAddress()))
+                  .thenCompose(result -> device.stop());
+            }));
   }
 
   private SimulatedSite createStagingCopy() {

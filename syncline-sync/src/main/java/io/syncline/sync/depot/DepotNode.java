@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.integrity.NodeSupervisor;
+import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.DuplicateServerException;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
@@ -143,8 +144,8 @@ public final class DepotNode implements AutoCloseable {
           .thenCompose(unused -> checkNoOtherCopyServes(services))
           .thenCompose(
               unused ->
-                  services.restoreMissingDatabase(
-                      services.getSite().getDepotAddresses(), TransferProgress.NONE))
+                  SnapshotCatchUp.restoreMissingDatabase(
+                      services, services.getSite().getDepotAddresses(), TransferProgress.NONE))
           .thenCompose(unused -> services.alignLog(false))
           .thenCompose(unused -> services.getApplier().readState())
           .thenCompose(unused -> services.getLog().submitRead(StreamLog::getClockAgreementMillis))

@@ -1,26 +1,21 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.Clock;
-import io.syncline.core.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.integrity.FileWarnings;
-import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
-import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.VerifyingKey;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -124,35 +119,6 @@ public final class NodeServices {
   /** Returns whether SQLite has reported {@code data.db} as corrupt to any worker. */
   public boolean hasMetCorruption() {
     return hasMetCorruption;
-  }
-
-  /** Verifies and appends a received range, and completes after the fsync. */
-  public CompletableFuture<StoredRange> storeRange(CompressedRange encoded) {
-    int depotId = StreamIds.getDepotId(encoded.getStreamId());
-    VerifyingKey key =
-        control
-            .getView()
-            .findDepotKey(depotId)
-            .orElseThrow(
-                () ->
-                    Link.createUnreachableError(
-                        Text.format(
-                            "received a range of siteId=%d, which is not a known depot", depotId)));
-    return log.submitWrite(
-            streamLog -> {
-              Range range = RangeCodec.decodeRange(encoded, key);
-              return new StoredRange(
-                  range.entries().size(),
-                  streamLog.appendRange(range),
-                  range.countBytes(),
-                  range.countEdits());
-            })
-        .thenApply(
-            stored -> {
-              counters.receivedEntryCount += stored.entryCount();
-              counters.duplicateEntryCount += stored.entryCount() - stored.newEntryCount();
-              return stored;
-            });
   }
 
   /**
