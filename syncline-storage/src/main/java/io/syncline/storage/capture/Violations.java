@@ -28,7 +28,7 @@ public final class Violations {
   private static final long MAX_LISTED_BYTES = 64 << 20;
 
   /** The rows {@code t} of a table that satisfy {@code clauses}, and the values to report. */
-  private record Query(
+  record Query(
       Kind kind,
       String tableName,
       List<String> key,
@@ -126,7 +126,7 @@ public final class Violations {
         maxCount);
   }
 
-  private List<Query> createQueries() {
+  List<Query> createReplicatedQueries() {
     List<Query> queries = new ArrayList<>();
     for (Table table : catalog.getLiveTables()) {
       CapturedTable captured = CapturedTable.load(database, table);
@@ -140,6 +140,11 @@ public final class Violations {
         }
       }
     }
+    return queries;
+  }
+
+  private List<Query> createQueries() {
+    List<Query> queries = createReplicatedQueries();
     // A merge runs no ON DELETE action, so it can also leave rows of the site's own tables behind.
     for (String name : listLocalChildTables()) {
       List<String> key =
