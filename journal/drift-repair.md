@@ -48,9 +48,20 @@ outbox shows an ordinary `DELETE FROM child`.
 | Insert the rows again | The new timestamps override concurrent edits on other sites |
 | **Remove the statement after which no row referred to the parent** | Chosen |
 
-Two cases cannot be told apart from the outbox. If the user emptied the child table and then changed the parent, the
-repair restores those rows and says so. If the rebuild reproduces the table's text and all its triggers, there is no
-drift, the file equals one on which `DELETE FROM child` ran, and the deletes replicate.
+One case cannot be told from the outbox. If the user emptied the child table and then changed the parent, the
+repair restores those rows and says so.
+
+## A rebuild that reproduces the text
+
+This was first judged undetectable, because the table's text and all its triggers are the same afterwards. That was
+wrong: the table's row has moved to the end of `sqlite_schema`.
+
+| Evidence | Outcome |
+|---|---|
+| The root page, or `schema_version` | VACUUM changes both |
+| **The table follows a helper table that each installation of capture creates anew** | Chosen. VACUUM keeps the order of tables, and nothing more is stored |
+
+Such a rebuild is now drift, so its cascade is held back, and what its copy changed is recorded.
 
 ## What stops merges
 

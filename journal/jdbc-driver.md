@@ -65,3 +65,26 @@ Spring Boot 3.5 replaces Netty and sqlite-jdbc with older versions. Supporting t
 SQLite 3.54. A private class loader would allow two SQLite libraries on one file in one process, which breaks POSIX locks. So
 the application's jar contains a relocated Netty and sqlite-jdbc under its own name, and refuses an older one that comes first.
 The relocated Netty uses the JDK's TLS; BoringSSL was chosen for the command's start time, and stays there.
+
+Spring Boot infers a driver only from a fixed list of URLs. An `ApplicationContextInitializer` adds a last property source
+that answers `driver-class-name` for a Syncline URL.
+
+## Restarts of the WAL
+
+A restart outside the checkpoint lock can race with an older client's checkpoint. After `BEGIN IMMEDIATE` the driver sees
+whether one is due, and has `WalGuard` make it. That left out `BEGIN DEFERRED`, a SAVEPOINT in auto-commit mode, connections with
+TEMP or attached databases, VACUUM, ANALYZE, REINDEX and the pragmas that write.
+
+| Option | Outcome |
+|---|---|
+| Begin those IMMEDIATE too | A write to a TEMP table would wait for a merge, and VACUUM allows no transaction |
+| Run them under the checkpoint lock | The first frame can be written by any later statement, and each would wait for a running checkpoint |
+| **Hold a read transaction on a second connection, and make a due restart first** | Chosen. While it lasts, a restart is impossible or cannot become due |
+
+If the due restart cannot be made, only a statement whose program writes `main` waits. The reader also keeps the automatic
+checkpoint from completing, so the driver runs one afterwards.
+
+## Compiled programs
+
+Hibernate and `JdbcTemplate` prepare a write for each save. The driver keeps the programs of the last 64 closed writes per
+connection. `unique-triggers.md` has the figures.

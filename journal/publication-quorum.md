@@ -84,3 +84,9 @@ the cheaper rules are the cases in which fewer sites provably suffice, or nearly
 
 What remains is in `docs/sites.md`. In each case the holder of the lost entry is unknown to headquarters, or the
 rollback leaves no trace on the machine, or it is the price of one of the two choices above.
+
+## Several files in one decision
+
+Each file was its own chain entry, so a crash or a lost quorum between two left a prefix published. Marking entries as
+provisional until a last one would need a rule for abandoning them. One entry now carries all of a run's migrations. Each
+repeats the whole catalog, so the list is compressed, and keeps the size limit of a single migration.
