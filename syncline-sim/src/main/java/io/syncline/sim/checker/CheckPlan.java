@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * index. Depot 0 is headquarters.
  *
  * @param previousLauncher the launcher of the release that the sites start on; null for this one
+ * @param historySeconds how long devices keep row clocks, and half as long as depots do; 0 for the
+ *     defaults
  */
 record CheckPlan(
     long seed,
@@ -25,7 +27,8 @@ record CheckPlan(
     int drainTimeoutSeconds,
     BulkWorkload bulkWorkload,
     boolean revokesDepot,
-    @Nullable String previousLauncher) {
+    @Nullable String previousLauncher,
+    int historySeconds) {
   static final int REVOKED_DEVICE = 5;
 
   /** The revocation follows this version's migration and precedes the next one. */
@@ -42,7 +45,8 @@ record CheckPlan(
         || deviceCount < MIN_DEVICE_COUNT
         || loadSeconds < 1
         || faultIntervalSeconds < 1
-        || drainTimeoutSeconds < 1) {
+        || drainTimeoutSeconds < 1
+        || historySeconds < 0) {
       throw new SynclineException(
           Text.format(
               "a check needs a depot (3 to revoke one), %d devices and positive durations; got %d depots and %d devices",
@@ -95,6 +99,19 @@ record CheckPlan(
 
   static boolean hasFlippedBits(int deviceIndex) {
     return deviceIndex % 10 == 6;
+  }
+
+  /** Whether the device sometimes writes offline for longer than any site keeps row clocks. */
+  boolean hasOfflinePeriods(int deviceIndex) {
+    return historySeconds > 0 && deviceIndex % 4 == 1 && deviceIndex != REVOKED_DEVICE;
+  }
+
+  List<String> listJvmOptions() {
+    return historySeconds == 0
+        ? List.of()
+        : List.of(
+            "-Dsyncline.history.deviceMillis=" + historySeconds * 1000L,
+            "-Dsyncline.history.depotMillis=" + historySeconds * 2000L);
   }
 
   boolean keepsPreviousRelease(int deviceIndex) {

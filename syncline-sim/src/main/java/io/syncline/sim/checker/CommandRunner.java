@@ -20,14 +20,16 @@ import org.jspecify.annotations.Nullable;
 /** Runs Syncline commands as child processes, with their output in one log file. Thread-safe. */
 final class CommandRunner implements AutoCloseable {
   private final Path logFile;
+  private final List<String> planOptions;
   private final List<Process> processes = new ArrayList<>();
   private boolean isClosed;
   private volatile @Nullable String previousLauncher;
 
-  /** Runs {@code previousLauncher}, if it is not null, until {@link #upgradeRelease}. */
-  CommandRunner(Path logFile, @Nullable String previousLauncher) {
+  /** Runs the plan's previous release, if it has one, until {@link #upgradeRelease}. */
+  CommandRunner(Path logFile, CheckPlan plan) {
     this.logFile = logFile;
-    this.previousLauncher = previousLauncher;
+    previousLauncher = plan.previousLauncher();
+    planOptions = plan.listJvmOptions();
   }
 
   boolean usesPreviousRelease() {
@@ -96,6 +98,7 @@ final class CommandRunner implements AutoCloseable {
     List<String> words = Stream.of(arguments).map(Object::toString).toList();
     // Most of these processes end within seconds, before the optimizing compiler would pay off.
     List<String> options = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
+    options.addAll(planOptions);
     if (!clockOffset.isZero()) {
       options.add("-Dsyncline.clock.offset=" + clockOffset);
     }

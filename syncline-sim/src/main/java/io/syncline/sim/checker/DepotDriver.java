@@ -24,6 +24,7 @@ final class DepotDriver implements SiteDriver {
   private final boolean isRevoked;
   private final SupervisedProcess server;
   private final FaultSchedule faults;
+  private final CollectionProbe collectionProbe;
   private final double upgradeFraction;
 
   /** Keeps an operator's command from running while the directory is being restored. */
@@ -33,6 +34,7 @@ final class DepotDriver implements SiteDriver {
 
   DepotDriver(RecordedSite site, int depotIndex, String listenHost) {
     this.site = site;
+    collectionProbe = new CollectionProbe(site);
     isHeadquarters = depotIndex == 0;
     restoreCount = depotIndex;
     isRevoked = site.plan().isRevokedDepot(depotIndex);
@@ -94,6 +96,7 @@ final class DepotDriver implements SiteDriver {
         injectFault(fault.get());
       }
       server.ensureRunning();
+      collectionProbe.recordIfDue();
       Thread.sleep(READ_INTERVAL_MILLIS);
     }
     site.recordAudit(isRevoked ? AuditStage.REVOKED : AuditStage.FINAL);

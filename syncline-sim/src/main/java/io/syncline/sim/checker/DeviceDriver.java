@@ -39,6 +39,7 @@ final class DeviceDriver implements SiteDriver {
   private final TransactionWriter writer;
   private final SupervisedProcess watcher;
   private final FaultSchedule faults;
+  private final CollectionProbe collectionProbe;
   private final DeviceRestorer restorer;
   private final Random random;
   private final CountDownLatch joinLatch = new CountDownLatch(1);
@@ -51,6 +52,7 @@ final class DeviceDriver implements SiteDriver {
 
   DeviceDriver(RecordedSite site, int deviceIndex) {
     this.site = site;
+    collectionProbe = new CollectionProbe(site);
     this.deviceIndex = deviceIndex;
     writer = new TransactionWriter(site, deviceIndex);
     watcher = new SupervisedProcess(site, false, "sync", site.directory(), "--watch");
@@ -64,6 +66,9 @@ final class DeviceDriver implements SiteDriver {
       kinds.add(0, FaultKind.RESTORE);
     } else if (CheckPlan.hasFlippedBits(deviceIndex)) {
       kinds.add(0, FaultKind.FLIPPED_BIT);
+    }
+    if (site.plan().hasOfflinePeriods(deviceIndex)) {
+      kinds.add(1, FaultKind.OFFLINE);
     }
     faults = new FaultSchedule(site, kinds, 0);
     restorer = new DeviceRestorer(site, deviceIndex, writer);
@@ -328,6 +333,7 @@ final class DeviceDriver implements SiteDriver {
   /** While the machine's clock is wrong a watching device also runs rounds, to record refusals. */
   private void continueSync() throws IOException, InterruptedException {
     restorer.syncReplacedDirectories();
+    collectionProbe.recordIfDue();
     if (!usesWatch()
         || site.timeline().measureClockOffsetMillis() > Transaction.MAX_CLOCK_SKEW_MILLIS) {
       runRound(Duration.ZERO);
@@ -367,6 +373,12 @@ final class DeviceDriver implements SiteDriver {
     if (kind == FaultKind.CLOCK_OFFSET) {
       runWithWrongClock(
           CLOCK_OFFSETS.get((deviceIndex / 7 + clockFaultCount++) % CLOCK_OFFSETS.size()));
+      return;
+    }
+    if (kind == FaultKind.OFFLINE) {
+      watcher.killProcess();
+      site.recordFault(kind);
+      Thread.sleep(site.plan().historySeconds() * 3000L);
       return;
     }
     if (kind == FaultKind.RESTORE) {

@@ -14,7 +14,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Audit.class), @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Failure.class), @JsonSubTypes.Type(Event.ConflictList.class),
   @JsonSubTypes.Type(Event.DeviceRestore.class), @JsonSubTypes.Type(Event.MarkerInsert.class),
-  @JsonSubTypes.Type(Event.MarkerList.class)
+  @JsonSubTypes.Type(Event.MarkerList.class), @JsonSubTypes.Type(Event.Collection.class)
 })
 sealed interface Event {
   /**
@@ -82,6 +82,9 @@ sealed interface Event {
   /** The rows of {@code restore_marker} after the final audit. */
   record MarkerList(Set<String> markers) implements Event {}
 
+  /** {@code status} reported that the site has collected the row clocks before this time. */
+  record Collection(long collectedBeforeMillis) implements Event {}
+
   /** The recorder injected a fault, or an operator's command succeeded. */
   record Fault(long timeMillis, FaultKind kind) implements Event {}
 
@@ -108,6 +111,7 @@ sealed interface Event {
     RECORDER_START,
     KILL,
     PAUSE,
+    OFFLINE,
     EMPTY,
     RESTORE,
     FILE_RESTORE,

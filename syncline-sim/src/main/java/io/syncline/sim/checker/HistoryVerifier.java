@@ -62,6 +62,13 @@ final class HistoryVerifier {
                     CheckPlan.getDepotName(index), NO_DEVICE, plan.isRevokedDepot(index)));
     IntStream.range(0, plan.deviceCount())
         .forEach(index -> verifier.checkSite(CheckPlan.getDeviceName(index), index, false));
+    if (plan.historySeconds() > 0 && verifier.report.getCount(CollectionCoverage.COUNT_NAME) == 0) {
+      verifier.report.addViolation(
+          Rule.COLLECTION,
+          "all sites",
+          "no transaction arrived after its time was collected; historySeconds="
+              + plan.historySeconds());
+    }
     return verifier.report;
   }
 
@@ -89,7 +96,13 @@ final class HistoryVerifier {
 
   private void checkSite(String siteName, int deviceIndex, boolean isRevokedDepot) {
     SiteChecker checker = new SiteChecker(siteName, deviceIndex, isRevokedDepot);
-    eventsBySite.apply(siteName).forEach(checker::checkEvent);
+    List<Event> events = eventsBySite.apply(siteName);
+    events.forEach(checker::checkEvent);
+    if (plan.historySeconds() > 0) {
+      report.addCount(
+          CollectionCoverage.COUNT_NAME,
+          CollectionCoverage.countLateTransactions(events, transactionsByAuthor));
+    }
     checker.checkSharedRows();
     checker.checkAuditsExist();
   }

@@ -52,8 +52,7 @@ final class PlanCommand implements Callable<Integer> {
     }
     Path headquarters = workDirectory.resolve("headquarters");
     Path siteList = Files.write(workDirectory.resolve("sites.csv"), listEnrolments(plan));
-    try (CommandRunner runner =
-        new CommandRunner(planDirectory.resolve("plan.log"), plan.previousLauncher())) {
+    try (CommandRunner runner = new CommandRunner(planDirectory.resolve("plan.log"), plan)) {
       runner.requireSuccess("init", headquarters, "--from", workDirectory.resolve("data.db"));
       runner.requireSuccess(
           "enroll",

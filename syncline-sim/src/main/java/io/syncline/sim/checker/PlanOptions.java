@@ -49,6 +49,13 @@ final class PlanOptions {
       description = "Sites start on this launcher's release, and most upgrade during the load.")
   @Nullable Path previousLauncher;
 
+  @Option(
+      names = "--history-seconds",
+      paramLabel = "N",
+      description =
+          "Devices collect row clocks after N seconds and depots after 2N, and some devices stay offline for 3N.")
+  int historySeconds;
+
   CheckPlan createPlan(List<String> depotAddresses) {
     return new CheckPlan(
         seed,
@@ -59,6 +66,7 @@ final class PlanOptions {
         drainTimeoutSeconds,
         new BulkWorkload(bulkRowCount),
         revokesDepot,
-        previousLauncher == null ? null : previousLauncher.toAbsolutePath().toString());
+        previousLauncher == null ? null : previousLauncher.toAbsolutePath().toString(),
+        historySeconds);
   }
 }

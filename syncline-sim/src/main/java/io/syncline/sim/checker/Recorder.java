@@ -122,7 +122,7 @@ final class Recorder implements AutoCloseable {
             plan,
             timeline,
             new EventLog(recordDirectory, name),
-            new CommandRunner(recordDirectory.resolve(name + ".log"), plan.previousLauncher()));
+            new CommandRunner(recordDirectory.resolve(name + ".log"), plan));
     if (site.log().readEvents().stream()
         .anyMatch(
             event -> event instanceof Event.Fault fault && fault.kind() == FaultKind.UPGRADE)) {

@@ -23,6 +23,7 @@ final class Report {
     PROGRESS("P7"),
     REVOCATION("P8"),
     CONFLICT_LIST("P9"),
+    COLLECTION("coverage"),
     PIN("P3");
 
     private final String promises;

@@ -20,7 +20,8 @@ class BulkWorkloadTest {
   private static final int LAST_SEQUENCE = 90;
   private static final BulkWorkload WORKLOAD = new BulkWorkload(1000);
   private static final CheckPlan PLAN =
-      new CheckPlan(1, List.of("a:1", "b:1", "c:1"), DEVICE_COUNT, 1, 1, 1, WORKLOAD, false, null);
+      new CheckPlan(
+          1, List.of("a:1", "b:1", "c:1"), DEVICE_COUNT, 1, 1, 1, WORKLOAD, false, null, 0);
 
   private SiteClient client;
 

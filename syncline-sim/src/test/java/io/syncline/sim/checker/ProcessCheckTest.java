@@ -47,7 +47,16 @@ class ProcessCheckTest {
   static void recordRun(@TempDir Path rootDirectory) throws Exception {
     plan =
         new CheckPlan(
-            1, LocalCommand.findFreeAddresses(3), 6, 30, 8, 240, new BulkWorkload(0), false, null);
+            1,
+            LocalCommand.findFreeAddresses(3),
+            6,
+            30,
+            8,
+            240,
+            new BulkWorkload(0),
+            false,
+            null,
+            0);
     recordDirectory = LocalCommand.recordRun(plan, rootDirectory);
   }
 
@@ -147,7 +156,16 @@ class ProcessCheckTest {
   void detectsMigrationOnRevokedDepot() {
     CheckPlan revokingPlan =
         new CheckPlan(
-            1, plan.depotAddresses(), plan.deviceCount(), 1, 1, 1, plan.bulkWorkload(), true, null);
+            1,
+            plan.depotAddresses(),
+            plan.deviceCount(),
+            1,
+            1,
+            1,
+            plan.bulkWorkload(),
+            true,
+            null,
+            0);
 
     Report report =
         HistoryVerifier.verifyHistory(
@@ -294,6 +312,22 @@ class ProcessCheckTest {
                     : event);
 
     assertThat(report.getViolatedRules()).contains(Rule.PIN);
+  }
+
+  @Test
+  void countsOnlyTransactionsThatArriveAfterTheirCollection() {
+    List<List<Transaction>> transactions =
+        List.of(List.of(new Transaction(0, 1, List.of(0), List.of(), 10, 20)));
+    Read before = createRead(1, List.of(0), Map.of());
+    Read after = createRead(1, List.of(1), Map.of());
+
+    assertThat(
+            List.<List<Event>>of(
+                List.of(new Event.Collection(30), before, after),
+                List.of(new Event.Collection(15), before, after),
+                List.of(before, new Event.Collection(30), after)))
+        .map(events -> CollectionCoverage.countLateTransactions(events, transactions))
+        .containsExactly(1L, 0L, 0L);
   }
 
   @Test
