@@ -135,6 +135,20 @@ class FailureReportTest {
     assertThat(readEndpoint("metrics")).contains("syncline_fleet_problem_sites 1.0");
   }
 
+  @Test
+  void metricsAndPageCountTheFleetsConflicts() throws IOException {
+    fleet.addDevices("ben");
+    restartWithAdminServer();
+    fleet.executeDirectly("ana", "INSERT INTO job VALUES ('a', 'S-1')");
+    fleet.runCommand("sql", "ben", "INSERT INTO job VALUES ('a', 'S-2')");
+    fleet.syncDevices("ana", "ben", "ana");
+
+    waitForText("metrics", "syncline_fleet_conflicts 2.0");
+    waitForText("fleet.json", "\"fleet_conflict_count\":2");
+    fleet.runCommand("revoke", HEADQUARTERS, "ana");
+    waitForText("metrics", "syncline_fleet_conflicts 0.0");
+  }
+
   private void restartWithAdminServer() throws IOException {
     fleet.killNode(HEADQUARTERS);
     List<String> arguments =
