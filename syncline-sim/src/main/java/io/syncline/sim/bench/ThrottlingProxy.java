@@ -72,7 +72,7 @@ final class ThrottlingProxy implements AutoCloseable {
       sink.setTcpNoDelay(true);
       InputStream input = source.getInputStream();
       byte[] buffer =
-          new byte[Math.max(MIN_CHUNK_BYTES, (int) mbitPerSecond * CHUNK_BYTES_PER_MBIT)];
+          new byte[Math.max(MIN_CHUNK_BYTES, (int) (mbitPerSecond * CHUNK_BYTES_PER_MBIT))];
 
       for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
         byte[] chunk = Arrays.copyOf(buffer, count);

@@ -58,6 +58,16 @@ final class StagedLoad {
 
   /** Throws {@link PageWriteAbortedException} if it has loaded nothing, and SQL may succeed. */
   MergeResult loadSnapshot() {
+    long cacheSize = live.database.queryLong("PRAGMA cache_size");
+    live.database.executeScript("PRAGMA cache_size = -" + StagedReplica.CACHE_KIBIBYTES);
+    try {
+      return stageAndCommit();
+    } finally {
+      live.database.executeScript("PRAGMA cache_size = " + cacheSize);
+    }
+  }
+
+  private MergeResult stageAndCommit() {
     live.connection.callInTransaction(false, this::prepareReplica);
     Path liveFile = live.database.getFile();
     try (StagedReplica staged = new StagedReplica(live, snapshotFile);

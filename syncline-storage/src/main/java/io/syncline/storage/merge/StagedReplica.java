@@ -41,7 +41,7 @@ final class StagedReplica implements AutoCloseable {
   static final List<String> SHARED_TABLES = List.of("_syncline_meta", "_syncline_conflict");
 
   private static final String SEQUENCE_TABLE = "sqlite_sequence";
-  private static final int CACHE_KIBIBYTES = 16 << 10;
+  static final int CACHE_KIBIBYTES = 8 << 10;
   private static final int SAMPLE_CLOCK_COUNT = 500;
   private static final double MAX_COLLECTED_FRACTION = 0.1;
 

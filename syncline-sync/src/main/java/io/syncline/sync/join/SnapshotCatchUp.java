@@ -4,6 +4,8 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.ReplacementNeededException;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.Link;
@@ -85,16 +87,21 @@ public final class SnapshotCatchUp {
             unused -> services.getLog().submitUpdate(log -> SnapshotRanges.importRanges(file, log)))
         .thenCompose(
             unused -> {
+              boolean canDecline =
+                  isFirstSnapshot && !services.getSite().getIdentity().role().isDepot();
               isFirstSnapshot = false;
-              return services.getReplica().submit(replica -> loadFile(replica, file, clockCheck));
+              return services
+                  .getReplica()
+                  .submit(replica -> loadFile(replica, file, canDecline, clockCheck));
             })
         .thenCompose(result -> services.alignLog(false).thenApply(unused -> result));
   }
 
-  private Optional<MergeResult> loadFile(Replica replica, Path file, Runnable clockCheck) {
+  private Optional<MergeResult> loadFile(
+      Replica replica, Path file, boolean canDecline, Runnable clockCheck) {
     try {
       services.getSite().applyMigrations(replica);
-      Optional<MergeResult> result = joinOrReplace(replica, file, clockCheck);
+      Optional<MergeResult> result = joinOrReplace(replica, file, canDecline, clockCheck);
       replica.makeDurable();
       return result;
     } finally {
@@ -103,11 +110,19 @@ public final class SnapshotCatchUp {
   }
 
   private static Optional<MergeResult> joinOrReplace(
-      Replica replica, Path file, Runnable clockCheck) {
+      Replica replica, Path file, boolean canDecline, Runnable clockCheck) {
     try {
-      return Optional.of(replica.mergeSnapshot(file));
+      return canDecline && hasCurrentFormat(file)
+          ? replica.getSnapshotLoader().tryJoinSnapshot(file)
+          : Optional.of(replica.mergeSnapshot(file));
     } catch (ReplacementNeededException e) {
       return Optional.of(replica.rebuildFromSnapshot(file, clockCheck));
+    }
+  }
+
+  private static boolean hasCurrentFormat(Path file) {
+    try (Database snapshot = Database.openReadOnly(file)) {
+      return ReplicaFormat.hasCurrentRevision(snapshot);
     }
   }
 
