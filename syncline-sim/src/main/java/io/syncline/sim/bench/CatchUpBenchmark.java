@@ -1,12 +1,15 @@
 package io.syncline.sim.bench;
 
+import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.sim.bench.NodeWorker.Action;
 import io.syncline.sim.bench.NodeWorker.Request;
 import io.syncline.sim.bench.NodeWorker.SyncSample;
+import io.syncline.storage.Replica;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.runtime.Address;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,6 +75,7 @@ final class CatchUpBenchmark extends BenchmarkCommand {
             options,
             new Fixture.Configuration(Fixture.Backlog.BALANCED, writerCount, editCount, editCount),
             isReuseAllowed);
+    compactDepot();
     Map<CatchUp, List<Double>> secondsBySource = new LinkedHashMap<>();
     try (Testbed testbed = new Testbed(options, fixture, LAPTOP_HEAP_MEGABYTES)) {
       for (int runIndex = 0; runIndex < options.repeatCount; runIndex++) {
@@ -88,6 +92,18 @@ final class CatchUpBenchmark extends BenchmarkCommand {
             line.addField(
                 formatName(source) + "_s", ResultLine.computeMedian(seconds, value -> value)));
     printLine(line.addField("contents", "ok"));
+  }
+
+  /**
+   * The fixture merges the week in minutes. A real depot has had the time to compact its clocks.
+   */
+  private void compactDepot() throws IOException {
+    Path directory = options.getDirectory().resolve(Fixture.TEMPLATES).resolve(Fixture.DEPOT);
+    try (Replica depot = Replica.open(FleetBuilder.getDatabaseFile(directory), Clock.SYSTEM)) {
+      for (boolean isDue = true; isDue; ) {
+        isDue = depot.compactRowClocks();
+      }
+    }
   }
 
   /** Returns each laptop's seconds. */
