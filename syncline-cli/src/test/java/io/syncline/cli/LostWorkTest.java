@@ -64,6 +64,23 @@ class LostWorkTest {
   }
 
   @Test
+  void exportsEditsOfTheDirectoryThatARestoreReplaced() throws IOException {
+    String backupFile = root.resolve("ana.backup").toString();
+    fleet.runCommand("backup", "ana", backupFile);
+    fleet.runCommand("sql", "ana", "DELETE FROM job; INSERT INTO job(hours) VALUES (0.1)");
+    String expectedDigest = fleet.readDigest("ana");
+    assertThat(fleet.runCommand("restore", "ana", backupFile).standardError())
+        .contains("syncline export " + root.resolve("ana/replaced-1") + " FILE");
+    Path file = root.resolve("unsent.sql");
+
+    fleet.runCommand("export", "ana/replaced-1", file.toString());
+
+    assertThat(fleet.readDigest("ana")).isNotEqualTo(expectedDigest);
+    fleet.runCommand("sql", "ana", "--", Files.readString(file));
+    assertThat(fleet.readDigest("ana")).isEqualTo(expectedDigest);
+  }
+
+  @Test
   void refusesToOverwriteAnotherFileWithAnExport() throws IOException {
     Path file = Files.writeString(root.resolve("notes.sql"), "SELECT 1");
 

@@ -403,6 +403,22 @@ class ConflictTest {
   }
 
   @Test
+  void keepsTheLostValueWhenASnapshotShowsItSupersededAcrossATransform() {
+    fleet.publishMigration("UPDATE job SET state = upper(state)");
+    List.of(office, ana).forEach(fleet::applyMigrations);
+    mergeBatches(
+        office,
+        fleet.commitBatch(ana, "UPDATE job SET state = 'PAID' WHERE id = 1"),
+        fleet.commitBatch(ben, "UPDATE job SET state = 'open' WHERE id = 1"));
+    Path snapshotFile = directory.resolve("snapshot.db");
+    office.writeSnapshot(snapshotFile);
+
+    ana.mergeSnapshot(snapshotFile);
+
+    assertThat(listConflicts(ana)).containsExactly("1,'state','PAID','overwritten',3");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",

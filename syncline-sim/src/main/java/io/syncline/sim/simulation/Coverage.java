@@ -45,6 +45,15 @@ final class Coverage {
                 list.kindsByValue()
                     .values()
                     .forEach(kind -> history.addToCounter("conflicts listed as " + kind, 1)));
+    history.finalObservations().stream()
+        .findFirst()
+        .ifPresent(
+            observation ->
+                history.addToCounter(
+                    "final edits without a timestamp",
+                    observation.editIds().stream()
+                        .filter(id -> !history.editTimes().containsKey(id))
+                        .count()));
     countRevocationCases(fleet);
     history.versionGaps().forEach(this::countTransforms);
   }

@@ -99,9 +99,10 @@ final class Drain {
       // Only an operator resolves the edits that devices received from a revoked depot.
       List<String> heldReasons =
           site.getDatabase()
-              .queryList(
-                  "SELECT reason FROM syncline_quarantine WHERE reason != 'revoked_depot'",
-                  row -> row.getString(0));
+              .queryList("SELECT reason FROM syncline_quarantine", row -> row.getString(0));
+      if (!injector.getMembers().containsAll(fleet.getDepots())) {
+        heldReasons.removeIf("revoked_depot"::equals);
+      }
       if (status.pendingEditCount() > 0
           || !heldReasons.isEmpty()
           || status.schemaVersion() < status.latestSchemaVersion()) {

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,16 @@ public final class ConflictDetector {
   private RowKey storedKey = RowKey.MINIMUM;
   private @Nullable List<Value> storedValues;
 
-  /** The site whose writes are examined, and the source of detection times. */
-  public record Context(int siteId, Clock clock) {}
+  /**
+   * The site whose writes are examined, and the source of detection times.
+   *
+   * @param indexedSequence the outbox's last sequence when the unsealed edits were read
+   */
+  public record Context(int siteId, Clock clock, @Nullable LongSupplier indexedSequence) {
+    public Context(int siteId, Clock clock) {
+      this(siteId, clock, null);
+    }
+  }
 
   /** Only reads from {@code database}. */
   public ConflictDetector(
@@ -117,7 +126,10 @@ public final class ConflictDetector {
       SeenRows.deleteRow(writer, table, key);
       return;
     }
-    long sequence = outbox.getLastSequence();
+    long sequence =
+        context.indexedSequence != null
+            ? context.indexedSequence.getAsLong()
+            : outbox.getLastSequence();
     List<SeenRows.Version> versions = listSeenVersions(key, clock);
     versions.removeIf(version -> version.sequence() == sequence);
     versions.add(
@@ -164,7 +176,12 @@ public final class ConflictDetector {
     }
     int knownCount = writes.size();
     for (RowState change : changes) {
-      addSiteWrites(change, writes, cell -> clock == null || !SeenRows.hasTimestamp(clock, cell));
+      addSiteWrites(
+          change,
+          writes,
+          cell ->
+              (clock == null || !SeenRows.hasTimestamp(clock, cell))
+                  && !ConflictRules.isSuperseded(table, cell, change));
     }
     ConflictRules rules = new ConflictRules(table, clock, changes, merged, deliveries);
     for (int index = 0; index < writes.size(); index++) {

@@ -68,7 +68,8 @@ final class ConflictRules {
     Cell first = null;
     for (RowState state : states) {
       Cell cell = state.findCell(write.cell().columnId());
-      if (cell == null || !write.isSameWrite(cell)) {
+      // The table holds the derived value instead of that of a superseded cell.
+      if (cell == null || !write.isSameWrite(cell) || isSuperseded(table, cell, state)) {
         continue;
       }
       if (first == null) {
@@ -89,6 +90,7 @@ final class ConflictRules {
   /** Returns whether a later cell in {@code row} hides {@code cell}, across a column transform. */
   static boolean isSuperseded(Table table, Cell cell, RowState row) {
     return table.getLineage().hasDerivedColumns()
+        && cell.columnId() > INSERT_COLUMN_ID
         && listColumnCells(table, row, cell.columnId()).stream()
             .anyMatch(other -> other.timestamp().isAfter(cell.timestamp()));
   }

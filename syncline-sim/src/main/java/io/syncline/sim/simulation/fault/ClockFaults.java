@@ -72,7 +72,9 @@ final class ClockFaults implements FaultGroup {
     }
     long offsetMillis = drawLargeOffset();
     setOffset(context.chooseElement(depots), offsetMillis);
-    if (context.random.nextBoolean()) { // Two depots share a wrong time server.
+    // Two depots share a wrong time server. Only their uptimes tell them from two right ones.
+    if (context.random.nextBoolean()
+        && depots.stream().noneMatch(ClockFaults::isUncheckedSinceBoot)) {
       setOffset(context.chooseElement(depots), offsetMillis);
     }
     return true;
@@ -102,6 +104,18 @@ final class ClockFaults implements FaultGroup {
   /** The previous release does not restamp within the checker's bounds. */
   private static boolean canStepClock(SimulatedSite site) {
     return hasRightClock(site) && !site.hasPreviousRelease();
+  }
+
+  private static boolean isUncheckedSinceBoot(SimulatedSite depot) {
+    return depot.hasReplica()
+        && depot
+            .getReplica()
+            .getOutbox()
+            .findLastClockCheck()
+            .filter(
+                check ->
+                    check.sample().uptime().originId() != depot.getHost().getUptime().originId())
+            .isPresent();
   }
 
   private static boolean hasRightClock(SimulatedSite site) {

@@ -40,6 +40,9 @@ final class LeakTracker {
     }
     SimulatedSite source = context.fleet.getSite(sourceHost);
     SimulatedSite destination = context.fleet.getSite(destinationHost);
+    if (source.findSite().isEmpty() && !source.hasPreviousRelease()) {
+      return; // It is joining, and has no edits to send.
+    }
     for (SimulatedSite revoked : context.fleet.getSites()) {
       if (context.isRevoked(revoked) && !source.hasRevocation(revoked)) {
         BitSet editIds = getExposedEditIds(revoked.getSiteName(), destination);
