@@ -54,6 +54,10 @@ class QuarantineListingTest {
 
     assertThat(ReplicaFixture.queryRows(laptop, "SELECT * FROM job")).containsExactly("1,'done'");
     assertThat(listReasons()).containsExactlyInAnyOrder("'schema_version'", "'missing_row'");
+    assertThat(laptop.getStatus().quarantinedEditCount()).isEqualTo(2);
+    assertThat(
+            ReplicaFixture.queryRows(laptop, "SELECT quarantined_edit_count FROM syncline_status"))
+        .containsExactly("2");
     Quarantine.Entry entry = laptop.getQuarantine().listHeldEdits(1, 5).get(0);
     assertThat(entry.reason()).isEqualTo("missing_row");
     assertThat(entry.edit().timestamp().siteId()).isEqualTo(updater.getSiteId());

@@ -77,7 +77,12 @@ public final class RowDeriver {
 
   /** Returns the values of {@code columns}, whose sources have values in {@code row}. */
   public List<Value> deriveValues(List<Column> columns, RowState row) {
-    return columns.stream().map(new Evaluation(row)::resolveValue).toList();
+    Evaluation evaluation = new Evaluation(row);
+    List<Value> values = new ArrayList<>(columns.size());
+    for (Column column : columns) {
+      values.add(evaluation.resolveValue(column));
+    }
+    return values;
   }
 
   /** Returns the index of the first cell whose column id is at least {@code endColumnId}. */

@@ -60,6 +60,7 @@ final class GrowthSite implements AutoCloseable, TransactionScheduler {
             offsets.merge((long) batch.header().siteId(), batch.header().sequence(), Math::max));
     maxLateEditCount =
         Math.max(maxLateEditCount, replica.mergeBatches(batches, offsets).getHeldEditCount());
+    collectClocks();
     long startNanos = System.nanoTime();
     long byteCount = 0;
     for (HistoryRestoration restoration = new HistoryRestoration(maintenance, schema, outbox);

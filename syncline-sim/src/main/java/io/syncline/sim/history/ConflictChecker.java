@@ -11,6 +11,7 @@ import io.syncline.sim.model.DerivedColumn;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.row.Horizon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ final class ConflictChecker {
   private final Map<Edit, TrackedEdit> sealedEdits = new HashMap<>();
   private final Set<Integer> clonedSiteIds = new HashSet<>();
   private final Set<ModeledSite> snapshotSites = new HashSet<>();
+  private final Set<ModeledSite> replacedSites = new HashSet<>();
 
   /** Rows that were edited while their table did not show the effect of restamping yet. */
   private final Set<RowId> provisionalRowIds = new HashSet<>();
@@ -57,6 +59,7 @@ final class ConflictChecker {
   void recordEdits(ModeledSite site, List<Edit> outbox, boolean hadClockError) {
     List<TrackedEdit> unsealed = updateTimestamps(site, outbox);
     AppliedBatches applied = new AppliedBatches(site.getReplica().getDatabase());
+
     Set<TrackedEdit> received = new HashSet<>(unsealed);
     site.getReceivedBatches().stream()
         .filter(
@@ -82,7 +85,7 @@ final class ConflictChecker {
       rowEdits.add(rowEdit);
       unsealed.add(tracked);
       received.add(tracked);
-      if (hadClockError) {
+      if (hadClockError || replacedSites.contains(site)) {
         provisionalRowIds.add(edit.rowId());
       }
     }
@@ -91,6 +94,11 @@ final class ConflictChecker {
   void recordSeal(ModeledSite site, List<Edit> outbox) {
     updateTimestamps(site, outbox).forEach(tracked -> sealedEdits.put(tracked.edit, tracked));
     unsealedEdits.remove(site);
+    // Whether an author saw a collected write follows from delivery times, which are arbitrary
+    // here.
+    if (Horizon.readHorizon(site.getReplica().getDatabase()).clock() > 0) {
+      outbox.forEach(edit -> provisionalRowIds.add(edit.rowId()));
+    }
   }
 
   /** Exempts the rows that a cloned site edits, because a timestamp then identifies no edit. */
@@ -100,6 +108,10 @@ final class ConflictChecker {
 
   void recordSnapshot(ModeledSite site) {
     snapshotSites.add(site);
+  }
+
+  void recordReplacement(ModeledSite site) {
+    replacedSites.add(site);
   }
 
   /** Call once every site has applied every edit. */

@@ -33,7 +33,12 @@ record History(long seed, int siteCount, List<Step> steps) {
               random.nextBoolean(55) ? 1 : random.nextInt(2, 6),
               random.nextSeed()));
     }
-    return new History(seed, siteCount, List.copyOf(steps));
+    for (int remaining = seed % 2 == 0 ? 0 : steps.size() / 3; remaining > 0; remaining--) {
+      steps.add(
+          random.nextInt(steps.size() / 4, steps.size()),
+          new Step(Step.Kind.COLLECT, random.nextInt(0, 59), 1, random.nextSeed()));
+    }
+    return new History(seed, siteCount + (seed % 2 == 0 ? 0 : 1), List.copyOf(steps));
   }
 
   long getSchemaSeed() {

@@ -4,8 +4,10 @@ import io.syncline.core.Text;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.inspect.Digest;
+import io.syncline.storage.row.Horizon;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,13 +32,19 @@ final class HistoryRunner {
   private final Map<EditTime, Edit> sealedEditsByTime = new HashMap<>();
   private final AtomicLong elapsedMillis = new AtomicLong();
   private final ConflictChecker conflictChecker;
+  private final HistorySources historySources;
+  private final boolean hasClones;
   private int fileCount;
 
-  private HistoryRunner(PublishedSchema schema, Path directory, HistoryLog log) {
+  private HistoryRunner(PublishedSchema schema, Path directory, HistoryLog log, History history) {
     this.schema = schema;
     this.directory = directory;
     this.log = log;
     conflictChecker = new ConflictChecker(schema);
+    historySources =
+        new HistorySources(
+            schema, sites, allBatches, this::allocateFile, new RandomSource(-history.seed()));
+    hasClones = history.steps().stream().anyMatch(step -> step.kind() == Step.Kind.CLONE);
   }
 
   /** Throws if a replica fails or differs from the model. Replaces all files in the directory. */
@@ -44,7 +52,7 @@ final class HistoryRunner {
     Directories.createEmptyDirectory(directory);
     log.addCount(Counter.HISTORIES, 1);
     schema.getAdoptedEdits().forEach(edit -> log.addTraceLine("-- adopted " + edit.values()));
-    HistoryRunner runner = new HistoryRunner(schema, directory, log);
+    HistoryRunner runner = new HistoryRunner(schema, directory, log, history);
     try {
       RandomSource random = new RandomSource(~history.seed());
       for (int index = 0; index < history.siteCount(); index++) {
@@ -87,6 +95,40 @@ final class HistoryRunner {
         site.reopenAfter(() -> {});
       }
       case STEP_CLOCK -> stepClock(site, random);
+      case COLLECT -> collectClocks(site, random);
+    }
+  }
+
+  /** Delivers one author's batches first, so that those of the others are often late. */
+  private void collectClocks(ModeledSite site, RandomSource random) {
+    List<Integer> authorIds =
+        List.of(
+            site.getReplica().getSiteId(), random.chooseElement(sites).getReplica().getSiteId());
+    deliverBatches(
+        site,
+        allBatches.getBatches().stream()
+            .filter(batch -> authorIds.contains(batch.batch().header().siteId()))
+            .toList(),
+        random);
+    Horizon target =
+        new Horizon(
+            random.nextBoolean(70)
+                ? Long.MAX_VALUE
+                : SealedBatch.findMaxClock(random.chooseSubset(allBatches.getBatches(), 50)),
+            random.nextBoolean(60) ? site.getVersion() : random.nextInt(1, site.getVersion()));
+    if (!hasFastClock(site)) {
+      traceAction(site, "collect toward " + target);
+      site.collectClocks(target);
+    }
+    if (!hasClones && random.nextBoolean(40)) { // A forgotten fork can apply out of order.
+      traceAction(site, "forget all but the latest applied batch of each other site");
+      site.getReplica()
+          .getDatabase()
+          .runWithoutFsync(
+              () ->
+                  new AppliedBatches(site.getReplica().getDatabase())
+                      .trimIdleChains(
+                          site.getReplica().getSiteId(), 2 * SiteClock.START_EPOCH_MILLIS));
     }
   }
 
@@ -144,7 +186,7 @@ final class HistoryRunner {
 
   private void compareSite(ModeledSite site) {
     traceAction(site, "replay and compare");
-    site.replayAndCompare();
+    site.replayAndCompare(historySources);
   }
 
   private void pinSite(ModeledSite site, RandomSource random) {
@@ -173,8 +215,14 @@ final class HistoryRunner {
       migrateSite(site, source.getVersion());
       if (site.getVersion() >= source.getVersion()) {
         Path snapshotFile = writeSnapshot(source, random);
-        traceAction(site, "merge the snapshot");
-        site.mergeSnapshot(snapshotFile, source);
+        if (site.canJoinSnapshot(snapshotFile)) {
+          traceAction(site, "merge the snapshot");
+          site.mergeSnapshot(snapshotFile, source);
+        } else if (site.getVersion() == source.getVersion() && !hasFastClock(site)) {
+          sealEdits(site);
+          traceAction(site, "replace the contents with the snapshot");
+          site.replaceWithSnapshot(snapshotFile, source);
+        }
         compareSite(site);
       }
     }

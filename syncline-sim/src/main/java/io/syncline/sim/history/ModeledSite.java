@@ -3,7 +3,10 @@ package io.syncline.sim.history;
 import static java.util.stream.Collectors.toSet;
 
 import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.history.UnsealedEdits.SeenClocks;
@@ -11,7 +14,11 @@ import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.collection.Collector;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +32,8 @@ final class ModeledSite implements AutoCloseable {
   private final HistoryLog log;
   private final String connectionPragmas;
   private final ReceivedBatches received = new ReceivedBatches();
+  private final List<SealedBatch> ownBatches = new ArrayList<>();
+  private final ProvisionalRows provisionalRows = new ProvisionalRows();
   private final DroppedValueChecker droppedValueChecker;
   private final ConflictChecker conflictChecker;
   private ReplicaDriver driver;
@@ -33,6 +42,10 @@ final class ModeledSite implements AutoCloseable {
   private int latestVersion = 1;
   private int pinnedVersion = NOT_PINNED;
   private long appliedClock;
+
+  /** The greatest clock before the horizon, or before a snapshot replaced the contents. */
+  private long removedClock;
+
   private boolean hadClockError;
 
   ModeledSite(
@@ -101,6 +114,7 @@ final class ModeledSite implements AutoCloseable {
     }
     unsealed.clear();
     hadClockError = false;
+    ownBatches.addAll(batches);
     droppedValueChecker.excludeBatches(batches);
     received.addBatches(batches);
     appliedClock = Math.max(appliedClock, SealedBatch.findMaxClock(batches));
@@ -129,6 +143,80 @@ final class ModeledSite implements AutoCloseable {
   /** Merges a snapshot of {@code source}, whose version must not exceed this site's. */
   void mergeSnapshot(Path snapshotFile, ModeledSite source) {
     runAfterAudit(() -> getReplica().mergeSnapshot(snapshotFile));
+    recordSnapshot(source);
+  }
+
+  boolean canJoinSnapshot(Path snapshotFile) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      return driver.createCollector().chooseSnapshotMode(snapshot)
+          != Collector.SnapshotMode.REPLACE;
+    }
+  }
+
+  /**
+   * Replaces the contents with a snapshot of {@code source}, unless the site refuses. The outbox is
+   * empty.
+   */
+  void replaceWithSnapshot(Path snapshotFile, ModeledSite source) {
+    try {
+      getReplica().rebuildFromSnapshot(snapshotFile, () -> {});
+    } catch (SynclineException e) {
+      if (String.valueOf(e.getMessage()).contains("older than its row clocks")) {
+        return;
+      }
+      throw e;
+    }
+    log.addCount(Counter.REPLACING_SNAPSHOTS, 1);
+    removedClock = findReceivedClock();
+    droppedValueChecker.excludeBatches(received.getBatches());
+    conflictChecker.recordReplacement(this);
+    received.clear();
+    received.addBatches(ownBatches);
+    recordSnapshot(source);
+  }
+
+  ProvisionalRows getProvisionalRows() {
+    return provisionalRows;
+  }
+
+  List<Edit> readUnsealedEdits() {
+    runAfterAudit(() -> {});
+    return unsealed.isEmpty() ? List.of() : unsealed.readEdits(getReplica(), hadClockError);
+  }
+
+  void collectClocks(Horizon target) {
+    runAfterAudit(() -> log.addCount(Counter.COLLECTED_CLOCKS, driver.collectClocks(target)));
+    removedClock =
+        Math.max(removedClock, Horizon.readHorizon(getReplica().getDatabase()).clock() - 1);
+  }
+
+  /**
+   * Returns whether {@code source}, which has received {@code sourceBatches}, could supply the
+   * clocks.
+   */
+  boolean restoreHistory(Replica source, List<SealedBatch> sourceBatches) {
+    if (!driver.restoreHistory(source)) {
+      return false;
+    }
+    log.addCount(Counter.HISTORY_RESTORATIONS, 1);
+    HeldBatches held = new HeldBatches(getReplica().getDatabase());
+    provisionalRows.addRestoration(
+        received.getBatches().stream()
+            .filter(batch -> held.contains(batch.batch().hash()))
+            .flatMap(batch -> batch.edits().stream())
+            .map(Edit::rowId)
+            .collect(toSet()),
+        sourceBatches);
+    return true;
+  }
+
+  private long findReceivedClock() {
+    return Math.max(removedClock, SealedBatch.findMaxClock(received.getBatches()));
+  }
+
+  private void recordSnapshot(ModeledSite source) {
+    removedClock = Math.max(removedClock, source.removedClock);
+    provisionalRows.addRows(source.provisionalRows);
     conflictChecker.recordSnapshot(this);
     droppedValueChecker.excludeBatches(source.getReceivedBatches());
     received.addBatches(source.getReceivedBatches());
@@ -139,6 +227,8 @@ final class ModeledSite implements AutoCloseable {
     version = source.version;
     latestVersion = source.latestVersion;
     appliedClock = source.appliedClock;
+    provisionalRows.addRows(source.provisionalRows);
+    removedClock = source.removedClock;
     received.addBatches(source.getReceivedBatches());
   }
 
@@ -176,6 +266,7 @@ final class ModeledSite implements AutoCloseable {
     clone.inheritState(this);
     clone.unsealed = unsealed.copyEdits();
     clone.pinnedVersion = pinnedVersion;
+    clone.ownBatches.addAll(ownBatches);
     clone.hadClockError = hadClockError;
     return clone;
   }
@@ -189,8 +280,13 @@ final class ModeledSite implements AutoCloseable {
   }
 
   /** Replays the quarantine, then compares the tables and the held edit count with the model. */
-  void replayAndCompare() {
+  void replayAndCompare(HistorySources sources) {
     runAfterAudit(driver::replayQuarantine);
+    while (driver.createRestoration().isNeeded()) {
+      log.addTraceLine("  restored row clocks from " + sources.restoreHistory(this));
+      driver.replayQuarantine();
+    }
+    received.setDeferredHashes(version == latestVersion ? Set.of() : findDeferredHashes());
     List<SealedBatch> appliedBatches = received.findApplicableBatches(version);
     appliedClock = SealedBatch.findMaxClock(appliedBatches);
     compareTables(appliedBatches);
@@ -213,16 +309,32 @@ final class ModeledSite implements AutoCloseable {
     log.addCountIf(Counter.COMPARISONS_WITH_HELD_EDITS, heldEditCount > 0);
   }
 
+  /** Returns the batches before the horizon that the replica holds for a later version. */
+  private Set<Hash> findDeferredHashes() {
+    Database database = getReplica().getDatabase();
+    List<Hash> heldHashes =
+        database.queryList(
+            "SELECT hash FROM _syncline_held WHERE required_version > ?",
+            row -> row.getHash(0),
+            version);
+    return received.getBatches().stream()
+        .map(SealedBatch::batch)
+        .filter(Horizon.readHorizon(database)::excludesBatch)
+        .map(Batch::hash)
+        .filter(heldHashes::contains)
+        .collect(toSet());
+  }
+
   private void compareTables(List<SealedBatch> appliedBatches) {
-    List<Edit> unsealedEdits =
-        unsealed.isEmpty() ? List.of() : unsealed.readEdits(getReplica(), hadClockError);
+    List<Edit> unsealedEdits = readUnsealedEdits();
     ReferenceModel model = schema.createModel();
     schema.getAdoptedEdits().forEach(model::addEdit);
     appliedBatches.forEach(batch -> batch.edits().forEach(model::addEdit));
     unsealedEdits.forEach(model::addEdit);
-    // A row shows the effect of restamping only after the next merge or seal.
-    Set<RowId> provisionalRowIds =
-        hadClockError ? unsealedEdits.stream().map(Edit::rowId).collect(toSet()) : Set.of();
+    Set<RowId> provisionalRowIds = provisionalRows.findRowIds(appliedBatches);
+    if (hadClockError) { // A row shows the effect of restamping only after the next merge or seal.
+      unsealedEdits.forEach(edit -> provisionalRowIds.add(edit.rowId()));
+    }
     SchemaVersion tables = schema.getVersion(version);
     TableContents.readTables(driver.getApplicationConnection(), tables)
         .checkEquals(
@@ -237,8 +349,7 @@ final class ModeledSite implements AutoCloseable {
    */
   private void runAfterAudit(Runnable operation) {
     Replica replica = getReplica();
-    SeenClocks seenClocks =
-        new SeenClocks(appliedClock, SealedBatch.findMaxClock(received.getBatches()));
+    SeenClocks seenClocks = new SeenClocks(appliedClock, findReceivedClock());
     boolean hadStatements = unsealed.auditStatements(replica, seenClocks);
     if (hadStatements) {
       conflictChecker.recordEdits(this, unsealed.readEdits(replica, hadClockError), hadClockError);

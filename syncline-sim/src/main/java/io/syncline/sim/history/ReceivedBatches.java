@@ -15,6 +15,19 @@ import java.util.Set;
 final class ReceivedBatches {
   private final Map<Hash, SealedBatch> batchesByHash = new LinkedHashMap<>();
 
+  /**
+   * The batches that a pinned site holds because the source of its history has dropped a column.
+   */
+  private Set<Hash> deferredHashes = Set.of();
+
+  void setDeferredHashes(Set<Hash> hashes) {
+    deferredHashes = hashes;
+  }
+
+  void clear() {
+    batchesByHash.clear();
+  }
+
   void addBatches(Collection<SealedBatch> batches) {
     batches.forEach(
         sealedBatch -> batchesByHash.putIfAbsent(sealedBatch.batch().hash(), sealedBatch));
@@ -37,6 +50,7 @@ final class ReceivedBatches {
     for (SealedBatch sealedBatch : batches) {
       BatchHeader header = sealedBatch.batch().header();
       if (header.requiredVersion() <= schemaVersion
+          && !deferredHashes.contains(sealedBatch.batch().hash())
           && appliedHashes.contains(header.predecessor())) {
         appliedHashes.add(sealedBatch.batch().hash());
         applicableBatches.add(sealedBatch);

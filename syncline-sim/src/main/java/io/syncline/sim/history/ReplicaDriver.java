@@ -2,9 +2,17 @@ package io.syncline.sim.history;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Migration;
+import io.syncline.core.schema.Table;
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.Collector;
+import io.syncline.storage.collection.HistoryQuery;
+import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.RowClockStore;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -50,14 +58,31 @@ final class ReplicaDriver implements AutoCloseable {
   List<Batch> sealEdits() {
     long previousSequence = replica.getSealedBatches().getChainHead().sequence();
     replica.sealEdits();
-    return replica.getSealedBatches().listBatches(previousSequence, Integer.MAX_VALUE).stream()
-        .map(Batch::getEncoded)
-        .map(encoded -> Batch.decode(encoded.read(0, Math.toIntExact(encoded.getSize()))))
-        .toList();
+    List<Batch> batches =
+        replica.getSealedBatches().listBatches(previousSequence, Integer.MAX_VALUE).stream()
+            .map(Batch::getEncoded)
+            .map(encoded -> Batch.decode(encoded.read(0, Math.toIntExact(encoded.getSize()))))
+            .toList();
+    for (Batch batch : batches) {
+      long sequence = batch.header().sequence();
+      replica.runWithoutFsync(
+          () ->
+              replica.getSealedBatches().recordReceipt(sequence, sequence, getStreamId(batch), 1));
+    }
+    return batches;
+  }
+
+  /**
+   * Each batch is the only entry of a stream, so that a version vector can describe any delivery.
+   */
+  private static long getStreamId(Batch batch) {
+    return batch.hash().low() >>> 1;
   }
 
   void mergeBatches(List<Batch> batches) {
-    replica.mergeBatches(batches, Map.of());
+    Map<Long, Long> offsets = new HashMap<>();
+    batches.forEach(batch -> offsets.put(getStreamId(batch), 1L));
+    replica.mergeBatches(batches, offsets);
   }
 
   void replayQuarantine() {
@@ -72,6 +97,58 @@ final class ReplicaDriver implements AutoCloseable {
     int latestVersion = replica.getSchema().getLatestVersion();
     migrations.stream().skip(latestVersion).forEach(replica.getSchema()::addMigration);
     replica.getSchema().applyPendingMigrations();
+  }
+
+  Collector createCollector() {
+    return new Collector(replica.getDatabase(), replica.getSchema(), replica.getOutbox(), clock);
+  }
+
+  /**
+   * Moves the horizon toward {@code target}, compacts, and returns the number of deleted row
+   * clocks.
+   */
+  long collectClocks(Horizon target) {
+    long clockCount = countClocks();
+    replica.runWithoutFsync(
+        () -> {
+          new RowClockStore(replica.getDatabase()).setDevice(replica.getSiteId() % 2 == 0);
+          createCollector().advanceHorizon(target);
+        });
+    boolean hasProgress = true;
+    while (hasProgress) {
+      hasProgress = replica.compactRowClocks();
+    }
+    return clockCount - countClocks();
+  }
+
+  private long countClocks() {
+    long[] clockCount = {0};
+    for (Table table : replica.getSchema().getCatalog().getLiveTables()) {
+      new RowClocks(replica.getDatabase()).forEachClock(table, row -> clockCount[0]++);
+    }
+    return clockCount[0];
+  }
+
+  HistoryRestoration createRestoration() {
+    return new HistoryRestoration(replica.getDatabase(), replica.getSchema(), replica.getOutbox());
+  }
+
+  /**
+   * Restores collected row clocks from {@code source}, and returns whether it could supply them.
+   */
+  boolean restoreHistory(Replica source) {
+    HistoryRestoration restoration = createRestoration();
+    HistoryRestoration.Outcome outcome;
+    do {
+      outcome =
+          restoration.acceptReply(
+              HistoryQuery.answerQuery(
+                  restoration.createQuery(),
+                  source.getDatabase(),
+                  source.getSchema(),
+                  source.getOutbox()));
+    } while (outcome == HistoryRestoration.Outcome.INCOMPLETE);
+    return outcome == HistoryRestoration.Outcome.COMPLETE;
   }
 
   @Override

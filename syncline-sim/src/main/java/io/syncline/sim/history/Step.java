@@ -21,7 +21,9 @@ record Step(Kind kind, int siteIndex, int size, long seed) {
     MERGE_SNAPSHOT(2),
     JOIN(1),
     REOPEN(1),
-    STEP_CLOCK(4);
+    STEP_CLOCK(4),
+    /** Inserted into every second history. */
+    COLLECT(0);
 
     private final int weight;
 

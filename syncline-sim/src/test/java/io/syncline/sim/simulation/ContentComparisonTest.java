@@ -11,6 +11,8 @@ import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.integrity.Resolution;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.SnapshotFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -68,6 +70,38 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     settleFleet();
 
     assertThat(readJobs(laptop)).contains("a=latest");
+  }
+
+  @Test
+  void snapshotDoesNotSpreadFlippedValue() {
+    flipBit(headquarters, "value-0".getBytes(StandardCharsets.UTF_8));
+    Path file = directory.resolve("headquarters.snapshot");
+    SnapshotFile.exportSnapshot(headquarters.findSite().orElseThrow(), file);
+
+    SnapshotFile.importSnapshot(laptop.findSite().orElseThrow(), file);
+
+    assertThat(readJobs(laptop)).contains("a=value-0");
+    assertThat(syncAndCompare(laptop).problem()).isNull();
+    assertThat(readJobs(headquarters)).contains("a=value-0");
+    assertThat(readDifferences(laptop)).isEmpty();
+  }
+
+  @Test
+  void rebuildListsValueThatItReplacesWithoutNewerWrite() {
+    SimulatedSite stolen = fleet.addSite("stolen", Role.DEPOT);
+    syncDevice(laptop, stolen);
+    fleet.stopSite(stolen);
+    fleet.awaitResult(
+        headquarters.callSite(
+            (environment, site) -> new Headquarters(environment, site).revokeSite("stolen")));
+    flipBit(headquarters, "value-0".getBytes(StandardCharsets.UTF_8));
+
+    assertThat(syncAndCompare(laptop).warnings())
+        .singleElement()
+        .asString()
+        .contains("syncline_differences");
+
+    assertThat(readDifferences(laptop)).containsExactly("job ['a'] 1 \"state\" = 'value-0'");
   }
 
   @Test

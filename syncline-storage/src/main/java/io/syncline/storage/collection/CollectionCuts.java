@@ -10,7 +10,9 @@ import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Tracks the site's <em>cut</em>: an applied vector that covers every applied batch that its {@link
@@ -21,6 +23,7 @@ import java.util.List;
  * also starts to track the cut of the present, which a later horizon takes over.
  */
 public final class CollectionCuts {
+  private static final int MAX_CHECKPOINT_COUNT = 24;
   private static final String CHECKPOINTS = "collection_checkpoints";
   private static final String MIN_APPLIED_CLOCK = "min_applied_clock";
   private static final String MIN_APPLIED_VERSION = "min_applied_version";
@@ -91,6 +94,9 @@ public final class CollectionCuts {
     if (checkpoints.stream().allMatch(checkpoint -> limit.exceedsHorizon(checkpoint.horizon))) {
       checkpoints.add(new Checkpoint(limit, readAppliedVector()));
     }
+    if (checkpoints.size() > MAX_CHECKPOINT_COUNT) {
+      removeDensestCheckpoint(checkpoints);
+    }
     storeCheckpoints(checkpoints);
     if (!horizon.equals(Horizon.readHorizon(database))) {
       horizon.storeHorizon(database);
@@ -107,6 +113,26 @@ public final class CollectionCuts {
   /** Call before the applied vector is lowered. */
   void clearCheckpoints() {
     storeCheckpoints(List.of());
+  }
+
+  /**
+   * Keeps the distance between checkpoints proportional to their age. The next one stands in for
+   * it.
+   */
+  private static void removeDensestCheckpoint(List<Checkpoint> checkpoints) {
+    long[] clocks =
+        checkpoints.stream().mapToLong(checkpoint -> checkpoint.horizon.clock()).toArray();
+    int lastIndex = clocks.length - 1;
+    int removedIndex =
+        IntStream.range(1, lastIndex)
+            .boxed()
+            .min(
+                Comparator.comparingDouble(
+                    index ->
+                        (clocks[index + 1] - clocks[index - 1])
+                            / (clocks[lastIndex] - clocks[index] + 1.0)))
+            .orElseThrow();
+    checkpoints.remove(removedIndex);
   }
 
   private List<Checkpoint> readCheckpoints() {

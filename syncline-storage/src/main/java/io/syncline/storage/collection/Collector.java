@@ -14,6 +14,7 @@ import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -28,6 +29,10 @@ public final class Collector {
   /** Each advance rewrites all row clocks. */
   private static final int ADVANCES_PER_HISTORY = 10;
 
+  /** A depot's horizon seldom moves, but {@link SnapshotShrinker} needs the cuts of later times. */
+  private static final long CHECKPOINT_PERIOD_MILLIS = Duration.ofDays(3).toMillis();
+
+  private static final String CHECKPOINT_MILLIS = "collection_checkpoint_millis";
   private static final String ADVANCE_MILLIS = "collection_millis";
   private static final String HISTORY_MILLIS = "history_millis";
   static final String MAX_CLOCK = "max_clock";
@@ -75,9 +80,18 @@ public final class Collector {
       database.runInTransaction(
           () -> {
             metadata.setValue(ADVANCE_MILLIS, nowMillis);
+            metadata.setValue(CHECKPOINT_MILLIS, nowMillis);
             metadata.setValue(HISTORY_MILLIS, historyMillis);
             new RowClockStore(database).setDevice(isDevice);
             advanceHorizon(computeTarget(nowMillis, historyMillis));
+          });
+    } else if (Math.abs(nowMillis - metadata.getLong(CHECKPOINT_MILLIS))
+        >= CHECKPOINT_PERIOD_MILLIS) {
+      database.runInTransaction(
+          () -> {
+            metadata.setValue(CHECKPOINT_MILLIS, nowMillis);
+            Horizon current = Horizon.readHorizon(database);
+            moveHorizon(current, findLimit(database).raiseTo(current));
           });
     }
   }

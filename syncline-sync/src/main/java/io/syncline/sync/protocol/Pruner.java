@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.DeliveryTimes;
@@ -132,6 +133,8 @@ public final class Pruner {
               }
               new Conflicts(replica.getDatabase())
                   .purgeConflicts(nowMillis - Conflicts.RETENTION_MILLIS);
+              new AppliedBatches(replica.getDatabase())
+                  .trimIdleChains(replica.getSiteId(), nowMillis);
               metadata.setValue(LAST_PRUNE_KEY, nowMillis);
             });
   }

@@ -1,0 +1,65 @@
+package io.syncline.sim.history;
+
+import io.syncline.sim.model.Edit;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Supplies the row clocks that a site has collected, from another site or from a new headquarters.
+ */
+final class HistorySources {
+  private static final int HEADQUARTERS_COPY_SITE_ID = 99;
+
+  private final PublishedSchema schema;
+  private final List<ModeledSite> sites;
+  private final ReceivedBatches allBatches;
+  private final Supplier<Path> fileAllocator;
+  private final RandomSource random;
+
+  /** Takes live views of the history's sites and batches. */
+  HistorySources(
+      PublishedSchema schema,
+      List<ModeledSite> sites,
+      ReceivedBatches allBatches,
+      Supplier<Path> fileAllocator,
+      RandomSource random) {
+    this.schema = schema;
+    this.sites = sites;
+    this.allBatches = allBatches;
+    this.fileAllocator = fileAllocator;
+    this.random = random;
+  }
+
+  /** Returns a description of the source that it used. */
+  String restoreHistory(ModeledSite site) {
+    for (ModeledSite source : random.shuffleElements(sites)) {
+      if (!source.equals(site) && source.getVersion() <= site.getLatestVersion()) {
+        List<Edit> unsealedEdits = source.readUnsealedEdits();
+        if (site.restoreHistory(source.getReplica(), source.getReceivedBatches())) {
+          site.getProvisionalRows().addRows(source.getProvisionalRows());
+          site.getProvisionalRows().addUnsealedEdits(unsealedEdits);
+          return "replica" + sites.indexOf(source);
+        }
+      }
+    }
+    List<SealedBatch> batches = new ArrayList<>(site.getReceivedBatches());
+    batches.addAll(random.chooseSubset(allBatches.getBatches(), 50));
+    Path file = fileAllocator.get();
+    Directories.copyFile(schema.getInitialDatabase(HEADQUARTERS_COPY_SITE_ID), file);
+    try (ReplicaDriver headquarters =
+        ReplicaDriver.openReplica(file, site.getClock().copyClock())) {
+      headquarters.mergeBatches(
+          random.chooseSubset(batches, 50).stream().map(SealedBatch::batch).toList());
+      headquarters.applyMigrations(schema.getMigrations().subList(0, site.getLatestVersion()));
+      headquarters.mergeBatches(batches.stream().map(SealedBatch::batch).toList());
+      headquarters.replayQuarantine();
+      if (!site.restoreHistory(headquarters.getReplica(), batches)) {
+        throw new PropertyViolationException(
+            "a site refuses the history of a replica that has all its batches");
+      }
+    }
+    return "headquarters with " + batches;
+  }
+}
