@@ -42,7 +42,6 @@ public final class PageTransaction implements AutoCloseable {
     layouts = scope.layouts;
     tasks = scope.tasks;
     owners = new PageOwners(store);
-    tasks.submitTask(layouts::loadSchema);
   }
 
   /**

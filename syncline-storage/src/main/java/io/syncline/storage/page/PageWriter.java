@@ -77,7 +77,7 @@ public final class PageWriter implements AutoCloseable {
     }
     if (layouts == null || layouts.getSchemaCookie() != store.getSchemaCookie()) {
       closeLayouts();
-      layouts = new SchemaLayouts(database.getSchemaConnection(), store.getSchemaCookie());
+      layouts = new SchemaLayouts(database.getSqlConnection(), store.getSchemaCookie());
     }
     isInTransaction = true;
     return new TransactionScope(

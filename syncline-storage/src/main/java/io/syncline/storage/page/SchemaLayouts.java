@@ -3,18 +3,16 @@ package io.syncline.storage.page;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.page.TableDescriber.SchemaRow;
 import io.syncline.storage.page.file.PageWriteAbortedException;
-import io.syncline.storage.page.file.SchemaConnection;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 
 /** The layouts of the tables under one schema cookie, loaded on first use. Thread-safe. */
 final class SchemaLayouts implements AutoCloseable {
-  private final SchemaConnection schemaConnection;
+
   private final Database connection;
   private final int schemaCookie;
   private final ValueConverter converter = new ValueConverter();
@@ -23,9 +21,8 @@ final class SchemaLayouts implements AutoCloseable {
   /** Each key is a table's key column names, followed by its case-folded name. */
   private final Map<List<String>, TableLayout> layouts = new ConcurrentHashMap<>();
 
-  SchemaLayouts(SchemaConnection schemaConnection, int schemaCookie) {
-    this.schemaConnection = schemaConnection;
-    connection = schemaConnection.getDatabase();
+  SchemaLayouts(Database connection, int schemaCookie) {
+    this.connection = connection;
     this.schemaCookie = schemaCookie;
   }
 
@@ -38,11 +35,6 @@ final class SchemaLayouts implements AutoCloseable {
     return schemaCookie;
   }
 
-  /** Makes SQLite parse the schema, which takes longer than everything else here. */
-  void loadSchema() {
-    callWithSchema(() -> true);
-  }
-
   TableLayout getLayout(String tableName, List<String> keyColumnNames) {
     List<String> key = new ArrayList<>(keyColumnNames);
     key.add(SqlText.foldCase(tableName));
@@ -50,32 +42,30 @@ final class SchemaLayouts implements AutoCloseable {
         key,
         unused ->
             new TableLayout(
-                callWithSchema(
-                    () -> new TableDescriber(connection, schemaRows, tableName).describeTable()),
+                TableDescriber.describeTable(getSchemaRows(), tableName),
                 keyColumnNames,
                 converter));
   }
 
-  private <T> T callWithSchema(Supplier<T> work) {
+  private Map<String, SchemaRow> getSchemaRows() {
     synchronized (connection) {
-      return connection.callInSnapshot(
-          () -> {
-            if (connection.readSchemaCookie() != schemaCookie) {
-              throw new PageWriteAbortedException("a client changed the schema");
-            }
-            schemaConnection.refreshSchema();
-            if (schemaRows.isEmpty()) {
-              connection
-                  .queryList(
-                      "SELECT name, rootpage, sql, tbl_name FROM sqlite_schema WHERE rootpage > 0",
-                      row ->
-                          new SchemaRow(
-                              row.getString(0), row.getInt(1), row.getString(2), row.getString(3)))
-                  .forEach(row -> schemaRows.put(SqlText.foldCase(row.name()), row));
-            }
-            return work.get();
-          });
+      if (schemaRows.isEmpty()) {
+        connection
+            .callInSnapshot(this::readSchemaRows)
+            .forEach(row -> schemaRows.put(SqlText.foldCase(row.name()), row));
+      }
+      return schemaRows;
     }
+  }
+
+  private List<SchemaRow> readSchemaRows() {
+    if (connection.readSchemaCookie() != schemaCookie) {
+      throw new PageWriteAbortedException("a client changed the schema");
+    }
+    connection.loadStubSchema();
+    return connection.queryList(
+        "SELECT name, rootpage, sql, tbl_name FROM sqlite_schema WHERE rootpage > 0",
+        row -> new SchemaRow(row.getString(0), row.getInt(1), row.getString(2), row.getString(3)));
   }
 
   @Override

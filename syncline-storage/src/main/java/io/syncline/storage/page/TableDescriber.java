@@ -14,7 +14,6 @@ import io.syncline.storage.page.btree.KeyOrder;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -48,15 +47,34 @@ final class TableDescriber {
 
   private record IndexField(int columnIndex, KeyOrder.Field order, boolean isKey) {}
 
-  /** The keys of {@code schemaRows} are case-folded names. */
-  TableDescriber(Database database, Map<String, SchemaRow> schemaRows, String tableName) {
-    this.database = database;
-    this.schemaRows = schemaRows;
-    SchemaRow row = schemaRows.get(SqlText.foldCase(tableName));
-    if (row == null) {
+  /**
+   * Describes a table from a private copy of its definition, so that no trigger is parsed. The keys
+   * of {@code schemaRows} are case-folded names.
+   */
+  static TableLayout.Description describeTable(
+      Map<String, SchemaRow> schemaRows, String tableName) {
+    SchemaRow table = schemaRows.get(SqlText.foldCase(tableName));
+    if (table == null || !SqlText.isSameName(table.name(), table.tableName())) {
       throw new PageWriteAbortedException("there is no ordinary table " + tableName);
     }
-    table = row;
+    try (Database emptyCopy = Database.createInMemory()) {
+      emptyCopy.executeScript("BEGIN; PRAGMA writable_schema = ON"); // Admits sqlite_sequence.
+      emptyCopy.executeScript(table.sql());
+      for (SchemaRow index : schemaRows.values()) {
+        if (SqlText.isSameName(index.tableName(), table.name())
+            && !index.name().equals(table.name())
+            && !GUARD_INDEX_NAME.matcher(index.name()).matches()) {
+          emptyCopy.executeScript(index.sql());
+        }
+      }
+      return new TableDescriber(emptyCopy, schemaRows, table).createDescription();
+    }
+  }
+
+  private TableDescriber(Database database, Map<String, SchemaRow> schemaRows, SchemaRow table) {
+    this.database = database;
+    this.schemaRows = schemaRows;
+    this.table = table;
     definition = TableDefinition.parse(table.sql());
     TokenCursor cursor = SqlStatement.parse(table.sql()).skipObjectName();
     cursor.readGroup();
@@ -80,20 +98,8 @@ final class TableDescriber {
     }
   }
 
-  TableLayout.Description describeTable() {
-    for (SchemaRow row : schemaRows.values()) {
-      if (SqlText.isSameName(row.tableName(), table.name())
-          && !row.name().equals(table.name())
-          && indexRows.stream().noneMatch(index -> SqlText.isSameName(index.name(), row.name()))) {
-        throw new PageWriteAbortedException("SQLite cannot load index " + row.name());
-      }
-    }
-    List<IndexLayout> indexes = new ArrayList<>();
-    for (IndexRow index : indexRows) {
-      if (!GUARD_INDEX_NAME.matcher(index.name()).matches()) {
-        indexes.add(describeIndex(index));
-      }
-    }
+  private TableLayout.Description createDescription() {
+    List<IndexLayout> indexes = indexRows.stream().map(this::describeIndex).toList();
     return new TableLayout.Description(
         table.name(),
         table.rootPageNumber(),

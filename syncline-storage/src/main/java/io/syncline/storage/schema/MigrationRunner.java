@@ -65,7 +65,7 @@ final class MigrationRunner {
    * Moves the replica from {@code previous} through consecutive {@code migrations}, in the caller's
    * transaction. Only a single migration can have staged edits.
    *
-   * @param bookkeeping runs last, and may use only Syncline's own tables
+   * @param bookkeeping records them as applied
    */
   void runMigrations(Catalog previous, List<Migration> migrations, Runnable bookkeeping) {
     onlineMigrator.runEarlyStatements(
@@ -73,11 +73,13 @@ final class MigrationRunner {
     outbox.reconcileRows(previous);
     Catalog catalog = migrations.get(migrations.size() - 1).getCatalog();
     outbox.recordSchemaVersion(catalog.getVersion());
+    boolean hasStagedEdits = stagedEdits.hasEdits(migrations.get(0));
     boolean isAlreadyInstalled = isAlreadyInstalled(migrations.get(0));
     if (isAlreadyInstalled) {
       baseline.replaceEntries(SchemaObject.readAll(database));
     }
     List<Migration> remaining = migrations.subList(isAlreadyInstalled ? 1 : 0, migrations.size());
+    boolean[] hasLocalTriggers = new boolean[1];
     changeSchema(
         previous,
         catalog,
@@ -87,25 +89,29 @@ final class MigrationRunner {
             transition.applyMigration(current, migration);
             current = migration.getCatalog();
           }
+          hasLocalTriggers[0] = !listLocalTriggers(catalog).isEmpty();
+          if (!hasStagedEdits) {
+            bookkeeping.run();
+          }
         },
-        this::loadInternalObjects);
-    if (stagedEdits.hasEdits(migrations.get(0)) || !listLocalTriggers(catalog).isEmpty()) {
-      SchemaObject.reloadSchema(database);
+        this::loadBaselineTables);
+    SchemaObject.reloadSchema(database);
+    if (hasStagedEdits) {
       stagedEdits.runStatements(migrations.get(0), StagedEdits.STATEMENT_AFTER_STEPS);
+      bookkeeping.run();
+    }
+    if (hasLocalTriggers[0]) {
       checkLocalTriggers(catalog);
     }
-    bookkeeping.run();
-    SchemaObject.reloadSchema(database);
   }
 
   /** Postpones parsing the capture triggers until the write lock is released. */
-  private void loadInternalObjects() {
+  private void loadBaselineTables() {
     database.loadStubSchema();
     database.loadShortDefinitions(
         (int)
             database.queryLong(
-                "SELECT max(octet_length(sql)) FROM sqlite_schema WHERE type <> 'view' AND tbl_name GLOB '_syncline_*' AND tbl_name NOT GLOB '_syncline_capture_*' AND tbl_name NOT GLOB ?1",
-                OnlinePlanner.NAME_PREFIX + "*"));
+                "SELECT max(octet_length(sql)) FROM sqlite_schema WHERE name GLOB '_syncline_*schema*'"));
   }
 
   /** Runs {@code work}, which turns the schema of {@code previous} into that of {@code catalog}. */

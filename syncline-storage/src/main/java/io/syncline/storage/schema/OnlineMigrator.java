@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * and copies that a crash leaves are dropped later.
  */
 public final class OnlineMigrator {
-  /** SQLite rewrites or indexes this many bytes in about 80 ms. */
-  public static final long MIN_TABLE_SIZE = 24 << 20;
+  /** SQLite rewrites or indexes this many bytes in about 70 ms. */
+  public static final long MIN_TABLE_SIZE = 20 << 20;
 
   /** Of a migration that is too large for the lock, tables below this fraction stay under it. */
   private static final int NEGLIGIBLE_SIZE_DIVISOR = 16;
@@ -69,26 +69,25 @@ public final class OnlineMigrator {
     environment = new Environment(writerFactory, settings.walManager(), settings.minTableSize());
   }
 
-  /**
-   * Returns the bytes that {@code migration} would scan under the lock, by id in {@code catalog}.
-   */
-  Map<Integer, Long> estimateScans(Catalog catalog, Migration migration) {
+  /** Returns the bytes that {@code group} would scan under the lock, by id in {@code catalog}. */
+  private Map<Integer, Long> estimateScans(Catalog catalog, List<Migration> group) {
     return environment == null || database.isInTransaction()
         ? Map.of()
-        : estimator.estimateSteps(catalog, migration);
+        : estimator.estimateMigrations(catalog, group);
   }
 
-  boolean exceedsLockLimit(Collection<Long> scanSizes) {
-    long totalSize = 0;
-    for (long size : scanSizes) {
-      totalSize += size;
-    }
-    return environment != null && totalSize > environment.minTableSize();
+  boolean exceedsLockLimit(Catalog catalog, List<Migration> group) {
+    return exceedsLockLimit(estimateScans(catalog, group).values());
   }
 
-  /** Runs {@code transaction}, which starts with {@code migration}, after preparing its tables. */
-  void runMigration(Catalog catalog, Migration migration, Runnable transaction) {
-    Map<Integer, Long> scanSizes = estimateScans(catalog, migration);
+  private boolean exceedsLockLimit(Collection<Long> scanSizes) {
+    return environment != null
+        && scanSizes.stream().mapToLong(size -> size).sum() > environment.minTableSize();
+  }
+
+  /** Runs {@code transaction}, which applies {@code group}, after preparing the large tables. */
+  void runMigration(Catalog catalog, List<Migration> group, Runnable transaction) {
+    Map<Integer, Long> scanSizes = estimateScans(catalog, group);
     Environment settings = environment;
     if (settings != null && exceedsLockLimit(scanSizes.values())) {
       List<Table> tables =
@@ -97,18 +96,16 @@ public final class OnlineMigrator {
               .toList();
       if (settings
           .walManager()
-          .callBeforeCheckpoint(() -> tryRunOnline(settings, tables, migration, transaction))) {
+          .callBeforeCheckpoint(() -> tryRunOnline(settings, tables, group, transaction))) {
         return;
       }
     }
     transaction.run();
   }
 
-  /** Returns, once, what was prepared for the migration that the open transaction starts with. */
-  Optional<PreparedTables> takePreparedTables() {
-    Optional<PreparedTables> taken = Optional.ofNullable(preparedTables);
-    preparedTables = null;
-    return taken;
+  /** Returns what was prepared for the migrations of the open transaction. */
+  Optional<PreparedTables> findPreparedTables() {
+    return Optional.ofNullable(preparedTables);
   }
 
   /** Runs statements before the steps. The WAL cannot tell the copies what they have changed. */
@@ -135,22 +132,29 @@ public final class OnlineMigrator {
   }
 
   private boolean tryRunOnline(
-      Environment settings, List<Table> tables, Migration migration, Runnable transaction) {
+      Environment settings, List<Table> tables, List<Migration> group, Runnable transaction) {
     List<TableRebuild> rebuilds = new ArrayList<>();
     try (PageWriter writer = settings.writerFactory().get()) {
       long plannedCookie =
-          database.callInSnapshot(() -> planRebuilds(settings, tables, migration, rebuilds));
+          database.callInSnapshot(() -> planRebuilds(settings, tables, group, rebuilds));
       if (rebuilds.isEmpty()) {
         return false;
       }
-      Map<Integer, Runnable> completions = saveHiddenValues(rebuilds, migration.getCatalog());
+      Map<Integer, Runnable> completions = saveHiddenValues(rebuilds, group.get(0).getCatalog());
       long expectedCookie = createCopies(rebuilds, plannedCookie);
       try (BulkTransaction copies = writer.beginBulkTransaction()) {
         checkSchemaCookie(expectedCookie);
         copies.copyTables(
             rebuilds.stream().flatMap(rebuild -> rebuild.getCopies().stream()).toList());
         settings.walManager().getInspector().trustFrames(copies.getVerifiedFrameCount());
-        preparedTables = new PreparedTables(database, rebuilds, copies, completions);
+        preparedTables =
+            new PreparedTables(
+                database,
+                rebuilds,
+                copies,
+                completions,
+                group,
+                name -> isNegligible(settings, estimator.estimateDrop(name) / 4));
         transaction.run();
       } finally {
         preparedTables = null;
@@ -158,7 +162,7 @@ public final class OnlineMigrator {
       }
       return true;
     } catch (PageWriteAbortedException e) {
-      LOGGER.info("migration {} runs under the write lock: {}", migration, e.getMessage());
+      LOGGER.info("migration {} runs under the write lock: {}", group.get(0), e.getMessage());
       return false;
     } finally {
       rebuilds.forEach(TableRebuild::close);
@@ -167,13 +171,16 @@ public final class OnlineMigrator {
 
   /** Adds to {@code rebuilds}, and returns the schema cookie for which they are valid. */
   private long planRebuilds(
-      Environment settings, List<Table> tables, Migration migration, List<TableRebuild> rebuilds) {
-    if (new MigrationStore(database).getAppliedVersion() == migration.getVersion() - 1) {
+      Environment settings,
+      List<Table> tables,
+      List<Migration> group,
+      List<TableRebuild> rebuilds) {
+    if (new MigrationStore(database).getAppliedVersion() == group.get(0).getVersion() - 1) {
       rebuilds.addAll(
           OnlinePlanner.planTables(
               database,
               tables,
-              migration,
+              group,
               name -> !isNegligible(settings, estimator.estimateDrop(name))));
     }
     return database.readSchemaCookie();

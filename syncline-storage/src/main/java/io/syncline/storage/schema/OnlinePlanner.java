@@ -27,20 +27,40 @@ final class OnlinePlanner {
 
   private final Database emptyCopy;
   private final Migration migration;
+  private final List<MigrationStep> steps;
   private final List<SchemaObject> objects;
   private final Set<Integer> redefinedTableIds = new HashSet<>();
 
-  private OnlinePlanner(Database emptyCopy, Migration migration, List<SchemaObject> objects) {
+  private OnlinePlanner(Database emptyCopy, List<Migration> group, List<SchemaObject> objects) {
     this.emptyCopy = emptyCopy;
-    this.migration = migration;
+    migration = group.get(group.size() - 1);
+    steps = group.stream().flatMap(member -> member.getSteps().stream()).toList();
     this.objects = new ArrayList<>(objects);
+  }
+
+  /** Returns whether the tables may stay empty between {@code migration} and others. */
+  static boolean canShareCopies(Migration migration) {
+    return migration.getSteps().stream()
+        .noneMatch(
+            step ->
+                step instanceof MigrationStep.RedefineTable
+                    || readsRows(SqlStatement.parse(step.sql())));
+  }
+
+  private static boolean readsRows(SqlStatement statement) {
+    return !statement.getKind().isDefinition()
+        || (statement.getKind() == StatementKind.CREATE_TABLE
+            && !statement.skipObjectName().isAt("("));
   }
 
   /** Plans those of {@code tables} that can be migrated outside the write lock. */
   static List<TableRebuild> planTables(
-      Database database, List<Table> tables, Migration migration, Predicate<String> isLargeIndex) {
+      Database database,
+      List<Table> tables,
+      List<Migration> group,
+      Predicate<String> isLargeIndex) {
     try (Database emptyCopy = Database.createInMemory()) {
-      return new OnlinePlanner(emptyCopy, migration, SchemaObject.readApplicationObjects(database))
+      return new OnlinePlanner(emptyCopy, group, SchemaObject.readApplicationObjects(database))
           .planRebuilds(database, tables, isLargeIndex);
     } catch (StorageException e) {
       throw new PageWriteAbortedException("cannot predict the migration's result", e);
@@ -57,7 +77,7 @@ final class OnlinePlanner {
         emptyCopy.executeScript(object.sql());
       }
     }
-    migration.getSteps().forEach(this::runStep);
+    steps.forEach(this::runStep);
     List<TableRebuild> rebuilds = new ArrayList<>();
     for (Table table : tables) {
       TableStorage source = TableStorage.readStorage(database, table.getName());
@@ -94,7 +114,7 @@ final class OnlinePlanner {
 
   /** A table that leaves the catalog in another way could keep its rows on this site. */
   private void checkDropped(Table table) {
-    if (migration.getSteps().stream()
+    if (steps.stream()
         .map(step -> SqlStatement.parse(step.sql()))
         .filter(statement -> SqlText.isSameName(statement.getObjectName(), table.getName()))
         .filter(
@@ -111,8 +131,7 @@ final class OnlinePlanner {
   private void runStep(MigrationStep step) {
     SqlStatement statement = SqlStatement.parse(step.sql());
     StatementKind kind = statement.getKind();
-    if (!kind.isDefinition()
-        || (kind == StatementKind.CREATE_TABLE && !statement.skipObjectName().isAt("("))) {
+    if (readsRows(statement)) {
       throw new PageWriteAbortedException("the migration reads rows: " + step.sql());
     } else if (step instanceof MigrationStep.RedefineTable redefinition) {
       redefinedTableIds.add(redefinition.tableId());

@@ -12,6 +12,7 @@ import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Applies a replica's known migrations up to its pin, and records why one fails. */
 final class PendingMigrations {
@@ -74,18 +75,19 @@ final class PendingMigrations {
 
   /**
    * Migrations share a transaction, and the cost of reinstalling capture, unless one has staged
-   * edits or an archive, or they would scan too much under the write lock.
+   * edits or an archive, or that would keep large tables under the write lock.
    */
   private List<Migration> findNextGroup() {
     List<Migration> group = new ArrayList<>();
-    List<Long> scanSizes = new ArrayList<>();
+    boolean canShareCopies = true;
     int targetVersion = getTargetVersion();
     for (int version = schema.getVersion() + 1; version <= targetVersion; version++) {
       Migration migration = store.findMigration(version).orElseThrow();
-      scanSizes.addAll(
-          runner.getOnlineMigrator().estimateScans(schema.getCatalog(), migration).values());
+      List<Migration> extended = Stream.concat(group.stream(), Stream.of(migration)).toList();
+      canShareCopies &= OnlinePlanner.canShareCopies(migration);
       if (needsOwnTransaction(migration)
-          || runner.getOnlineMigrator().exceedsLockLimit(scanSizes)) {
+          || (!canShareCopies
+              && runner.getOnlineMigrator().exceedsLockLimit(schema.getCatalog(), extended))) {
         return group.isEmpty() ? List.of(migration) : group;
       }
       group.add(migration);
@@ -110,7 +112,7 @@ final class PendingMigrations {
           .getOnlineMigrator()
           .runMigration(
               schema.getCatalog(),
-              group.get(0),
+              group,
               needsOwnTransaction(group.get(0))
                   ? transaction
                   : () -> database.runWithoutFsync(transaction));

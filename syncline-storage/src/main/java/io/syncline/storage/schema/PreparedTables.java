@@ -1,5 +1,6 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.page.BulkTransaction;
 import io.syncline.storage.sqlite.Database;
@@ -7,19 +8,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The filled copies of an online migration, for use in its transaction. */
 final class PreparedTables {
   private final Database database;
   private final List<TableRebuild> rebuilds;
   private final BulkTransaction copies;
+  private final List<Migration> group;
+  private final Predicate<String> isQuickToDrop;
+  private final List<TransformedColumns.Failure> failures = new ArrayList<>();
   private final Map<Integer, Runnable> hiddenValueCompletions;
 
   PreparedTables(
       Database database,
       List<TableRebuild> rebuilds,
       BulkTransaction copies,
-      Map<Integer, Runnable> hiddenValueCompletions) {
+      Map<Integer, Runnable> hiddenValueCompletions,
+      List<Migration> group,
+      Predicate<String> isQuickToDrop) {
+    this.group = group;
+    this.isQuickToDrop = isQuickToDrop;
     this.hiddenValueCompletions = hiddenValueCompletions;
     this.database = database;
     this.rebuilds = rebuilds;
@@ -31,18 +40,27 @@ final class PreparedTables {
     return Optional.ofNullable(hiddenValueCompletions.get(table.getId()));
   }
 
-  /** Runs {@code steps} while the tables are empty, and then gives them their new B-trees. */
-  void runSteps(Runnable steps, StepRunner.FailureListener listener) {
+  /** Empties the tables before the first migration's steps. */
+  void startSteps(Migration migration) {
+    if (migration.getVersion() != group.get(0).getVersion()) {
+      return;
+    }
     copies.refreshCopies(database);
-    List<TransformedColumns.Failure> failures = new ArrayList<>();
     rebuilds.forEach(rebuild -> failures.addAll(rebuild.listFailures(database)));
     SchemaObject.editSchemaTable(
         database, () -> rebuilds.forEach(rebuild -> rebuild.removeRows(database)));
-    steps.run();
+  }
+
+  /** Gives the tables their new B-trees after the last migration's steps. */
+  void finishSteps(Migration migration, StepRunner.FailureListener listener) {
+    if (migration.getVersion() != group.get(group.size() - 1).getVersion()) {
+      return;
+    }
     rebuilds.forEach(rebuild -> rebuild.checkPrediction(database));
     SchemaObject.editSchemaTable(
         database, () -> rebuilds.forEach(rebuild -> rebuild.restoreRows(database)));
     rebuilds.forEach(rebuild -> rebuild.dropObsoleteIndexes(database));
+    rebuilds.forEach(rebuild -> rebuild.dropCopies(database, isQuickToDrop));
     failures.forEach(
         failure -> listener.onFailure(failure.table(), failure.column(), failure.key()));
   }

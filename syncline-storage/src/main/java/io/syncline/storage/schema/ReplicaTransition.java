@@ -30,7 +30,7 @@ final class ReplicaTransition {
 
   /** Needs a transaction in which capture is suspended, and CHECK and foreign keys are off. */
   void applyMigration(Catalog previous, Migration migration) {
-    Optional<PreparedTables> prepared = onlineMigrator.takePreparedTables();
+    Optional<PreparedTables> prepared = onlineMigrator.findPreparedTables();
     for (Table table : previous.getLiveTables()) {
       Table successor = migration.getCatalog().getTable(table.getId());
       if (!successor.isDropped() && successor.getLineage().hasDerivedColumns()) {
@@ -41,8 +41,9 @@ final class ReplicaTransition {
       }
     }
 
-    Runnable steps = () -> StepRunner.runSteps(database, previous, migration, this::recordFailure);
-    prepared.ifPresentOrElse(tables -> tables.runSteps(steps, this::recordFailure), steps);
+    prepared.ifPresent(tables -> tables.startSteps(migration));
+    StepRunner.runSteps(database, previous, migration, this::recordFailure);
+    prepared.ifPresent(tables -> tables.finishSteps(migration, this::recordFailure));
     missedEdits.checkSealedBatches(migration);
     new StagedEdits(database)
         .applyEdits(

@@ -10,7 +10,9 @@ import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Estimates the work of a migration's steps, in bytes that SQLite would scan or rewrite. */
@@ -26,9 +28,14 @@ final class ScanEstimator {
     this.database = database;
   }
 
-  /** Returns the work by id for the tables of {@code catalog} that {@code migration} scans. */
-  Map<Integer, Long> estimateSteps(Catalog catalog, Migration migration) {
+  /** Returns the work by id for the tables of {@code catalog} that {@code migrations} scan. */
+  Map<Integer, Long> estimateMigrations(Catalog catalog, List<Migration> migrations) {
     Map<Integer, Long> sizesByTableId = new TreeMap<>();
+    migrations.forEach(migration -> addSteps(catalog, migration, sizesByTableId));
+    return sizesByTableId;
+  }
+
+  private void addSteps(Catalog catalog, Migration migration, Map<Integer, Long> sizesByTableId) {
     for (MigrationStep step : migration.getSteps()) {
       SqlStatement statement = SqlStatement.parse(step.sql());
       String name =
@@ -52,7 +59,6 @@ final class ScanEstimator {
         }
       }
     }
-    return sizesByTableId;
   }
 
   /** Returns the work of dropping a table or index. */
@@ -81,13 +87,20 @@ final class ScanEstimator {
 
   /** Extrapolates from the first pages of a B-tree, which dbstat lists depth-first. */
   private long estimateSize(String name) {
+    Optional<String> storedName =
+        database.queryFirst(
+            "SELECT name FROM sqlite_schema WHERE rootpage > 0 AND name = ? COLLATE NOCASE",
+            row -> row.getString(0),
+            name);
+    if (storedName.isEmpty()) {
+      return 0;
+    }
     double size = database.queryLong("PRAGMA page_size");
     int leafCount = 0;
     int overflowCount = 0;
     try (Statement pages =
-        database.prepare(
-            "SELECT pagetype, ncell FROM dbstat WHERE name = (SELECT name FROM sqlite_schema WHERE rootpage > 0 AND name = ? COLLATE NOCASE) LIMIT ?")) {
-      pages.bindAll(name, SAMPLE_PAGE_COUNT);
+        database.prepare("SELECT pagetype, ncell FROM dbstat WHERE name = ? LIMIT ?")) {
+      pages.bindAll(storedName.get(), SAMPLE_PAGE_COUNT);
       while (pages.step()) {
         switch (pages.getString(0)) {
           case "internal" -> size *= leafCount == 0 ? pages.getInt(1) + 1 : 1;

@@ -165,6 +165,16 @@ final class TableRebuild implements AutoCloseable {
     obsoleteIndexNames.forEach(name -> database.executeScript("DROP INDEX " + name));
   }
 
+  /** Drops the copies all of whose B-trees have a name that {@code filter} accepts. */
+  void dropCopies(Database database, Predicate<String> filter) {
+    for (TableCopyDefinition copy : definitions) {
+      if (filter.test(copy.name())
+          && copy.indexes().stream().map(copy::getIndexName).allMatch(filter)) {
+        database.executeScript("DROP TABLE " + copy.name());
+      }
+    }
+  }
+
   private static void exchangeRootPages(Database database, String first, String second) {
     String condition = " WHERE rootpage > 0 AND name COLLATE NOCASE IN (?1, ?2)";
     long sum =

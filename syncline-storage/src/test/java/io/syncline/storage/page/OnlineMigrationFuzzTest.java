@@ -77,8 +77,10 @@ class OnlineMigrationFuzzTest {
     }
     List<Migration> migrations = new ArrayList<>(late.getSchema().getMigrations());
     migrations.add(MigrationPlanner.planNext(migrations, scripts.get(1), fixture).migration());
-    applyMigrations(locked, migrations);
-    applyMigrations(online, migrations);
+    if (random.nextBoolean()) {
+      applyMigrations(locked, migrations);
+      applyMigrations(online, migrations);
+    }
     try {
       migrations.add(MigrationPlanner.planNext(migrations, scripts.get(2), fixture).migration());
     } catch (SynclineException refusal) {
@@ -153,6 +155,7 @@ class OnlineMigrationFuzzTest {
       assertThat(result).contains("database is locked");
       return false;
     }
+
     locked.getDatabase().executeScript(script);
     concurrentSaveCount++;
     return true;

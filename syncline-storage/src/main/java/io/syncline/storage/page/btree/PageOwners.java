@@ -56,12 +56,22 @@ public final class PageOwners {
    */
   void transferPages(List<Runnable> discardListeners, Rewrite successor) {
     IntList pages = new IntList();
-    int pageCount = blocks.length * BLOCK_SIZE;
-    for (int pageNumber = 0; pageNumber < pageCount; pageNumber++) {
-      Rewrite owner = findOwner(pageNumber);
-      if (owner != null && discardListeners.contains(owner.discardListener)) {
-        pages.addValue(pageNumber);
-        getOwners(pageNumber).setRelease(pageNumber % BLOCK_SIZE, successor);
+    Block[] currentBlocks = blocks;
+    Rewrite foreignOwner = null;
+    for (int blockIndex = 0; blockIndex < currentBlocks.length; blockIndex++) {
+      Block block = currentBlocks[blockIndex];
+      for (int index = 0; block != null && index < BLOCK_SIZE; index++) {
+        Rewrite owner = block.owners().get(index);
+        if (owner == null || owner == foreignOwner) {
+          continue;
+        }
+        if (owner.discardListener != ReleasedPlan.DISCARD_LISTENER
+            && discardListeners.contains(owner.discardListener)) {
+          pages.addValue(blockIndex * BLOCK_SIZE + index);
+          block.owners().setRelease(index, successor);
+        } else {
+          foreignOwner = owner;
+        }
       }
     }
     successor.setOwnedPages(pages);

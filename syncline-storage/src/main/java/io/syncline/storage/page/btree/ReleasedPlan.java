@@ -6,9 +6,12 @@ import java.util.List;
 
 /** The pages of complete {@link TreePlan}s, which stay planned or are reverted as a whole. */
 public final class ReleasedPlan {
+  @SuppressWarnings("UnnecessaryLambda") // Its identity tells released pages from others.
+  static final Runnable DISCARD_LISTENER = () -> {};
+
   private final PageOwners owners;
   private final List<Tree> readTrees;
-  private final Rewrite rewrite = new Rewrite(() -> {});
+  private final Rewrite rewrite = new Rewrite(DISCARD_LISTENER);
 
   /** Takes over the pages of {@code plans}. {@code readTrees} are all that their planning read. */
   public ReleasedPlan(PageOwners owners, List<TreePlan<?>> plans, List<Tree> readTrees) {

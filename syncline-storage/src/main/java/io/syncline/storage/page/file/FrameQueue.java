@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * a page wins. Its native memory is reused by later transactions. Thread-safe.
  */
 final class FrameQueue {
-  static final int MAX_CHUNK_COUNT = 32;
+  static final int MAX_CHUNK_COUNT = 48;
 
   private final int pageSize;
   private final int chunkFrameCount;

@@ -21,7 +21,6 @@ public final class LiveDatabase implements AutoCloseable {
   private final Database lockConnection;
   private final Database pinConnection;
   private final Database sqlConnection;
-  private final SchemaConnection schemaConnection;
   private final Database mutexConnection;
   private final PositionalFile mainFile;
   private final PositionalFile wal;
@@ -35,7 +34,6 @@ public final class LiveDatabase implements AutoCloseable {
     try {
       file = databaseFile.toRealPath();
       sqlConnection = addResource(Database.openWithoutSchema(file, clock));
-      schemaConnection = new SchemaConnection(sqlConnection);
       pinConnection = addResource(Database.openWithoutSchema(file, clock));
       lockConnection = addResource(Database.openWithoutSchema(file, clock));
       // From its first read on, the connection keeps clients from deleting -wal and -shm.
@@ -55,8 +53,9 @@ public final class LiveDatabase implements AutoCloseable {
     }
   }
 
-  public SchemaConnection getSchemaConnection() {
-    return schemaConnection;
+  /** Returns a connection for reading the schema. Threads synchronize on it. */
+  public Database getSqlConnection() {
+    return sqlConnection;
   }
 
   Path getFile() {
@@ -98,7 +97,7 @@ public final class LiveDatabase implements AutoCloseable {
   }
 
   SnapshotPin createSnapshotPin() {
-    return new SnapshotPin(mutexConnection, pinConnection, schemaConnection);
+    return new SnapshotPin(mutexConnection, pinConnection, sqlConnection);
   }
 
   /** The page size cannot change while a connection has the database open in WAL mode. */

@@ -17,14 +17,14 @@ final class SnapshotPin {
 
   private final Database mutexConnection;
   private final Database pinConnection;
-  private final SchemaConnection schemaConnection;
+  private final Database sqlConnection;
   private boolean hasMutex;
   private boolean isPinned;
 
-  SnapshotPin(Database mutexConnection, Database pinConnection, SchemaConnection schemaConnection) {
+  SnapshotPin(Database mutexConnection, Database pinConnection, Database sqlConnection) {
     this.mutexConnection = mutexConnection;
     this.pinConnection = pinConnection;
-    this.schemaConnection = schemaConnection;
+    this.sqlConnection = sqlConnection;
   }
 
   void acquireMutex() {
@@ -83,8 +83,7 @@ final class SnapshotPin {
    * and walCheckpoint before 3.51.3 can miss that, so nothing is committed if the checkpoint fails.
    */
   private void tryRestartWal() {
-    schemaConnection.refreshSchema();
-    Database sqlConnection = schemaConnection.getDatabase();
+    sqlConnection.loadStubSchema();
     sqlConnection.setDurable(false);
     sqlConnection.executeScript("PRAGMA busy_timeout = 0");
     try {

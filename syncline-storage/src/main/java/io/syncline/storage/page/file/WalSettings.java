@@ -18,5 +18,5 @@ public record WalSettings(
     long rebaseTimeoutNanos,
     BiFunction<Path, PositionalFile, PositionalFile> fileDecorator) {
   public static final WalSettings DEFAULT =
-      new WalSettings(16 << 20, 16 << 20, 25_000_000, (path, file) -> file);
+      new WalSettings(24 << 20, 16 << 20, 25_000_000, (path, file) -> file);
 }

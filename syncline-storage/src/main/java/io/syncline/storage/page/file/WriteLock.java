@@ -23,8 +23,8 @@ final class WriteLock {
   private static final long TIMEOUT_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Database.BUSY_TIMEOUT_MILLIS);
 
-  /** Holds follow each other freely for this long. */
-  private static final long MAX_BURST_NANOS = 35_000_000;
+  /** Holds follow each other freely for this long, so that a client gets in after 78 ms. */
+  private static final long MAX_BURST_NANOS = 50_000_000;
 
   /** The default busy handler sleeps for up to 25 ms, or half of its wait so far, or 100 ms. */
   private static final long MIN_PAUSE_NANOS = 26_000_000;
