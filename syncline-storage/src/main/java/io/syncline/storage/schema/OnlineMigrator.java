@@ -37,6 +37,9 @@ public final class OnlineMigrator {
   /** Of a migration that is too large for the lock, tables below this fraction stay under it. */
   private static final int NEGLIGIBLE_SIZE_DIVISOR = 16;
 
+  /** A client's schema change or blocking checkpoint aborts an attempt. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(OnlineMigrator.class);
 
   private final Database database;
@@ -96,7 +99,8 @@ public final class OnlineMigrator {
               .toList();
       if (settings
           .walManager()
-          .callBeforeCheckpoint(() -> tryRunOnline(settings, tables, group, transaction))) {
+          .callBeforeCheckpoint(
+              () -> tryRunOnline(settings, tables, group, transaction, MAX_ATTEMPT_COUNT))) {
         return;
       }
     }
@@ -132,7 +136,11 @@ public final class OnlineMigrator {
   }
 
   private boolean tryRunOnline(
-      Environment settings, List<Table> tables, List<Migration> group, Runnable transaction) {
+      Environment settings,
+      List<Table> tables,
+      List<Migration> group,
+      Runnable transaction,
+      int attemptCount) {
     List<TableRebuild> rebuilds = new ArrayList<>();
     try (PageWriter writer = settings.writerFactory().get()) {
       long plannedCookie =
@@ -162,11 +170,14 @@ public final class OnlineMigrator {
       }
       return true;
     } catch (PageWriteAbortedException e) {
-      LOGGER.info("migration {} runs under the write lock: {}", group.get(0), e.getMessage());
-      return false;
+      if (rebuilds.isEmpty() || attemptCount == 1) {
+        LOGGER.info("migration {} runs under the write lock: {}", group.get(0), e.getMessage());
+        return false;
+      }
     } finally {
       rebuilds.forEach(TableRebuild::close);
     }
+    return tryRunOnline(settings, tables, group, transaction, attemptCount - 1);
   }
 
   /** Adds to {@code rebuilds}, and returns the schema cookie for which they are valid. */

@@ -3,6 +3,7 @@ package io.syncline.storage.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaFixture;
 import io.syncline.storage.merge.WriterMode;
@@ -88,6 +89,27 @@ class OnlineMigrationFaultTest {
                   throw new IOException("No space left on device");
                 }
               });
+        });
+  }
+
+  @Test
+  void survivesRealFullDisk() throws IOException {
+    DiskFiller.assumeSmallFileSystem(directory);
+    runAtSteps(
+        10,
+        (file, stepIndex) -> {
+          int[] remainingStepCount = {stepIndex};
+          try (DiskFiller filler = new DiskFiller(directory)) {
+            migrateFile(
+                file,
+                (step, position) -> {
+                  if (remainingStepCount[0]-- == 0) {
+                    filler.fillDisk();
+                  }
+                });
+          } catch (SynclineException e) {
+            assertThat(e.getMessage()).containsAnyOf("full", "space");
+          }
         });
   }
 

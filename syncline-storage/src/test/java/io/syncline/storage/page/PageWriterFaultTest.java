@@ -7,6 +7,7 @@ import io.syncline.storage.page.ObservedFile.Step;
 import io.syncline.storage.page.file.PageCommit.Protocol;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -71,6 +72,25 @@ class PageWriterFaultTest extends LedgerTestBase {
           }
           return outcome;
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void survivesRealFullDisk(Protocol protocol) throws IOException {
+    DiskFiller.assumeSmallFileSystem(directory);
+    List<Outcome> outcomes = new ArrayList<>();
+    runAtSteps(
+        protocol,
+        EnumSet.allOf(Step.class),
+        8,
+        stepIndex -> {
+          try (DiskFiller filler = new DiskFiller(directory)) {
+            outcomes.add(
+                mergeInProcess(protocol, stepIndex, (step, position) -> filler.fillDisk()));
+            return outcomes.get(outcomes.size() - 1);
+          }
+        });
+    assertThat(outcomes).contains(Outcome.ABORTED);
   }
 
   @ParameterizedTest
