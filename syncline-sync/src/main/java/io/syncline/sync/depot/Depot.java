@@ -78,7 +78,9 @@ final class Depot implements Gossip.Host, LogService.Listener {
     gossip = new Gossip(services, clockMonitor, this);
     intake = new Intake(services, clockMonitor.getAgreedClock(), gossip);
     localWriter = new LocalWriter(services, intake);
-    gapFiller = new GapFiller(services, gossip, this::handleRaisedFloor);
+    gapFiller =
+        new GapFiller(
+            services, gossip, () -> localWriter.prepareSeal(clockMonitor), this::handleRaisedFloor);
     readiness = new Readiness(this, services, clockMonitor, gossip, gapFiller);
     retention = new Retention(services, gossip, this::handleRaisedFloor);
     packScheduler = new PackScheduler(services);
@@ -162,6 +164,10 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   PublicationRecovery getPublicationRecovery() {
     return publicationRecovery;
+  }
+
+  SnapshotServer getSnapshotServer() {
+    return snapshotServer;
   }
 
   Intake getIntake() {

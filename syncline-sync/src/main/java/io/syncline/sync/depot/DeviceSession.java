@@ -107,6 +107,9 @@ final class DeviceSession implements Link.Listener {
                 (plan, unused) -> plan),
         plan -> {
           sendWelcome(welcome, plan, deviceVector);
+          if (plan.isSnapshotNeeded() && hello.getIsSnapshotRequested()) {
+            depot.getSnapshotServer().prepareCatchUp(services.getApplier().getMergedEditCount());
+          }
           if (!plan.isSnapshotNeeded() && !isOlder) {
             startPull(hello, plan, backlog, heads);
           }

@@ -3,12 +3,14 @@ package io.syncline.sync.depot;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ final class GapFiller {
 
   private final NodeServices services;
   private final Gossip gossip;
+  private final Supplier<CompletableFuture<Runnable>> sealPreparation;
   private final Runnable floorListener;
   private boolean isWorking;
   private boolean isLogBehindReplica = true;
@@ -30,8 +33,16 @@ final class GapFiller {
   private int attemptCount;
   private @Nullable String problem;
 
-  /** Calls {@code floorListener} after each step, which may have raised a floor. */
-  GapFiller(NodeServices services, Gossip gossip, Runnable floorListener) {
+  /**
+   * Calls {@code floorListener} after each step, which may have raised a floor. {@code
+   * sealPreparation} is {@link LocalWriter#prepareSeal}.
+   */
+  GapFiller(
+      NodeServices services,
+      Gossip gossip,
+      Supplier<CompletableFuture<Runnable>> sealPreparation,
+      Runnable floorListener) {
+    this.sealPreparation = sealPreparation;
     this.services = services;
     this.gossip = gossip;
     this.floorListener = floorListener;
@@ -111,8 +122,11 @@ final class GapFiller {
             .orElseThrow()
             .getLink();
     LOGGER.info("loading a snapshot from {}: this depot is behind its retention", link.getPeer());
-    return services
-        .loadSnapshot(link, TransferProgress.NONE)
+    return sealPreparation
+        .get()
+        .thenCompose(
+            clockCheck ->
+                new SnapshotCatchUp(services).loadSnapshot(link, TransferProgress.NONE, clockCheck))
         .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()));
   }
 

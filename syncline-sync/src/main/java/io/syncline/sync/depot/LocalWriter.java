@@ -38,17 +38,10 @@ final class LocalWriter {
   /** Starts sealing, if it has not started. The depot's clock is checked and it has caught up. */
   void start(ClockMonitor clockMonitor) {
     if (session == null) {
-      ClockStepDetector clockSteps = clockMonitor.getStepDetector();
-      long leadMillis = clockMonitor.getAgreedClock().getLeadMillis();
-      Session started = new Session(clockSteps);
+      Session started = new Session(clockMonitor.getStepDetector());
       session = started;
       Futures.handleOutcome(
-          services
-              .getLog()
-              .submitRead(log -> RestampRecords.readRanges(log, services.getSiteId()))
-              .thenCompose(
-                  ranges ->
-                      services.getClockRecorder().recordAcceptance(leadMillis, clockSteps, ranges)),
+          recordClockCheck(clockMonitor),
           unused -> {
             started.isClockCheckStored = true;
             pushAllBatches();
@@ -56,6 +49,20 @@ final class LocalWriter {
           started::onPushFailure);
       outboxReader.executeAhead(replica -> {}); // The first device need not wait for it to open.
     }
+  }
+
+  /**
+   * Completes with the clock check of a seal that a snapshot needs before the depot has caught up.
+   */
+  CompletableFuture<Runnable> prepareSeal(ClockMonitor clockMonitor) {
+    Runnable stepCheck = clockMonitor.getStepDetector()::checkNoStep;
+    return clockMonitor.isChecked()
+        ? recordClockCheck(clockMonitor).thenApply(unused -> stepCheck)
+        : CompletableFuture.completedFuture(
+            () -> {
+              throw new SynclineException(
+                  "this depot's unsent edits wait until another site has checked its clock");
+            });
   }
 
   boolean isRunning() {
@@ -107,6 +114,16 @@ final class LocalWriter {
   CompletableFuture<Boolean> close() {
     stop();
     return outboxReader.close();
+  }
+
+  private CompletableFuture<Boolean> recordClockCheck(ClockMonitor clockMonitor) {
+    ClockStepDetector clockSteps = clockMonitor.getStepDetector();
+    long leadMillis = clockMonitor.getAgreedClock().getLeadMillis();
+    return services
+        .getLog()
+        .submitRead(log -> RestampRecords.readRanges(log, services.getSiteId()))
+        .thenCompose(
+            ranges -> services.getClockRecorder().recordAcceptance(leadMillis, clockSteps, ranges));
   }
 
   private CompletableFuture<Boolean> awaitPush() {

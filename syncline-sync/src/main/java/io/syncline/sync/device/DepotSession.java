@@ -279,8 +279,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   /** The seal queues behind the record of the clock check, and the first merge behind the seal. */
   private void startPush() {
     if (!agreement.welcome().getPushRefusal().isEmpty()) {
-      pushFailure =
-          Link.createUnreachableError(PeerText.sanitizeText(agreement.welcome().getPushRefusal()));
+      pushFailure = createPushRefusal();
       return;
     }
     link.continueWith(services.getClockRecorder().recordAcceptance(agreement), unused -> {});
@@ -356,7 +355,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     int snapshotVersion = agreement.welcome().getSnapshotVersion();
     if (schemaVersion >= snapshotVersion && services.getApplier().getProblem() == null) {
       link.continueWith(
-          round.loadSnapshot(link),
+          round.loadSnapshot(link, this::checkSealAllowed),
           unused -> roundEnd.completeExceptionally(new Failover.ReconnectException()));
       return;
     }
@@ -370,6 +369,18 @@ final class DepotSession implements Link.Listener, PushSender.Target {
             Objects.requireNonNullElse(
                 services.getApplier().getProblem(), "raise or remove the pin"));
     finishPull();
+  }
+
+  /** Runs on the replica's worker. */
+  private void checkSealAllowed() {
+    if (!agreement.welcome().getPushRefusal().isEmpty()) {
+      throw createPushRefusal();
+    }
+    agreement.clockSteps().checkNoStep();
+  }
+
+  private RuntimeException createPushRefusal() {
+    return Link.createUnreachableError(PeerText.sanitizeText(agreement.welcome().getPushRefusal()));
   }
 
   private void finishPull() {

@@ -2,6 +2,7 @@ package io.syncline.sync.device;
 
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.Backoff;
 import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.protocol.NodeServices;
@@ -187,7 +188,8 @@ final class DeviceScheduler implements SealPacer.Writer {
             .checkNoOtherCopyServes()
             .thenCompose(
                 unused ->
-                    services.restoreMissingDatabase(listAddresses(depots), started::reportDownload))
+                    SnapshotCatchUp.restoreMissingDatabase(
+                        services, listAddresses(depots), started::reportDownload))
             .thenCompose(unused -> failover.start())
             .exceptionallyCompose(this::recordRefusal),
         outcome -> {

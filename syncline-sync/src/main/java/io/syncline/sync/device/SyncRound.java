@@ -1,6 +1,7 @@
 package io.syncline.sync.device;
 
 import io.syncline.storage.Replica;
+import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
@@ -23,6 +24,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private final SealPacer sealPacer;
   private final boolean isWatching;
   private final ReplicaRebuild rebuild;
+  private final SnapshotCatchUp catchUp;
   private final long startNanos;
   private final int initialSignedVersion;
   private final long initialMergedEditCount;
@@ -36,6 +38,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private long receivedByteCount;
   private long snapshotByteCount;
   private int snapshotCount;
+  private boolean isSnapshotLoaded;
   private boolean acceptsOwnEntries;
   private boolean isSnapshotRequested;
 
@@ -60,6 +63,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     this.services = services;
     this.listener = listener;
     this.isWatching = isWatching;
+    catchUp = new SnapshotCatchUp(services);
     rebuild = new ReplicaRebuild(services);
     initialSignedVersion = services.getControl().getView().getSchemaVersion();
     startNanos = services.getClock().getMonotonicNanos();
@@ -154,16 +158,18 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   }
 
   /** Merges the depot's snapshot. The next attempt then pulls what follows it. */
-  CompletableFuture<Boolean> loadSnapshot(Link link) {
+  CompletableFuture<Boolean> loadSnapshot(Link link, Runnable clockCheck) {
     if (snapshotCount == MAX_SNAPSHOT_COUNT) {
       throw Link.createUnreachableError("its snapshots are older than its log");
     }
-    return services
-        .loadSnapshot(link, this::reportDownload)
+    return catchUp
+        .loadSnapshot(link, this::reportDownload, clockCheck)
         .thenApply(
             result -> {
               snapshotCount++;
-              listener.onMerge(result, services.getApplier().getApplied());
+              isSnapshotLoaded |= result.isPresent();
+              result.ifPresent(
+                  merged -> listener.onMerge(merged, services.getApplier().getApplied()));
               return true;
             });
   }
@@ -174,6 +180,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   }
 
   private CompletableFuture<SyncResult> reconnectAfterRebuild() {
+    isSnapshotLoaded |= rebuild.getProblem() == null;
     snapshotCount += rebuild.getProblem() == null ? 1 : 0;
     return CompletableFuture.failedFuture(new Failover.ReconnectException());
   }
@@ -220,7 +227,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
         status.getSchemaVersion(),
         status.getQuarantinedEditCount(),
         status.getConflictCount(),
-        snapshotCount > 0,
+        isSnapshotLoaded,
         getElapsedMillis(),
         problem.isEmpty() ? null : problem);
   }
