@@ -97,7 +97,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     relaySender = new RangeSender(link, services, this::recordRelayStep);
     rangeReceiver = new RangeReceiver(link, services, round.getOwnEntries(), this::recordRange);
     historyFetcher = new HistoryFetcher(services, agreement.address());
-    reporter = new StatusReporter(services, link, agreement.clockSteps());
+    reporter = new StatusReporter(services, link, agreement.clockSteps(), this::isDepotIsolated);
     speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
     distrustedDepotCount = services.getControl().getView().countDistrustedDepots();

@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,12 +41,18 @@ final class StatusReporter {
   private final NodeServices services;
   private final Link link;
   private final ClockStepDetector clockSteps;
+  private final BooleanSupplier isDepotIsolated;
   private final StatusSchedule schedule;
   private final Deque<CompletableFuture<ReportReply>> pendingReplies = new ArrayDeque<>();
   private long durationMillis;
   private boolean isSnapshotUnusable;
 
-  StatusReporter(NodeServices services, Link link, ClockStepDetector clockSteps) {
+  StatusReporter(
+      NodeServices services,
+      Link link,
+      ClockStepDetector clockSteps,
+      BooleanSupplier isDepotIsolated) {
+    this.isDepotIsolated = isDepotIsolated;
     this.services = services;
     this.link = link;
     this.clockSteps = clockSteps;
@@ -106,7 +113,9 @@ final class StatusReporter {
                 CompletableFuture.allOf(
                     status.getProblem().isEmpty() ? storeLastSync() : reply,
                     storeProblem(status, isRoundEnd),
-                    deleteReplicatedData(replicated)))
+                    deleteReplicatedData(
+                        replicated,
+                        status.getProblem().isEmpty() && !isDepotIsolated.getAsBoolean())))
         .thenApply(unused -> status);
   }
 
@@ -130,7 +139,8 @@ final class StatusReporter {
     return services.getReplica().execute(lastSync::storeMetadata);
   }
 
-  private CompletableFuture<Boolean> deleteReplicatedData(VersionVector replicated) {
+  private CompletableFuture<Boolean> deleteReplicatedData(
+      VersionVector replicated, boolean isCurrent) {
     if (services.getSite().getIdentity().role().isDepot()) {
       return CompletableFuture.completedFuture(false); // Its server applies a depot's retention.
     }
@@ -140,6 +150,9 @@ final class StatusReporter {
     Pruner pruner = new Pruner(services);
     return pruner
         .pruneReplica(replicated)
+        .thenCompose(
+            unused ->
+                isCurrent ? pruner.advanceHorizon() : CompletableFuture.completedFuture(false))
         .thenCombine(services.getLog().submitRead(this::chooseRangeAge), (unused, age) -> age)
         .thenCompose(
             age ->
