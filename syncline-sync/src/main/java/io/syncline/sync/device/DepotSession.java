@@ -64,6 +64,10 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   private final CompletableFuture<Boolean> pushEnd = new CompletableFuture<>();
 
   private final Deque<Push> unsentPushes = new ArrayDeque<>();
+
+  /** What {@link #recordRange} has seen. The log's heads can be a whole group commit ahead. */
+  private final VersionVector receivedHeads;
+
   private PullState pullState = PullState.RECEIVING;
   private @Nullable RuntimeException pushFailure;
   private @Nullable String pullProblem;
@@ -86,6 +90,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     this.round = round;
     this.agreement = agreement;
     link = agreement.link();
+    receivedHeads = agreement.sentVector().createCopy();
     isDepotIsolated = agreement.welcome().getIsIsolated();
     pushSender =
         new PushSender(
@@ -314,6 +319,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
   }
 
   private void recordRange(CompressedRange encoded, StoredRange range, boolean isOwn) {
+    receivedHeads.advanceTo(encoded.getStreamId(), encoded.getStartOffset() + range.entryCount());
     parts.recordRange(range, encoded.getIsPartEnd());
     if (pullState == PullState.RECEIVING) {
       reportProgress(
@@ -334,6 +340,7 @@ final class DepotSession implements Link.Listener, PushSender.Target {
 
   private void mergeIfReceived() {
     if (pullState == PullState.RECEIVING
+        && receivedHeads.covers(agreement.peerVector())
         && services.getLog().getHeads().covers(agreement.peerVector())) {
       pullState = PullState.MERGING;
       link.continueWith(
