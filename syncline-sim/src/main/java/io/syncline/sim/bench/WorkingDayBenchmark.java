@@ -157,7 +157,7 @@ final class WorkingDayBenchmark extends BenchmarkCommand {
   }
 
   private void measureReconnect(FleetFeed feed, Address address, long editCount) throws Exception {
-    feed.sendBatches(takeBatches(editCount), Double.POSITIVE_INFINITY);
+    feed.sendBatches(takeBatches((double) editCount), Double.POSITIVE_INFINITY);
     awaitApplied(Fixture.DEPOT);
     NodeWorker.SyncSample sample =
         ColdSync.measureSync(getDirectory(Fixture.LAPTOP).toString(), address);

@@ -13,10 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,7 +41,7 @@ public final class LogService {
   private final List<StorageWorker<StreamLog>> readers = new ArrayList<>();
   private final Deque<Worker> verifiers = new ArrayDeque<>();
   private final WorkLimiter rangeLimiter = new WorkLimiter(MAX_ADMITTED_BYTES);
-  private final Set<CompletableFuture<?>> unstoredRanges = new LinkedHashSet<>();
+  private final Deque<CompletableFuture<?>> unstoredRanges = new ArrayDeque<>();
 
   /** With hundreds of backlogs to send, keeps the readers free for handshakes and live edits. */
   private final WorkLimiter backlogLimiter;
@@ -121,7 +119,12 @@ public final class LogService {
     CompletableFuture<T> stored =
         rangeLimiter.submitTask(Math.max(MIN_ADMISSION_BYTES, byteCount), work);
     unstoredRanges.add(stored);
-    return stored.whenComplete((result, failure) -> unstoredRanges.remove(stored));
+    return stored.whenComplete(
+        (result, failure) -> {
+          while (!unstoredRanges.isEmpty() && unstoredRanges.getFirst().isDone()) {
+            var unused = unstoredRanges.removeFirst();
+          }
+        });
   }
 
   /** Runs {@code task}, which needs no connection, on the next verifier. */

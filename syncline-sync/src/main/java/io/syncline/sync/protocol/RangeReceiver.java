@@ -7,6 +7,7 @@ import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.VerifyingKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,16 +96,15 @@ public final class RangeReceiver {
                 byteCount,
                 () ->
                     verifyRanges(ranges)
-                        .thenCombine(previous, (verified, unused) -> storeRanges(ranges, verified))
-                        .whenComplete(
-                            (write, failure) -> {
-                              if (failure == null) {
-                                submission.complete(null);
-                              } else {
-                                submission.completeExceptionally(failure);
-                              }
-                            })
-                        .thenCompose(write -> write));
+                        .thenCombine(previous, (verified, unused) -> verified)
+                        .thenCompose(
+                            verified -> {
+                              CompletableFuture<List<Outcome>> write =
+                                  storeRanges(ranges, verified);
+                              submission.complete(null);
+                              return write;
+                            }));
+    Futures.handleOutcome(stored, unused -> {}, submission::completeExceptionally);
     link.processMessages(
         ranges.stream().map(Received::message).toList(),
         stored,
