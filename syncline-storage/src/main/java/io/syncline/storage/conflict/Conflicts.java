@@ -7,6 +7,7 @@ import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.storage.capture.ViolationQuery;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
@@ -15,7 +16,6 @@ import io.syncline.storage.sqlite.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,13 +175,13 @@ public final class Conflicts {
   }
 
   private Value formatJsonArray(List<Value> values) {
-    String arguments =
-        IntStream.rangeClosed(1, values.size())
-            .mapToObj(index -> "iif(typeof(?) = 'blob', hex(?), ?)".replace("?", "?" + index))
-            .collect(Collectors.joining(", "));
+    List<String> parameters =
+        IntStream.rangeClosed(1, values.size()).mapToObj(index -> "?" + index).toList();
     return database
         .queryFirst(
-            "SELECT json_array(" + arguments + ")", row -> row.getValue(0), values.toArray())
+            "SELECT " + ViolationQuery.formatRowKey(parameters),
+            row -> row.getValue(0),
+            values.toArray())
         .orElseThrow();
   }
 

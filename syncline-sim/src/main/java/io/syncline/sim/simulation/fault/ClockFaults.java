@@ -71,11 +71,13 @@ final class ClockFaults implements FaultGroup {
       return false;
     }
     long offsetMillis = drawLargeOffset();
-    setOffset(context.chooseElement(depots), offsetMillis);
-    // Two depots share a wrong time server. Only their uptimes tell them from two right ones.
+    SimulatedSite first = context.chooseElement(depots);
+    SimulatedSite second = context.chooseElement(depots);
+    setOffset(first, offsetMillis);
+    // Two depots share a wrong time server. Only an uptime tells them from two right ones.
     if (context.random.nextBoolean()
-        && depots.stream().noneMatch(ClockFaults::isUncheckedSinceBoot)) {
-      setOffset(context.chooseElement(depots), offsetMillis);
+        && !(isUncheckedSinceBoot(first) && isUncheckedSinceBoot(second))) {
+      setOffset(second, offsetMillis);
     }
     return true;
   }
