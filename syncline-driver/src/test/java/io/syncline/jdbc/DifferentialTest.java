@@ -70,7 +70,7 @@ class DifferentialTest {
         }
         boolean isComparable =
             actual.equals(expected)
-                || !(isUpsertTakenForReplace(schema, sql)
+                || !(isKeyCheckedLast(schema, sql, expected)
                     || (!generator.hasRowidKey()
                         && isKeyCheckedFirst(schema, sql, actual, expected)));
         if (isComparable) {
@@ -97,11 +97,14 @@ class DifferentialTest {
             && !sql.contains(" OR ");
   }
 
-  /** Where the key is declared to replace, a trigger assumes that the statement is no upsert. */
-  private static boolean isUpsertTakenForReplace(String schema, String sql) {
+  /**
+   * Where the key is declared to replace, a trigger assumes that no upsert or OR clause overrides
+   * that.
+   */
+  private static boolean isKeyCheckedLast(String schema, String sql, Outcome expected) {
     return containsPattern(schema, KEY_ACTION + "REPLACE")
         && containsPattern(schema, UNIQUE_ACTION + "(IGNORE|FAIL)")
-        && sql.contains(" DO ");
+        && (sql.contains(" DO ") || expected.result.startsWith("[SQLITE_CONSTRAINT_PRIMARYKEY]"));
   }
 
   private static boolean containsPattern(String text, String pattern) {

@@ -34,6 +34,7 @@ public final class Capture {
    */
   public static void installTriggers(Database database, Catalog catalog, int siteId) {
     removeTriggers(database);
+    ViolationQuery.storeQuery(database, catalog);
     addObjects(database, catalog.getLiveTables(), siteId);
     KeyCounters.resetExhaustedCounters(database, () -> catalog);
   }
