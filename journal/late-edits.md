@@ -69,3 +69,5 @@ whole `conversion` sync took 12.1 s of wall time (10.5 to 15.5), 2.1 times plain
 - The model and the product disagreed when an expression failed in a statement that a later one
   reads, and on an UPDATE that gives NULL to an added NOT NULL. Plain SQLite aborts in both cases,
   so it defines no result. The generator now avoids them.
+- A value that a STRICT or NOT NULL column could not hold passed unlisted to the next statement of the same file. Intermediate
+  results now have the constraints of the column that held them.

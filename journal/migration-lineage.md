@@ -42,34 +42,62 @@ publishes the file, and compares three replicas with plain SQLite. The generator
 of the file, so conditions usually hit a late row. "Listed" means that the replicas equal plain SQLite
 without the listed edits, outside their rows. No file differed silently.
 
-| History | Files | First run | Exact | Listed |
-|---|---|---|---|---|
-| usememos/memos (hand-written) | 62 | Stopped at file 54 by the generator | 54 | 8 |
-| stonith404/pingvin-share (Prisma) | 24 | All accepted | 22 | 2 |
-| dani-garcia/vaultwarden (Diesel) | 71 | All accepted | 67 | 4 |
-| Mintplex-Labs/anything-llm (Prisma) | 47 | All accepted | 46 | 1 |
-| karakeep-app/karakeep (Drizzle) | 107 | Stopped at file 31 by the generator; then 1 refused for a foreign key to a UNIQUE column | 98 | 9 |
-| authelia/authelia | 43 | Refused at file 2 (application function), then at 4 (foreign key to UNIQUE; 8 files have one) | 36 | 7 |
-| mtlynch/screenjournal | 15 | Refused at file 3 (foreign key to UNIQUE; 9 files have one) | 13 | 2 |
-| mtlynch/picoshare | 16 | Refused at file 2 (no key); rebuilding the unreplicated table was then refused too, and is now accepted | 16 | 0 |
+| History | Files | Refused | Exact | Listed | First refusal of an earlier planner |
+|---|---|---|---|---|---|
+| usememos/memos (hand-written) | 62 | 0 | 56 | 6 | |
+| stonith404/pingvin-share (Prisma) | 24 | 0 | 22 | 2 | |
+| dani-garcia/vaultwarden (Diesel) | 71 | 0 | 67 | 4 | |
+| Mintplex-Labs/anything-llm (Prisma) | 47 | 0 | 47 | 0 | |
+| cmintey/wishlist (Prisma) | 49 | 0 | 41 | 8 | |
+| Wagtail, allauth and Django's own applications (`sqlmigrate`) | 191 | 0 | 191 | 0 | |
+| MLflow (Alembic, traced) | 49 | 0 | 41 | 8 | |
+| pocket-id/pocket-id | 86 | 0 | 75 | 11 | An index on `json_extract` |
+| sysadminsmedia/homebox | 25 | 0 | 22 | 3 | |
+| karakeep-app/karakeep (Drizzle) | 107 | 1, foreign key | 97 | 9 | |
+| authelia/authelia | 43 | 3, foreign key | 34 | 6 | |
+| mtlynch/screenjournal | 15 | 6, foreign key | 8 | 1 | |
+| homarr-labs/homarr (Drizzle) | 60 | 1, no key; 1, orphans | 56 | 2 | `COMMIT; ... BEGIN;` |
+| mtlynch/picoshare | 16 | 2, no key | 14 | 0 | Rebuilding an unreplicated table |
+| gotson/komga (Flyway) | 90 | 12, no key | 70 | 8 | FTS5; a view of an unreplicated table |
+| BloopAI/vibe-kanban | 76 | 1, no key | 62 | 13 | `'subsec'` in 18 files; JSON columns |
+| **Total** | 1,011 | 27 | 903 (89.3%) | 81 | |
 
-The last two columns count the files after the printed fixes were applied. Four more histories were
-followed only in part:
+After a refusal the run went on with the printed fix, or with the refused foreign key left in place. Eight more files declare
+such a key again, and two call an application's function, which was removed beforehand. Counting those, 96.3% of the files are
+accepted unchanged, and at least 88.3% are exact. The figures depend on the sample:
 
-| History | First refusal | Files compared (exact) | End of the run |
-|---|---|---|---|
-| homarr-labs/homarr | File 1, no key; then `COMMIT; ... BEGIN;`, now accepted | 29 (28) of 60 | Generated rows broke an enforced foreign key |
-| gotson/komga | File 1, no key | 39 (36) of 90 | One more table without a key |
-| BloopAI/vibe-kanban | File 1, `'subsec'` (18 files have it) | 28 (26) of 76 | An unguarded JSON column |
-| sysadminsmedia/homebox | File 18 | 17 (15) of 29 | It uses a table that no SQL file creates |
+- `sqlmigrate` omits Python data steps, so Django's history is easy. Without it, 86.8% are exact.
+- With another seed memos had 54 exact files and pingvin-share 21. vibe-kanban needed that seed: with the first, plain SQLite
+  rejected the remaining edits once the listed ones were left out.
+- Six of MLflow's files are listed only for `alembic_version`, which the generated laptop also edits.
+- Four files of homebox need tables that Go code creates, and are not counted.
+- stashapp/stash, not in the table, was followed to file 12 of 88. At least 14 of its files leave a table without a key.
 
-The first runs of memos and karakeep stopped because the generator had made rows on which plain SQLite
-fails too unless the late edits come first. The listed files change a key, delete rows or read other rows.
-With other seeds memos had 55 and 56 exact files.
-In up to one file per history the generator found no valid rows, and the file ran on empty tables.
+## Fixes that the planner applies
 
-What real files are still refused for: a table without any key, a foreign key to a UNIQUE column,
-`'subsec'` in a default, a virtual table, and an unguarded JSON expression in an added generated column.
+A refusal whose fix is mechanical only makes the user edit a generated file. So the planner rewrites `'subsec'`, names the
+triggers of a virtual table `local_*`, and guards JSON reads. It guards only after the unguarded file was refused, because a
+query must repeat the guard to use an index. An added CHECK on other columns needed no refusal: sites ignore CHECK while they
+migrate.
+
+Two causes of refusal remain.
+
+| Cause | Option | Why not |
+|---|---|---|
+| No key | Add a key column | Breaks `SELECT *` and INSERTs without a column list, also in later files |
+| | All columns as the key | Rejects duplicates that the application may store, and rows that differ only in a column added later |
+| A foreign key to a UNIQUE column | Drop it | Its cascades would silently stop |
+
+## Key changes
+
+A row keeps its identity only if its encoded key is the same in both versions. In these histories the other key changes added a
+column to the key, recoded key values or computed a new key, in under 1% of the files. Their late edits are listed.
+
+| Option | Why not |
+|---|---|
+| Keep the old key as the identity while it stays unique | An extended key exists to let the old one repeat. Otherwise the new key would be a constraint that merges can violate, so foreign keys and upserts could not use it |
+| Headquarters or the author writes the late edits again | They would get new timestamps, and overwrite later writes |
+| Map keys while merging | Sound, but the merge, the seal, row clocks and snapshots would each need it. Not built |
 
 ## Cost at headquarters
 
