@@ -8,29 +8,18 @@ import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.control.ControlService;
-import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.wire.Status;
-import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
-import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
-import io.syncline.sync.snapshot.TransferProgress;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What every session of one node shares: its storage, control records and settings. */
 public final class NodeServices {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServices.class);
 
   private final Environment environment;
   private final Site site;
@@ -139,51 +128,12 @@ public final class NodeServices {
                         streamLog -> alignStreams(streamLog, applied.get(), skipsApplied)));
   }
 
-  /** Downloads the peer's snapshot, resuming an earlier attempt, and merges it durably. */
-  public CompletableFuture<MergeResult> loadSnapshot(Link link, TransferProgress progress) {
-    return control
-        .downloadSnapshot(link.getConnection(), site.getSnapshotDownloadFile(), progress)
-        .thenCompose(
-            file ->
-                log.submitUpdate(streamLog -> SnapshotRanges.importRanges(file, streamLog))
-                    .thenApply(unused -> file))
-        .thenCompose(file -> replica.submit(opened -> mergeSnapshot(opened, file)));
-  }
-
-  /**
-   * If {@code data.db} is lost, installs the snapshot of the first of {@code depots} that sends it.
-   */
-  public CompletableFuture<Void> restoreMissingDatabase(
-      List<Address> depots, TransferProgress progress) {
-    if (site.hasDatabase() || depots.isEmpty() || new CorruptDatabase(site).isInUse()) {
-      return CompletableFuture.completedFuture(null); // Opening a missing file names the remedy.
-    }
-    return ClockProbe.sendProbe(environment, control, depots.get(0))
-        .thenCompose(unused -> control.openSession(depots.get(0)))
-        .thenCompose(
-            connection ->
-                control
-                    .downloadSnapshot(connection, site.getSnapshotDownloadFile(), progress)
-                    .whenComplete((file, failure) -> connection.close()))
-        .thenCompose(
-            file -> environment.createWorker("restore").submit(() -> installSnapshot(file)))
-        .exceptionally(
-            failure -> {
-              LOGGER.warn(
-                  "cannot restore data.db from depot={}: {}",
-                  depots.get(0),
-                  Futures.unwrapFailure(failure).getMessage());
-              return false;
-            })
-        .thenCompose(unused -> restoreMissingDatabase(depots.subList(1, depots.size()), progress));
-  }
-
   /** Runs the known migrations if a seal would otherwise wait for its encoding. */
   public void migrateWhileSealIsPrepared() {
     replica.executeAhead(
         opened -> {
           if (opened.isPreparingSeal()) {
-            runMigrations(opened);
+            site.applyMigrations(opened);
           }
         });
   }
@@ -232,26 +182,6 @@ public final class NodeServices {
             streamLog -> SnapshotRanges.importRanges(site.getDatabaseFile(), streamLog))
         .thenCompose(
             unused -> replica.execute(opened -> SnapshotRanges.deleteRanges(opened.getDatabase())));
-  }
-
-  private boolean installSnapshot(Path file) {
-    site.installSnapshot(file);
-    return true;
-  }
-
-  private void runMigrations(Replica opened) {
-    site.applyMigrations(opened);
-  }
-
-  private MergeResult mergeSnapshot(Replica opened, Path file) {
-    try {
-      runMigrations(opened);
-      MergeResult result = opened.mergeSnapshot(file);
-      opened.makeDurable();
-      return result;
-    } finally {
-      DurableFiles.deleteRecursively(file);
-    }
   }
 
   private static void alignStreams(StreamLog log, VersionVector applied, boolean skipsApplied) {
