@@ -6,7 +6,10 @@ import io.syncline.storage.page.file.WalInspector;
 import io.syncline.storage.page.file.WalPosition;
 import io.syncline.storage.sqlite.Database;
 import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
@@ -27,7 +30,13 @@ public final class WalManager implements AutoCloseable {
   /** SQLite's default threshold for an automatic checkpoint. */
   private static final int MIN_CHECKPOINT_FRAME_COUNT = 1_000;
 
-  /** Between these bounds, the WAL may grow to the size of the database. */
+  /** One fsync of more copied pages would delay an application's. */
+  private static final int MIN_LARGE_FRAME_COUNT = 16_384;
+
+  /**
+   * Between these bounds, the WAL may grow to twice the size of the database, so that a merge of a
+   * long backlog can overlap the checkpoint of the previous one.
+   */
   private static final long MIN_LIMIT_FRAME_COUNT = 65_536;
 
   /** Every page read searches one hash table per 4,096 frames. */
@@ -121,10 +130,20 @@ public final class WalManager implements AutoCloseable {
    */
   public <T> T callBeforeCheckpoint(Supplier<T> work) {
     retainBarrier();
-    try {
+    try (BackgroundSync unused = new BackgroundSync(this::syncWal)) {
       return work.get();
     } finally {
       finishWrites();
+    }
+  }
+
+  /** SQLite holds no lock on the WAL that closing the channel could release. */
+  private void syncWal() {
+    try (FileChannel channel =
+        FileChannel.open(Path.of(file.toRealPath() + "-wal"), StandardOpenOption.WRITE)) {
+      channel.force(false);
+    } catch (IOException e) {
+      throw new SynclineException("cannot fsync the WAL of " + file + ": " + e, e);
     }
   }
 
@@ -148,8 +167,8 @@ public final class WalManager implements AutoCloseable {
   public void limitSize(long expectedFrameCount) {
     WalPosition position = inspector.readPosition();
     if (position.frameCount() > MIN_LIMIT_FRAME_COUNT
-        && position.frameCount() + expectedFrameCount
-            > Math.min(MAX_LIMIT_FRAME_COUNT, position.pageCount())) {
+        && position.frameCount() + Math.min(expectedFrameCount, position.pageCount())
+            > Math.min(MAX_LIMIT_FRAME_COUNT, 2L * position.pageCount())) {
       long remainingNanos = expectedFrameCount * READER_TIMEOUT_NANOS_PER_FRAME;
       for (long pauseNanos = MIN_READER_POLL_NANOS;
           !tryPrepareRestart() && pauseNanos <= remainingNanos;
@@ -249,7 +268,8 @@ public final class WalManager implements AutoCloseable {
     int previousCount = inspector.readPosition().backfillCount();
     boolean isLocked = WriteLocks.tryBeginTransaction(lockHolder, BARRIER_TIMEOUT_MILLIS);
     isCopying = true;
-    try {
+    boolean isLarge = inspector.readPosition().getPendingFrameCount() >= MIN_LARGE_FRAME_COUNT;
+    try (BackgroundSync unused = isLarge ? new BackgroundSync(inspector::syncDatabaseFile) : null) {
       Runnable advance =
           () -> {
             barrier.advanceBarrier();
