@@ -9,13 +9,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Paces a pull by the merge. The first part is merged before anything else is downloaded, so it
- * shares neither the cores nor its transaction with the rest. Afterwards the download is at most
- * two parts ahead. The depot pauses, and the connection stays free for receipts and heartbeats.
+ * Paces a pull by the merge: the first part is merged before anything else is downloaded, so it
+ * shares neither the cores nor its commit with the rest. From the third on, each part is downloaded
+ * while the previous one is merged. The depot pauses in between, and the connection stays free for
+ * receipts and heartbeats.
+ *
+ * <p>A larger merge costs less per edit, but delays its first edits. So each part is as large as
+ * all earlier ones together, up to a limit.
  */
 final class PartRequester {
-  /** Later parts are larger, because a larger transaction costs less per edit. */
-  private static final int LATER_PART_FACTOR = 10;
+  /** The largest part, in first parts. It fits one commit of the page writer. */
+  private static final int MAX_PART_FACTOR = 5;
 
   private final NodeServices services;
   private final Link link;
@@ -26,6 +30,7 @@ final class PartRequester {
   private @Nullable PullProgress progress;
 
   private @Nullable CompletableFuture<Boolean> lastPartMerge;
+  private long requestedEditCount;
 
   PartRequester(NodeServices services, Link link, long backlogByteCount) {
     this.services = services;
@@ -70,12 +75,14 @@ final class PartRequester {
   }
 
   private void requestNextPart() {
-    long editCount = LATER_PART_FACTOR * services.getSettings().firstPartEditCount();
+    long editCount =
+        Math.min(requestedEditCount, MAX_PART_FACTOR * services.getSettings().firstPartEditCount());
     startPart(editCount);
     link.send(Message.newBuilder().setNextPartEditCount(editCount));
   }
 
   private void startPart(long editCount) {
+    requestedEditCount += editCount;
     progress =
         new PullProgress(services.getClock(), backlogByteCount - receivedByteCount, editCount);
   }
