@@ -27,8 +27,11 @@ import org.slf4j.LoggerFactory;
 public final class WalManager implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WalManager.class);
 
-  /** SQLite's default threshold for an automatic checkpoint. */
-  private static final int MIN_CHECKPOINT_FRAME_COUNT = 1_000;
+  /**
+   * A checkpoint takes four fsyncs, so it covers several of a connected site's merges. An
+   * application's commit may copy up to this many frames itself.
+   */
+  private static final int MIN_CHECKPOINT_FRAME_COUNT = 4_000;
 
   /** One fsync of more copied pages would delay an application's. */
   private static final int MIN_LARGE_FRAME_COUNT = 16_384;

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class WalManagerTest {
-  private static final String INSERT_LARGE_ROW = "INSERT INTO job VALUES (zeroblob(6000000))";
+  private static final String INSERT_LARGE_ROW = "INSERT INTO job VALUES (zeroblob(18000000))";
   private static final String INSERT_SMALL_ROW = "INSERT INTO job VALUES ('small')";
   private static final int SALT_OFFSET = 16;
 
@@ -53,7 +53,7 @@ class WalManagerTest {
     replica.execute(INSERT_LARGE_ROW);
     application.execute(INSERT_SMALL_ROW);
     application.checkpointWal();
-    assertThat(readPosition().getPendingFrameCount()).isGreaterThan(1_000);
+    assertThat(readPosition().getPendingFrameCount()).isGreaterThan(4_000);
 
     assertThat(checkpoints).hasSize(1);
     checkpoints.get(0).run();
