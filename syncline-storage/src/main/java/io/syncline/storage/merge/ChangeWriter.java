@@ -5,6 +5,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.row.GroupingTableWriter;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.UnsealedRows;
@@ -12,6 +13,7 @@ import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class ChangeWriter implements AutoCloseable {
   private final boolean isDeferred;
   private final InternalRowWriter internalWriter;
   private final List<Runnable> pendingWrites = new ArrayList<>();
+  private Set<Integer> triggeredTableIds = Set.of();
   private boolean areUnsealedRowsCurrent;
   private @Nullable TableMerger merger;
   private long pendingDroppedBytes;
@@ -68,6 +71,7 @@ final class ChangeWriter implements AutoCloseable {
     }
     stores.outbox.reconcileRows(catalog);
     refreshShadowedRows();
+    triggeredTableIds = stores.getTriggeredTableIds();
   }
 
   void writeReceivedRows(TableChanges changes) {
@@ -128,7 +132,9 @@ final class ChangeWriter implements AutoCloseable {
               isDeferred
                   ? rowClocks.openCursor(table, stores.database)
                   : rowClocks.openCursor(table),
-              new SqlTableWriter(stores.database, table),
+              triggeredTableIds.contains(table.getId())
+                  ? new GroupingTableWriter(stores.database, table)
+                  : new SqlTableWriter(stores.database, table),
               internalWriter,
               (column, row) -> runOrDefer(() -> stores.missed.recordFailure(table, column, row)),
               stores.getConflictContext());

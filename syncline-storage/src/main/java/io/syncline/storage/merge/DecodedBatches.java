@@ -28,7 +28,7 @@ import java.util.function.Consumer;
  */
 public final class DecodedBatches implements AutoCloseable {
   private static final long MAX_HEAP_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+      Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 10);
   private static final long TASK_BYTES = 1 << 20;
   private static final long MAX_IN_FLIGHT_BYTES = 12 << 20;
 

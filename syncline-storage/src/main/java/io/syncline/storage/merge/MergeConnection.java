@@ -15,8 +15,11 @@ import java.util.function.Supplier;
  * and fires no trigger except those named {@code local_*}.
  */
 final class MergeConnection implements AutoCloseable {
-  /** Holds the pages that one large table dirties, so that none is spilled and changed again. */
-  private static final int CACHE_KIBIBYTES = 128 << 10;
+  /**
+   * Holds the pages that a batch of 20,000 edits dirties, so that none is spilled and changed
+   * again.
+   */
+  private static final int CACHE_KIBIBYTES = 64 << 10;
 
   private static final String TRANSACTION_COUNT = "merge_transaction_count";
 

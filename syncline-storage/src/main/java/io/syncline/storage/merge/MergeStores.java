@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Clock;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
@@ -8,14 +9,14 @@ import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.MissedEdits;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.conflict.ConflictDetector;
-import io.syncline.storage.conflict.SnapshotConflicts;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a replica that a merge, a seal or a snapshot join uses, on the merge connection. */
@@ -38,6 +39,8 @@ final class MergeStores {
   final StorageExecutors executors;
   final WriterMode writerMode;
   private final Settings settings;
+  private Set<Integer> triggeredTableIds = Set.of();
+  private long triggerSchemaCookie = -1;
 
   /** What all connections of one replica share. */
   record Settings(
@@ -93,21 +96,27 @@ final class MergeStores {
     }
   }
 
+  /** Returns the ids of the tables that have a trigger named {@code local_*}. */
+  Set<Integer> getTriggeredTableIds() {
+    long schemaCookie = database.readSchemaCookie();
+    if (schemaCookie != triggerSchemaCookie) {
+      Catalog catalog = schema.getCatalog();
+      triggeredTableIds =
+          connection.listTablesWithTriggers().stream()
+              .flatMap(name -> catalog.findLiveTable(name).stream())
+              .map(Table::getId)
+              .collect(Collectors.toSet());
+      triggerSchemaCookie = schemaCookie;
+    }
+    return triggeredTableIds;
+  }
+
   DecodedBatches createDecodedBatches() {
     return new DecodedBatches(
         executors.compute(), database.getFile().toAbsolutePath().resolveSibling(""));
   }
 
   ConflictDetector.Context getConflictContext() {
-    return new ConflictDetector.Context(siteId, clock);
-  }
-
-  /** Call before {@code snapshot} overwrites {@code tables}. */
-  void examineConflicts(List<Table> tables, Database snapshot) {
-    unsealedRows.updateIndex(schema.getCatalog());
-    tables.forEach(
-        table ->
-            SnapshotConflicts.examineTable(
-                database, snapshot, table, unsealedRows, getConflictContext()));
+    return new ConflictDetector.Context(siteId, clock, unsealedRows::getIndexedSequence);
   }
 }

@@ -42,19 +42,22 @@ final class PlanMemory {
    * application's commit.
    */
   static long getMaxRetainedRowCount(int groupCount) {
-    return MAX_GROUP_BYTES / PLAN_BYTES_PER_ROW / (groupCount == 1 ? 1 : 4);
+    return MAX_GROUP_BYTES / PLAN_BYTES_PER_ROW / (groupCount == 1 ? 1 : 6);
   }
 
   /** Returns groups of tables that can be planned at once, each with its largest table first. */
   static List<List<TableInput>> groupTables(Collection<TableInput> inputs) {
     List<TableInput> remaining = new ArrayList<>(inputs);
     remaining.sort(Comparator.comparingLong(PlanMemory::estimateTableBytes).reversed());
+    // A commit of several groups also retains the edits of the earlier ones.
+    long totalBytes = inputs.stream().mapToLong(PlanMemory::estimateTableBytes).sum();
+    long maxGroupBytes = totalBytes <= MAX_GROUP_BYTES ? totalBytes : MAX_GROUP_BYTES * 2 / 3;
     List<List<TableInput>> groups = new ArrayList<>();
     while (!remaining.isEmpty()) {
       List<TableInput> group = new ArrayList<>();
       long groupBytes = 0;
       for (TableInput input : remaining) {
-        if (group.isEmpty() || groupBytes + estimateTableBytes(input) <= MAX_GROUP_BYTES) {
+        if (group.isEmpty() || groupBytes + estimateTableBytes(input) <= maxGroupBytes) {
           group.add(input);
           groupBytes += estimateTableBytes(input);
         }

@@ -122,18 +122,25 @@ final class TableMerger implements AutoCloseable {
 
   /** Call after the last row. */
   void finishTable() {
+    if (!writer.finishRows()) {
+      throw createWriteError("a row");
+    }
     clocks.finish();
   }
 
   private void writeResolution(RowState change, RowResolver.Resolution resolution) {
     if (!writer.writeRow(change, resolution.operation())) {
-      throw new ApplyException(
-          Text.format(
-              "cannot write key=%s of table %s: a local_* trigger or unique index rejected the write,"
-                  + " or the row was removed while capture was disabled; remove the cause and retry the quarantine",
-              change.key(), table.getName()));
+      throw createWriteError("key=" + change.key());
     }
     clocks.putClock(resolution.clock(), resolution.hasValues());
+  }
+
+  private ApplyException createWriteError(String rowDescription) {
+    return new ApplyException(
+        Text.format(
+            "cannot write %s of table %s: a local_* trigger or unique index rejected the write,"
+                + " or the row was removed while capture was disabled; remove the cause and retry the quarantine",
+            rowDescription, table.getName()));
   }
 
   private boolean isShadowed(RowKey key) {

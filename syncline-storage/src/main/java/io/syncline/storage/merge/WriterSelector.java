@@ -2,7 +2,6 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Catalog;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -48,12 +47,7 @@ final class WriterSelector {
 
   private Optional<String> findTableWithLocalTrigger(List<Batch> batches) {
     Catalog catalog = stores.schema.getCatalog();
-    Set<Integer> tableIds = new HashSet<>();
-    stores
-        .connection
-        .listTablesWithTriggers()
-        .forEach(
-            name -> catalog.findLiveTable(name).ifPresent(table -> tableIds.add(table.getId())));
+    Set<Integer> tableIds = stores.getTriggeredTableIds();
     if (tableIds.isEmpty()) {
       return Optional.empty();
     }

@@ -160,7 +160,7 @@ public final class TableRows implements AutoCloseable {
     return update;
   }
 
-  private static int bindKey(Statement statement, RowKey key, int firstIndex) {
+  static int bindKey(Statement statement, RowKey key, int firstIndex) {
     int index = firstIndex;
     for (Value value : key.getValues()) {
       statement.bindValue(index++, value);

@@ -16,6 +16,11 @@ public interface TableWriter extends StoredRows, AutoCloseable {
    */
   boolean writeRow(RowState change, @Nullable RowOperation operation);
 
+  /** Writes the operations that are still queued. Returns false if any queued one was rejected. */
+  default boolean finishRows() {
+    return true;
+  }
+
   @Override
   void close();
 }

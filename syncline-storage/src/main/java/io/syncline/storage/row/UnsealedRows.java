@@ -40,6 +40,8 @@ public final class UnsealedRows {
   /** Counts how often the index was discarded. */
   private long generation;
 
+  private volatile long indexedSequence;
+
   /** Per table, the last range of keys that a query has found to have no edit. */
   private final Map<Integer, KeyGap> gapsByTableId = new ConcurrentHashMap<>();
 
@@ -68,6 +70,7 @@ public final class UnsealedRows {
   }
 
   private ReadPosition indexNewEdits(Catalog catalog) {
+    indexedSequence = outbox.getLastSequence();
     ReadPosition current = position;
     if (current == null
         || database.queryLong("SELECT change_count FROM temp._syncline_unsealed_state")
@@ -125,6 +128,11 @@ public final class UnsealedRows {
         "SELECT DISTINCT row_key FROM temp._syncline_unsealed WHERE table_id = ? ORDER BY row_key",
         row -> consumer.accept(RowKey.fromBytes(row.getBytes(0))),
         table.getId());
+  }
+
+  /** Returns the end of the outbox at the last {@link #updateIndex}. Thread-safe. */
+  public long getIndexedSequence() {
+    return indexedSequence;
   }
 
   public Mark getMark() {

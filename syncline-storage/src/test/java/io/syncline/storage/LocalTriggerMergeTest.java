@@ -1,0 +1,104 @@
+package io.syncline.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.storage.merge.MergeResult;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Merges enough rows into a table with local triggers that statements write several each. */
+class LocalTriggerMergeTest {
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica author;
+  private Replica receiver;
+
+  @AfterEach
+  void closeReplicas() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(id INTEGER PRIMARY KEY, part INTEGER NOT NULL, note TEXT, amount)",
+        "(id TEXT NOT NULL COLLATE NOCASE PRIMARY KEY, part INTEGER NOT NULL, note TEXT, amount REAL)",
+        "(id TEXT, part INTEGER, note TEXT, amount, PRIMARY KEY(part, id COLLATE NOCASE)) WITHOUT ROWID"
+      })
+  void firesEachTriggerOncePerRow(String definition) {
+    createReplicas(definition);
+    fleet.executeSql(
+        receiver,
+        """
+        CREATE TABLE local_event(kind);
+        CREATE VIRTUAL TABLE local_search USING fts5(note);
+        CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN
+          INSERT INTO local_event VALUES ('insert');
+          INSERT INTO local_search(rowid, note) VALUES (NEW.part, NEW.note);
+        END;
+        CREATE TRIGGER local_update AFTER UPDATE OF note ON job BEGIN
+          INSERT INTO local_event VALUES ('update');
+          UPDATE local_search SET note = NEW.note WHERE rowid = NEW.part;
+        END;
+        CREATE TRIGGER local_delete AFTER DELETE ON job BEGIN
+          INSERT INTO local_event VALUES ('delete');
+          DELETE FROM local_search WHERE rowid = OLD.part;
+        END""");
+
+    insertRows();
+    mergeEdits(
+        """
+        DELETE FROM job WHERE part % 3 = 0;
+        UPDATE job SET note = 'closed' WHERE part % 3 = 1;
+        UPDATE job SET amount = iif(part % 4 = 0, '7', 7.0) WHERE part % 2 = 0""");
+
+    assertThat(receiver.computeDigest().hash()).isEqualTo(author.computeDigest().hash());
+    assertThat(
+            receiver
+                .getDatabase()
+                .queryList(
+                    "SELECT kind || count(*) FROM local_event GROUP BY kind",
+                    row -> row.getString(0)))
+        .containsExactly("delete200", "insert600", "update200");
+    assertThat(receiver.getDatabase().queryLong("SELECT count(*) FROM local_search('open')"))
+        .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UPDATE, UPDATE job SET note = 1", "DELETE, DELETE FROM job WHERE id > 0"})
+  void holdsBatchIfTriggerSkipsOneRow(String event, String sql) {
+    createReplicas("(id INTEGER PRIMARY KEY, part, note, amount)");
+    insertRows();
+    fleet.executeSql(
+        receiver,
+        "CREATE TRIGGER local_skip BEFORE "
+            + event
+            + " ON job WHEN OLD.id = 300 BEGIN SELECT RAISE(IGNORE); END");
+
+    assertThat(mergeEdits(sql).getHeldEditCount()).isEqualTo(600);
+    assertThat(receiver.getDatabase().queryLong("SELECT count(*) FROM job WHERE note = 'open'"))
+        .isEqualTo(600);
+  }
+
+  private void createReplicas(String definition) {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration("CREATE TABLE job" + definition);
+    author = fleet.createReplica();
+    receiver = fleet.createReplica();
+  }
+
+  private void insertRows() {
+    mergeEdits(
+        "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 600) INSERT INTO job SELECT i, i, 'open', i FROM n");
+  }
+
+  private MergeResult mergeEdits(String sql) {
+    return receiver.mergeBatches(List.of(fleet.commitBatch(author, sql)), Map.of());
+  }
+}
