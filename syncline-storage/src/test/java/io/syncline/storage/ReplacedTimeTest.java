@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -87,8 +88,15 @@ class ReplacedTimeTest {
             Timestamp shownTime = timesByValue.get(shownValues.get(value));
             if (shownTime != null) {
               assertThat(cell.replacedTime()).as("value=%s", value).isEqualTo(shownTime);
-            } else if (cell.replacedTime().clock() > 0
-                && !ReplacedTime.isMissingRow(cell.replacedTime())) {
+            } else if (ReplacedTime.isMissingRow(cell.replacedTime())) {
+              assertThat(
+                      replacedValues.get(replica).stream()
+                          .map(timesByValue::get)
+                          .filter(Objects::nonNull)
+                          .map(ReplacedTime::ofInvisibleWrite))
+                  .as("value=%s", value)
+                  .doesNotContain(cell.replacedTime());
+            } else if (cell.replacedTime().clock() > 0) {
               // The write is folded with an earlier one, which replaced a value of the same column.
               assertThat(
                       replacedValues.get(replica).stream()

@@ -145,7 +145,7 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
       RowState change = edit.change();
       RowState shown = SeenRows.joinTimestamps(versions.get(versionIndex).row(), earlierEdits);
       if (!SeenRows.joinTimestamps(shown, foldedEdits).isVisible()) {
-        shown = SeenRows.markInvisible(shown);
+        shown = SeenRows.selectShownState(table, shown.key(), shown, foldedEdits);
       }
       RowState seen = SeenRows.joinTimestamps(shown, replaced);
       seenByEditClock.put(change.getMaxClock(), seen);
