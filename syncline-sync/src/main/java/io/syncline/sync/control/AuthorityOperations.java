@@ -1,6 +1,5 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Publication;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -42,11 +41,6 @@ public final class AuthorityOperations {
                     unused ->
                         service.submitTask(
                             () -> authority.enrollSites(requests, addresses, incarnation))));
-  }
-
-  /** Reserves {@code migration} on the voters, stores it and sends it to the reachable depots. */
-  public CompletableFuture<Void> publishMigration(Migration migration) {
-    return publishMigrations(new Publication(List.of(migration)));
   }
 
   /** Reserves {@code publication} on the voters, stores it and sends it to the reachable depots. */
