@@ -1,7 +1,6 @@
 package io.syncline.storage.collection;
 
 import io.syncline.core.Clock;
-import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Timestamp;
@@ -173,8 +172,7 @@ public final class Collector {
     Horizon collected = Horizon.readHorizon(snapshot);
     Horizon limit = Horizon.ofBatches(ownBatches);
     if (collected.exceedsHorizon(limit)) {
-      throw new SynclineException(
-          "the snapshot lacks edits of this site that are older than its row clocks; sync again once the depot has merged them");
+      throw new StaleSnapshotException();
     }
     cuts.clearCheckpoints();
     recordSnapshot(computeSnapshotTarget(snapshot).limitTo(limit).raiseTo(collected));

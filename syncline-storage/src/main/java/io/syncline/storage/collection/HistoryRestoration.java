@@ -8,7 +8,6 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
@@ -66,8 +65,8 @@ public final class HistoryRestoration {
     INCOMPLETE,
     /** The batches that this source can serve are ready for a replay. Others can remain. */
     COMPLETE,
-    /** The source has not yet merged a migration or an edit that this site has. */
-    SOURCE_BEHIND,
+    /** The source lacks an edit that this site has collected, or either lacks a migration. */
+    NOT_SYNCHRONIZED,
     /** The source has collected those clocks too. */
     SOURCE_COLLECTED
   }
@@ -120,8 +119,9 @@ public final class HistoryRestoration {
     ByteReader reader = new ByteReader(reply);
     HistorySource source = HistorySource.decodeSource(reader);
     if (source.schemaVersion() < schema.getVersion()
+        || source.schemaVersion() > schema.getLatestVersion()
         || !database.callInSnapshot(() -> source.coversCut(database))) {
-      return Outcome.SOURCE_BEHIND;
+      return Outcome.NOT_SYNCHRONIZED;
     } else if (selection == null
         || selection.sourceVersion != source.schemaVersion()
         || !selection.sourceHorizon.equals(source.horizon())) {
@@ -189,13 +189,11 @@ public final class HistoryRestoration {
 
   /** Returns the tables of which {@code sourceVersion} has dropped a column's clocks, or all. */
   private Set<Integer> findIncompleteTables(int sourceVersion) {
-    Catalog sourceCatalog =
-        schema.findMigration(sourceVersion).map(Migration::getCatalog).orElse(Catalog.EMPTY);
+    Catalog sourceCatalog = schema.findMigration(sourceVersion).orElseThrow().getCatalog();
     Set<Integer> tableIds = new HashSet<>();
     for (Table table : schema.getCatalog().getLiveTables()) {
-      Table later = sourceCatalog.findTable(table.getId());
-      if (later == null
-          || later.isDropped()
+      Table later = sourceCatalog.getTable(table.getId());
+      if (later.isDropped()
           || table.getCellColumns().stream()
               .anyMatch(
                   column ->

@@ -29,6 +29,7 @@ public final class SnapshotShrinker {
       ReplicaSchema schema = new ReplicaSchema(snapshot, siteId, clock);
       RowClockStore store = new RowClockStore(snapshot);
       if (schema.getCatalog().getTables().stream().mapToLong(store::getByteCount).sum()
+              + snapshot.queryLong("PRAGMA freelist_count") * snapshot.queryLong("PRAGMA page_size")
           < file.toFile().length() / SHRINK_DIVISOR) {
         return;
       }

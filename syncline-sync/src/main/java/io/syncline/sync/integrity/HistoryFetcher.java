@@ -165,7 +165,7 @@ public final class HistoryFetcher {
                 switch (outcome) {
                   case COMPLETE -> CompletableFuture.completedFuture(true);
                   case INCOMPLETE -> runQueries(source, restoration, retryCount);
-                  case SOURCE_BEHIND ->
+                  case NOT_SYNCHRONIZED ->
                       awaitRetry(retryCount)
                           .thenCompose(unused -> runQueries(source, restoration, retryCount - 1));
                   case SOURCE_COLLECTED ->
@@ -179,7 +179,8 @@ public final class HistoryFetcher {
 
   private CompletableFuture<Boolean> awaitRetry(int retryCount) {
     if (retryCount == 0) {
-      throw new PostponedException("it has not merged edits that this site has");
+      throw new PostponedException(
+          "it lacks edits that this site has, or has another schema version");
     }
     CompletableFuture<Boolean> delay = new CompletableFuture<>();
     services
