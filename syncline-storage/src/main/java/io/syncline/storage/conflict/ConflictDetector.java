@@ -8,7 +8,6 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import io.syncline.storage.row.StoredRows;
 import io.syncline.storage.sqlite.Database;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ public final class ConflictDetector {
   private final InternalRowWriter writer;
   private final Conflicts conflicts;
   private final SeenRows seenRows;
-  private final Outbox outbox;
+
   private final DeliveryTimes deliveries;
 
   /** The least key with a listed conflict that has not been passed; null if there is none. */
@@ -47,11 +47,12 @@ public final class ConflictDetector {
   /**
    * The site whose writes are examined, and the source of detection times.
    *
-   * @param indexedSequence the outbox's last sequence when the unsealed edits were read
+   * @param lastEditSequences gives the outbox sequence of a row's last unsealed edit
    */
-  public record Context(int siteId, Clock clock, @Nullable LongSupplier indexedSequence) {
-    public Context(int siteId, Clock clock) {
-      this(siteId, clock, null);
+  public record Context(
+      int siteId, Clock clock, ToLongBiFunction<Table, RowKey> lastEditSequences) {
+    public Context(int siteId, Clock clock, LongSupplier indexedSequence) {
+      this(siteId, clock, (table, key) -> indexedSequence.getAsLong());
     }
   }
 
@@ -69,7 +70,6 @@ public final class ConflictDetector {
     conflicts = new Conflicts(database);
     seenRows = new SeenRows(database);
     deliveries = new DeliveryTimes(database);
-    outbox = new Outbox(database, context.siteId, context.clock);
   }
 
   /**
@@ -126,10 +126,7 @@ public final class ConflictDetector {
       SeenRows.deleteRow(writer, table, key);
       return;
     }
-    long sequence =
-        context.indexedSequence != null
-            ? context.indexedSequence.getAsLong()
-            : outbox.getLastSequence();
+    long sequence = context.lastEditSequences.applyAsLong(table, key);
     List<SeenRows.Version> versions = listSeenVersions(key, clock);
     versions.removeIf(version -> version.sequence() == sequence);
     versions.add(
