@@ -4,6 +4,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.capture.Capture;
+import io.syncline.storage.capture.ViolationQuery;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ final class SuspendedCapture {
             object ->
                 isGuard(object) && indexNames.contains(object.name()) && !keptSet.contains(object))
         .forEach(guard -> guard.drop(database));
+    ViolationQuery.storeQuery(database, nextCatalog);
     Capture.addObjects(database, changedTables, siteId);
     database.loadStubSchema();
     SchemaTable.editRows(database, () -> restoreObjects(keptObjects));

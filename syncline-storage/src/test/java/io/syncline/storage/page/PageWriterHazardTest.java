@@ -9,6 +9,7 @@ import io.syncline.core.Clock;
 import io.syncline.core.row.Value;
 import io.syncline.storage.page.ObservedFile.Step;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.page.file.WalSettings;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -24,6 +25,20 @@ import org.junit.jupiter.api.Test;
 /** The ways in which stock clients and a page writer could damage each other's commits. */
 class PageWriterHazardTest extends LedgerTestBase {
   private final List<Long> writePositions = new ArrayList<>();
+
+  @Test
+  void requestsBackgroundSyncBeforeAnyClientCommits() {
+    List<Runnable> syncs = new ArrayList<>();
+    WalSettings settings =
+        new WalSettings(
+            48 * Ledger.PAGE_SIZE, 24 * Ledger.PAGE_SIZE, 10, (path, opened) -> opened, syncs::add);
+    try (PageWriter writer =
+        new PageWriter(file.path, new CountingClock(), Runnable::run, settings, 1000)) {
+      createMerge().mergeGeneration(writer, file.path, 1, false);
+    }
+    assertThat(syncs).hasSize(1);
+    assertGeneration(1);
+  }
 
   @Test
   void refusesSecondPageWriterInThisAndInAnotherProcess() throws Exception {

@@ -30,7 +30,8 @@ final class FrameWriter {
   private final SplittableRandom seeds;
   private final ReentrantLock stagingMutex = new ReentrantLock();
   private final ReentrantLock syncMutex = new ReentrantLock();
-  private final AtomicInteger unsyncedChunkCount = new AtomicInteger();
+  private final AtomicInteger writtenChunkCount = new AtomicInteger();
+  private final AtomicInteger syncedChunkCount = new AtomicInteger();
   private volatile @Nullable UncommittedFrames frames;
   private volatile boolean isOverwritten;
 
@@ -40,7 +41,7 @@ final class FrameWriter {
   /** Whether the last write ran within a longer hold, which a sync would prolong. */
   private volatile boolean wasLockHeld;
 
-  /** Syncing between holds slows the transaction, and only shortens the syncs of clients. */
+  /** Waiting for syncs slows the transaction, and only shortens the syncs of clients. */
   private volatile boolean expectsClientCommits;
 
   private boolean isGapNarrowed;
@@ -116,7 +117,7 @@ final class FrameWriter {
     isGapNarrowed = excessCount <= holdFrameCount;
     if (excessCount > 0) {
       staged.fillGap(Math.min(excessCount, holdFrameCount), seeds.nextLong());
-      unsyncedChunkCount.addAndGet(MAX_HOLD_CHUNK_COUNT);
+      writtenChunkCount.addAndGet(MAX_HOLD_CHUNK_COUNT);
     }
   }
 
@@ -143,6 +144,7 @@ final class FrameWriter {
    */
   int commitFrames(WalState state, byte[] firstPage, int pageCount, boolean isDurable)
       throws IOException {
+    database.checkWriteback();
     UncommittedFrames staged = getOrStartFrames(state);
     staged.appendQueuedChunks(Integer.MAX_VALUE);
     if (staged.getGapFrameCount(state) > 0) {
@@ -179,7 +181,7 @@ final class FrameWriter {
         (staged, state) -> {
           int chunkCount = Math.min(MAX_HOLD_CHUNK_COUNT, queue.getChunkCount());
           staged.appendQueuedChunks(chunkCount);
-          unsyncedChunkCount.addAndGet(chunkCount);
+          writtenChunkCount.addAndGet(chunkCount);
         });
   }
 
@@ -226,18 +228,23 @@ final class FrameWriter {
   }
 
   private void syncStagedFrames() throws IOException {
-    if (!expectsClientCommits) {
+    int writtenCount = writtenChunkCount.get();
+    int unsyncedCount = writtenCount - syncedChunkCount.get();
+    if (unsyncedCount < MIN_SYNC_CHUNK_COUNT) {
       return;
-    } else if (unsyncedChunkCount.get() >= MAX_UNSYNCED_CHUNK_COUNT) {
+    } else if (!expectsClientCommits) {
+      database.requestWriteback(() -> syncedChunkCount.accumulateAndGet(writtenCount, Math::max));
+      return;
+    } else if (unsyncedCount >= MAX_UNSYNCED_CHUNK_COUNT) {
       syncMutex.lock();
     } else if (!syncMutex.tryLock()) {
       return;
     }
     try {
-      int chunkCount = unsyncedChunkCount.get();
-      if (chunkCount >= MIN_SYNC_CHUNK_COUNT) {
+      int chunkCount = writtenChunkCount.get();
+      if (chunkCount - syncedChunkCount.get() >= MIN_SYNC_CHUNK_COUNT) {
         database.syncWal();
-        unsyncedChunkCount.addAndGet(-chunkCount);
+        syncedChunkCount.accumulateAndGet(chunkCount, Math::max);
       }
     } finally {
       syncMutex.unlock();

@@ -25,6 +25,7 @@ public final class LiveDatabase implements AutoCloseable {
   private final PositionalFile mainFile;
   private final PositionalFile wal;
   private final WalIndex walIndex;
+  private final WalWriteback writeback;
   private @Nullable FrameQueue frameQueue;
 
   /** Opens {@code databaseFile}, which must exist and be in WAL mode. */
@@ -43,6 +44,7 @@ public final class LiveDatabase implements AutoCloseable {
       Path walFile = getSibling("-wal");
       Path indexFile = getSibling("-shm");
       wal = addFile(walFile, ChannelFile.openWal(walFile));
+      writeback = new WalWriteback(walFile, settings.writebackExecutor());
       walIndex = new WalIndex(addFile(indexFile, LockPreservingFile.openFile(indexFile, true)));
       mainFile = addFile(file, LockPreservingFile.openFile(file, false));
       mutexConnection = addResource(Database.createWithRollbackJournal(getSibling("-mutex")));
@@ -130,10 +132,27 @@ public final class LiveDatabase implements AutoCloseable {
     } catch (ClosedChannelException e) {
       throw e;
     } catch (IOException e) {
-      throw new SynclineException(
-          file + ": cannot sync the WAL: " + e + "; check that the disk works and has free space",
-          e);
+      throw createSyncError(e);
     }
+  }
+
+  /** Starts a sync in the background unless one is running, and calls {@code listener} after it. */
+  void requestWriteback(Runnable listener) {
+    writeback.requestSync(listener);
+  }
+
+  void checkWriteback() {
+    try {
+      writeback.throwFailure();
+    } catch (IOException e) {
+      throw createSyncError(e);
+    }
+  }
+
+  private SynclineException createSyncError(IOException cause) {
+    return new SynclineException(
+        file + ": cannot sync the WAL: " + cause + "; check that the disk works and has free space",
+        cause);
   }
 
   private Path getSibling(String suffix) {
