@@ -72,6 +72,16 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     assertThat(readJobs(laptop)).contains("a=latest");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsFlippedValueFromLogAfterItsClockIsCollected(boolean isDepotDamaged) {
+    fleet.skipTime(Duration.ofDays(21));
+    fleet.getScheduler().runFor(10_000);
+    syncAndCompare(laptop);
+
+    repairsFlippedValueOnEitherSideFromLog(isDepotDamaged);
+  }
+
   @Test
   void snapshotDoesNotSpreadFlippedValue() {
     flipBit(headquarters, "value-0".getBytes(StandardCharsets.UTF_8));

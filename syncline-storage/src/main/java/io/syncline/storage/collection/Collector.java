@@ -1,6 +1,7 @@
 package io.syncline.storage.collection;
 
 import io.syncline.core.Clock;
+import io.syncline.core.SynclineException;
 import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Timestamp;
@@ -13,6 +14,8 @@ import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.ReplicaFormat;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -124,6 +127,22 @@ public final class Collector {
         limit);
     if (horizonClock > metadata.getLong(MAX_CLOCK)) {
       outbox.recordReceivedClock(horizonClock - 1);
+    }
+  }
+
+  /**
+   * Fails if {@code site} or the replica in {@code file} has collected the clocks of edits that the
+   * other may lack.
+   */
+  public static void checkComparable(Database site, Path file) {
+    try (Database other = Database.openReadOnly(file)) {
+      ReplicaFormat.checkFormat(other);
+      if (!HistorySource.readSource(other).coversCut(site)
+          || !HistorySource.readSource(site).coversCut(other)) {
+        throw new SynclineException(
+            other.getFile()
+                + " cannot be compared with this site, because one of them has collected the row clocks of edits that the other lacks; use a current snapshot of headquarters");
+      }
     }
   }
 

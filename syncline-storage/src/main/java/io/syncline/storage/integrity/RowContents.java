@@ -12,6 +12,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowValues;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -76,9 +77,10 @@ public final class RowContents {
    * Returns whether applying {@code writes}, which win ties, to {@code base} gives this version.
    */
   public boolean resultsFrom(RowContents base, RowState writes) {
-    RowState uncollected =
-        selectUncollected(table, writes, collectedClock)
-            .withCells(selectCells(table, writes, collectedClock));
+    List<Cell> cells = selectCells(table, writes, collectedClock);
+    writes.cells().stream().filter(cell -> cell.timestamp().clock() == 0).forEach(cells::add);
+    cells.sort(Comparator.comparingInt(Cell::columnId));
+    RowState uncollected = selectUncollected(table, writes, collectedClock).withCells(cells);
     List<Cell> untiedCells =
         base.state.cells().stream()
             .filter(cell -> !hasSameTimestamp(cell, uncollected.findCell(cell.columnId())))

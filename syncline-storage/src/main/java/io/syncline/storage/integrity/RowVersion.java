@@ -2,8 +2,11 @@ package io.syncline.storage.integrity;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Table;
@@ -12,6 +15,7 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,5 +91,31 @@ public record RowVersion(
    */
   public RowContents toContents(long collectedClock) {
     return new RowContents(this, collectedClock);
+  }
+
+  /**
+   * Returns {@code writes} with time zero in each cell before {@code collectedClock} that this
+   * version shows, so that its value still counts as evidence.
+   */
+  public RowState zeroShownWrites(RowState writes, long collectedClock) {
+    List<Cell> cells = new ArrayList<>(writes.cells());
+    cells.replaceAll(
+        cell ->
+            cell.timestamp().clock() < collectedClock && isShown(cell)
+                ? new Cell(cell.columnId(), Timestamp.ZERO, cell.value())
+                : cell);
+    return writes.withCells(cells);
+  }
+
+  private boolean isShown(Cell write) {
+    if (clock == null) {
+      return false;
+    }
+    Cell cell = clock.findCell(write.columnId());
+    return cell != null
+        && cell.timestamp().equals(write.timestamp())
+        && clock.isVisible()
+        && !table.getColumn(cell.columnId()).isDropped()
+        && !RowDeriver.isOverridden(table.getLineage(), clock, cell);
   }
 }

@@ -161,7 +161,9 @@ final class ComparisonResponder {
           decideRow(
               version,
               rows.get(index),
-              Objects.requireNonNull(loggedWrites.get(version.getReference())),
+              version.zeroShownWrites(
+                  Objects.requireNonNull(loggedWrites.get(version.getReference())),
+                  request.getCollectedClock()),
               answer);
           reply.setRows(index, answer);
         });
