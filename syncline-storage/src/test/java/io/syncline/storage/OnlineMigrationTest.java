@@ -4,8 +4,10 @@ import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.Text;
+import io.syncline.core.schema.Migration;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.StorageException;
@@ -89,6 +91,17 @@ class OnlineMigrationTest {
   @ValueSource(strings = {"VACUUM", "CREATE TABLE IF NOT EXISTS local_notes(note)"})
   void migratesUnderLockAfterSchemaChange(String script) {
     migrateBoth(DROP_AND_INDEX, copyNames -> tryScriptOnBoth(script));
+  }
+
+  @Test
+  void reportsWhetherPendingMigrationIsLong() {
+    List<Migration> known = online.getSchema().getMigrations();
+    assertThat(online.getSchema().hasLongMigration()).isFalse();
+    online
+        .getSchema()
+        .addMigration(MigrationPlanner.planNext(known, DROP_AND_INDEX, fixture).migration());
+    assertThat(online.getSchema().hasLongMigration()).isTrue();
+    assertThat(online.setWriterMode(WriterMode.AUTO).getSchema().hasLongMigration()).isFalse();
   }
 
   @Test

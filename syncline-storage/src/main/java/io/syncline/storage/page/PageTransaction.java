@@ -2,7 +2,6 @@ package io.syncline.storage.page;
 
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.page.btree.PageOwners;
-import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.file.PageCommit;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalTransaction;
@@ -25,7 +24,6 @@ public final class PageTransaction implements AutoCloseable {
   private final WalTransaction store;
   private final SchemaLayouts layouts;
   private final TransactionScope scope;
-  private final TaskPool tasks;
 
   private final PageOwners owners;
   private final Map<String, TableWorker> workers = new ConcurrentSkipListMap<>();
@@ -40,7 +38,7 @@ public final class PageTransaction implements AutoCloseable {
     this.scope = scope;
     store = scope.store;
     layouts = scope.layouts;
-    tasks = scope.tasks;
+
     owners = new PageOwners(store);
   }
 

@@ -13,6 +13,7 @@ import io.syncline.core.sql.TokenCursor;
 import io.syncline.storage.page.btree.KeyOrder;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.Statement;
 import java.util.BitSet;
 import java.util.List;
@@ -58,7 +59,8 @@ final class TableDescriber {
       throw new PageWriteAbortedException("there is no ordinary table " + tableName);
     }
     try (Database emptyCopy = Database.createInMemory()) {
-      emptyCopy.executeScript("BEGIN; PRAGMA writable_schema = ON"); // Admits sqlite_sequence.
+      SchemaTable.permitInternalNames(emptyCopy);
+      emptyCopy.executeScript("BEGIN");
       emptyCopy.executeScript(table.sql());
       for (SchemaRow index : schemaRows.values()) {
         if (SqlText.isSameName(index.tableName(), table.name())

@@ -12,6 +12,7 @@ import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Applies a replica's known migrations up to its pin, and records why one fails. */
@@ -37,6 +38,14 @@ final class PendingMigrations {
 
   boolean isDue() {
     return schema.getVersion() < getTargetVersion() && isRetryDue();
+  }
+
+  boolean hasLongMigration() {
+    List<Migration> pending =
+        IntStream.rangeClosed(schema.getVersion() + 1, getTargetVersion())
+            .mapToObj(version -> store.findMigration(version).orElseThrow())
+            .toList();
+    return runner.getOnlineMigrator().exceedsLockLimit(schema.getCatalog(), pending);
   }
 
   void applyAll() {

@@ -124,6 +124,11 @@ public final class ReplicaSchema implements SchemaHistory {
     return pendingMigrations.isDue();
   }
 
+  /** Returns whether the pending migrations scan or rewrite more than one short transaction may. */
+  public boolean hasLongMigration() {
+    return pendingMigrations.hasLongMigration();
+  }
+
   public OptionalInt getPin() {
     return database
         .queryFirst(

@@ -18,4 +18,9 @@ public final class SchemaTable {
       database.executeScript("PRAGMA writable_schema = RESET");
     }
   }
+
+  /** Lets {@code database}, a private copy, create tables whose names start with sqlite_. */
+  public static void permitInternalNames(Database database) {
+    database.executeScript("PRAGMA writable_schema = ON");
+  }
 }
