@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.core.Clock;
 import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.row.RowState;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.sqlite.Database;
@@ -57,7 +58,8 @@ class SnapshotLoadFuzzTest {
           "SELECT rowid, * FROM local_draft",
           "SELECT * FROM _syncline_chain",
           "SELECT * FROM _syncline_commit_point",
-          "SELECT table_name, row_key, column_name, lost_value, kind, lost_time, winner_time FROM syncline_conflicts");
+          // A value that the site itself has deleted is kept only by chance.
+          "SELECT table_name, row_key, column_name, iif(winner_site_id = 2, 0, lost_value), kind, lost_time, winner_time FROM syncline_conflicts");
 
   @TempDir Path directory;
   private ReplicaFixture fleet;
@@ -151,8 +153,20 @@ class SnapshotLoadFuzzTest {
                   .isEqualTo(ReplicaFixture.queryRows(expected, sql)));
       actual.sealEdits();
       expected.sealEdits();
+      if (queries.equals(QUERIES)) {
+        assertThat(listSealedRows(actual)).containsExactlyElementsOf(listSealedRows(expected));
+      }
     }
     assertThat(actual.computeDigest().hash()).isEqualTo(expected.computeDigest().hash());
+  }
+
+  private static List<RowState> listSealedRows(Replica replica) {
+    List<RowState> rows = new ArrayList<>();
+    replica
+        .getSealedBatches()
+        .listBatches(0, Integer.MAX_VALUE)
+        .forEach(batch -> batch.forEachRow((tableId, row) -> rows.add(row)));
+    return rows;
   }
 
   /** Some batches reach only some sites, which then hold the later ones. */

@@ -162,11 +162,11 @@ final class SnapshotJoin {
     ownBatches.forEach(batch -> sealedBatches.clearReceipt(batch.header().sequence()));
   }
 
-  /** Shows all unsealed edits of {@code tables} again. */
-  void restoreUnsealedEdits(List<Table> tables) {
-    tables.forEach(
-        table ->
-            restoreUnsealedEdits(table, visitor -> stores.unsealedRows.forEachKey(table, visitor)));
+  /** Shows all unsealed edits again. */
+  void restoreUnsealedEdits() {
+    for (Table table : catalog.getLiveTables()) {
+      restoreUnsealedEdits(table, visitor -> stores.unsealedRows.forEachKey(table, visitor));
+    }
   }
 
   /** Shows the unsealed edits of the ascending keys that {@code keySource} passes on. */

@@ -148,7 +148,7 @@ public final class SnapshotLoader {
     join.examineConflicts(stores.database, copiedTables);
     copier.copyTables(copiedTables, snapshot);
     join.joinTables(snapshotCatalog.getLiveTables(), copiedTables);
-    join.restoreUnsealedEdits(copiedTables);
+    join.restoreUnsealedEdits();
     return Optional.of(result);
   }
 

@@ -166,7 +166,7 @@ final class StagedLoad {
     } else {
       join.joinTables(snapshotCatalog.getLiveTables(), copiedTables);
     }
-    join.restoreUnsealedEdits(catalog.getLiveTables());
+    join.restoreUnsealedEdits();
   }
 
   private void restoreNewEdits(SnapshotJoin join, Runnable onRow) {
@@ -231,6 +231,7 @@ final class StagedLoad {
               return stores.connection.callInTransaction(
                   false,
                   () -> {
+                    StagedReplica.recordOutboxEnd(stores.database, reconciledSequence);
                     work.run();
                     return live.unsealedRows.getMark();
                   });

@@ -163,6 +163,14 @@ final class StagedReplica implements AutoCloseable {
         > sample.size() * MAX_COLLECTED_FRACTION;
   }
 
+  /** Gives the empty outbox the live one's last {@code sequence}, as if a seal had removed it. */
+  static void recordOutboxEnd(Database database, long sequence) {
+    OUTBOX_TABLES.forEach(name -> database.execute("DELETE FROM main." + name));
+    database.execute(
+        "INSERT INTO main._syncline_outbox(sequence, operation) VALUES (?, 0)", sequence);
+    database.execute("INSERT INTO main._syncline_outbox_state VALUES (?)", sequence);
+  }
+
   /** Makes a table equal to that of the live replica, with its rowids. */
   static void mirrorRows(Database database, String tableName) {
     List<String> columnNames =

@@ -4,6 +4,7 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.control.ControlProto.ControlFrame;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.snapshot.SnapshotDownload;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
 import io.syncline.sync.snapshot.SnapshotServer;
@@ -26,23 +27,18 @@ public final class SnapshotExchange {
     this.channel = channel;
   }
 
-  /**
-   * Like {@link ControlService#downloadSnapshot}, for a site that loads the file at once and then
-   * pulls the log. The snapshot may be some minutes old, and the file is not fsynced.
-   */
-  public static CompletableFuture<Path> downloadForCatchUp(
-      Connection connection, Path file, TransferProgress progress) {
-    return ((ControlChannel) connection)
-        .getSnapshots()
-        .startDownload(file, progress, /* isCatchUp= */ true);
+  /** Returns the exchange of a connection that a {@link ControlService} has opened. */
+  public static SnapshotExchange of(Connection connection) {
+    return ((ControlChannel) connection).getSnapshots();
   }
 
   CompletableFuture<Path> startDownload(Path file, TransferProgress progress) {
-    return startDownload(file, progress, /* isCatchUp= */ false);
+    return startDownload(file, progress, ManifestRequest.getDefaultInstance());
   }
 
-  private CompletableFuture<Path> startDownload(
-      Path file, TransferProgress progress, boolean isCatchUp) {
+  /** Like {@link ControlService#downloadSnapshot}, with the options in {@code manifestRequest}. */
+  public CompletableFuture<Path> startDownload(
+      Path file, TransferProgress progress, ManifestRequest manifestRequest) {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -54,7 +50,7 @@ public final class SnapshotExchange {
                 channel.sendControlFrame(ControlFrame.newBuilder().setSnapshotRequest(request)),
             file,
             progress);
-    return download.startDownload(isCatchUp);
+    return download.startDownload(manifestRequest);
   }
 
   void onResponse(SnapshotResponse response) {

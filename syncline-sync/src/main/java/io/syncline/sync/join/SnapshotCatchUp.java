@@ -1,11 +1,11 @@
 package io.syncline.sync.join;
 
+import io.syncline.storage.NonBlockingJoin;
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.ReplacementNeededException;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.Link;
@@ -15,6 +15,7 @@ import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotCatchUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCatchUp.class);
+
+  private static final int MAX_STALE_COUNT = 3;
+  private static final int STALE_DELAY_TICK_COUNT = 3;
 
   private final NodeServices services;
 
@@ -79,21 +83,53 @@ public final class SnapshotCatchUp {
    */
   public CompletableFuture<Optional<MergeResult>> loadSnapshot(
       Link link, TransferProgress progress, Runnable clockCheck) {
+    return downloadAndLoad(link, progress, clockCheck, 0);
+  }
+
+  private CompletableFuture<Optional<MergeResult>> downloadAndLoad(
+      Link link, TransferProgress progress, Runnable clockCheck, int staleCount) {
     Path file = services.getSite().getSnapshotDownloadFile();
-    return (isFirstSnapshot
-            ? SnapshotExchange.downloadForCatchUp(link.getConnection(), file, progress)
-            : services.getControl().downloadSnapshot(link.getConnection(), file, progress))
+    ManifestRequest request =
+        ManifestRequest.newBuilder()
+            .setIsCatchUp(isFirstSnapshot)
+            .setIsFresh(staleCount > 0)
+            .build();
+    return SnapshotExchange.of(link.getConnection())
+        .startDownload(file, progress, request)
+        .thenCompose(unused -> loadDownload(file, clockCheck))
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrapFailure(failure) instanceof StaleSnapshotException
+                        && staleCount < MAX_STALE_COUNT
+                    ? awaitDepotMerge()
+                        .thenCompose(
+                            unused -> downloadAndLoad(link, progress, clockCheck, staleCount + 1))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Leaves the depot time to merge this site's push, for which it may have to fetch row clocks. */
+  private CompletableFuture<Boolean> awaitDepotMerge() {
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    services
+        .getEnvironment()
+        .getEventLoop()
+        .schedule(
+            STALE_DELAY_TICK_COUNT * services.getSettings().heartbeatMillis(),
+            () -> delay.complete(true));
+    return delay;
+  }
+
+  private CompletableFuture<Optional<MergeResult>> loadDownload(Path file, Runnable clockCheck) {
+    boolean canDecline = isFirstSnapshot && !services.getSite().getIdentity().role().isDepot();
+    isFirstSnapshot = false;
+    return services
+        .getLog()
+        .submitUpdate(log -> SnapshotRanges.importRanges(file, log))
         .thenCompose(
-            unused -> services.getLog().submitUpdate(log -> SnapshotRanges.importRanges(file, log)))
-        .thenCompose(
-            unused -> {
-              boolean canDecline =
-                  isFirstSnapshot && !services.getSite().getIdentity().role().isDepot();
-              isFirstSnapshot = false;
-              return services
-                  .getReplica()
-                  .submit(replica -> loadFile(replica, file, canDecline, clockCheck));
-            })
+            unused ->
+                services
+                    .getReplica()
+                    .submit(replica -> loadFile(replica, file, canDecline, clockCheck)))
         .thenCompose(result -> services.alignLog(false).thenApply(unused -> result));
   }
 
@@ -109,20 +145,14 @@ public final class SnapshotCatchUp {
     }
   }
 
-  private static Optional<MergeResult> joinOrReplace(
+  private Optional<MergeResult> joinOrReplace(
       Replica replica, Path file, boolean canDecline, Runnable clockCheck) {
     try {
-      return canDecline && hasCurrentFormat(file)
-          ? replica.getSnapshotLoader().tryJoinSnapshot(file)
+      return canDecline
+          ? NonBlockingJoin.tryMergeSnapshot(replica, file, services.getClock())
           : Optional.of(replica.mergeSnapshot(file));
     } catch (ReplacementNeededException e) {
       return Optional.of(replica.rebuildFromSnapshot(file, clockCheck));
-    }
-  }
-
-  private static boolean hasCurrentFormat(Path file) {
-    try (Database snapshot = Database.openReadOnly(file)) {
-      return ReplicaFormat.hasCurrentRevision(snapshot);
     }
   }
 

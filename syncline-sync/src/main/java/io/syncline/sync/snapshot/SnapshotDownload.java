@@ -80,12 +80,11 @@ public final class SnapshotDownload {
   }
 
   /**
-   * Completes, also with a failure, only when no task writes the file any more.
-   *
-   * @param isCatchUp whether the snapshot may be older, and its file need not be durable
+   * Completes, also with a failure, only when no task writes the file any more. A catch-up loads
+   * the file at once, so it is not fsynced.
    */
-  public CompletableFuture<Path> startDownload(boolean isCatchUp) {
-    isDurable = !isCatchUp;
+  public CompletableFuture<Path> startDownload(ManifestRequest request) {
+    isDurable = !request.getIsCatchUp();
     scheduleHeartbeat(0);
     runTask(
         fileWorker.submit(() -> Files.exists(path)),
@@ -93,10 +92,7 @@ public final class SnapshotDownload {
           isResuming = exists;
           sendRequest(
               SnapshotRequest.newBuilder()
-                  .setManifest(
-                      ManifestRequest.newBuilder()
-                          .setIsResuming(isResuming)
-                          .setIsCatchUp(isCatchUp)));
+                  .setManifest(request.toBuilder().setIsResuming(isResuming)));
         });
     return result;
   }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -119,6 +120,15 @@ public final class SnapshotServer implements AutoCloseable {
   CompletableFuture<ServedSnapshot> acquireSnapshot(ManifestRequest request) {
     if (isClosed) {
       return CompletableFuture.failedFuture(createShutdownError());
+    }
+    if (request.getIsFresh()) {
+      return Objects.requireNonNullElse(runningBuild, CompletableFuture.completedFuture(true))
+          .handle((result, failure) -> true)
+          .thenCompose(
+              unused -> {
+                invalidateSnapshot();
+                return acquireSnapshot(ManifestRequest.getDefaultInstance());
+              });
     }
     int reuseFactor =
         request.getIsCatchUp() && mergedEditCount - builtEditCount < MAX_CATCH_UP_EDIT_COUNT
