@@ -125,14 +125,19 @@ final class SnapshotJoin {
   void joinTables(List<Table> snapshotTables, List<Table> copiedTables) {
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       Set<Integer> missingSiteIds = stores.applied.findSitesMissingFrom(snapshot);
-      for (Table table : snapshotTables) {
-        if (copiedTables.contains(table)) {
-          result.addReplacedTable(table.getName());
-          restoreSealedRows(table, missingSiteIds, writer);
-        } else {
-          mergeEditedRows(table, writer);
-        }
+      // Conflicts were examined in the other direction. This one would list writes that the site
+      // has replaced.
+      stores.database.executeScript(
+          "CREATE TEMP TABLE IF NOT EXISTS _syncline_kept_conflict AS SELECT * FROM main._syncline_conflict LIMIT 0");
+      moveRows("main._syncline_conflict", "temp._syncline_kept_conflict");
+      for (Table table : copiedTables) {
+        result.addReplacedTable(table.getName());
+        restoreSealedRows(table, missingSiteIds, writer);
       }
+      moveRows("temp._syncline_kept_conflict", "main._syncline_conflict");
+      snapshotTables.stream()
+          .filter(table -> !copiedTables.contains(table))
+          .forEach(table -> mergeEditedRows(table, writer));
       writer.flushWrites();
     }
     mergeBatchRecords();
@@ -204,9 +209,6 @@ final class SnapshotJoin {
                 || !row.equals(loadValues(snapshotRows, clock))) {
               mergeRow(table, horizon.selectRecentWrites(row), writer);
               rowids.restoreRowid(row.key());
-              if (stores.unsealedRows.findEdits(table, row.key()) != null) {
-                examineEditedRows(table, List.of(row.key()));
-              }
             }
           };
       if (siteIds.size() == 1) {
@@ -222,6 +224,13 @@ final class SnapshotJoin {
                 });
       }
     }
+  }
+
+  private void moveRows(String sourceName, String targetName) {
+    stores.database.executeScript(
+        Text.format(
+            "DELETE FROM %2$s; INSERT INTO %2$s SELECT * FROM %1$s; DELETE FROM %1$s",
+            sourceName, targetName));
   }
 
   private void mergeEditedRows(Table snapshotTable, ChangeWriter writer) {
