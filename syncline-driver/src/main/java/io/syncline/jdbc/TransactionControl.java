@@ -148,7 +148,7 @@ final class TransactionControl {
         if (access == Access.WRITE && !isTransactionExpected && !hasOtherDatabase) {
           return callInOwnTransaction(statement);
         }
-        isImmediate &= isTransactionExpected;
+
         if (!isImmediate && (!isReadOnly || access == Access.MAINTENANCE)) {
           restarts.protectStatement(sql);
         }
@@ -186,6 +186,7 @@ final class TransactionControl {
 
   private void prepareTransaction(Access access) throws SQLException {
     reconcileState();
+    isImmediate &= isTransactionExpected;
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
     } else if (isTransactionExpected
@@ -243,6 +244,7 @@ final class TransactionControl {
   /** A transaction's start is a commit point, and recording it there costs no extra fsync. */
   private void startWriteTransaction() throws SQLException {
     isTransactionExpected = true;
+    isImmediate = true;
     if (site.claimCommitPoint()) {
       database._exec(Outbox.RECORD_COMMIT_POINT_SQL);
     }

@@ -86,10 +86,18 @@ class DurabilityTest extends FleetTestBase {
         .isNull();
   }
 
-  @Test
-  void writesAfterReadingInDeferredTransactionDespiteCheckpoints() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN DEFERRED",
+        "BEGIN IMMEDIATE",
+        "BEGIN EXCLUSIVE",
+        "SAVEPOINT s",
+        "BEGIN DEFERRED; DELETE FROM part WHERE 0"
+      })
+  void writesAfterCheckpointCompletesDuringTransaction(String beginSql) throws SQLException {
     executeSql(connection, createInsert("a") + "; PRAGMA wal_checkpoint(PASSIVE)");
-    executeSql(other, "BEGIN DEFERRED; " + SELECT_CODES);
+    executeSql(other, beginSql + ";" + SELECT_CODES);
     executeSql(connection, "PRAGMA wal_checkpoint(PASSIVE)");
     executeSql(other, createInsert("b") + "; COMMIT");
 
