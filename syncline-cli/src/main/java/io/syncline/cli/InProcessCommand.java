@@ -1,5 +1,6 @@
 package io.syncline.cli;
 
+import io.syncline.cli.command.CommandRunner;
 import io.syncline.cli.process.CommandResult;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.core.Clock;
@@ -24,7 +25,7 @@ public final class InProcessCommand {
     InputStream input = new ByteArrayInputStream(standardInput.getBytes(StandardCharsets.UTF_8));
     ProcessContext context =
         new ProcessContext(clock, input, new PrintWriter(output), new PrintWriter(error), false);
-    int exitCode = Main.runCommand(context, arguments);
+    int exitCode = new CommandRunner(context).runCommand(arguments);
     return new CommandResult(List.of(arguments), exitCode, output.toString(), error.toString());
   }
 }

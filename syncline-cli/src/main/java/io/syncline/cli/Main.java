@@ -1,23 +1,10 @@
 package io.syncline.cli;
 
-import io.syncline.cli.command.CommandCatalog;
-import io.syncline.cli.command.ErrorReporter;
-import io.syncline.cli.command.ExitCode;
-import io.syncline.cli.command.RootCommand;
-import io.syncline.cli.input.EnrolmentRow;
+import io.syncline.cli.command.CommandRunner;
 import io.syncline.cli.process.Preloading;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.cli.process.WindowsArguments;
-import io.syncline.core.SynclineException;
-import io.syncline.sync.runtime.Address;
-import io.syncline.sync.security.Role;
-import java.io.IOException;
-import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import picocli.CommandLine;
-import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.TypeConversionException;
 
 /** The entry point of the {@code syncline} command. */
 public final class Main {
@@ -25,75 +12,15 @@ public final class Main {
 
   public static void main(String[] jvmArguments) {
     String[] arguments = WindowsArguments.resolveArguments(jvmArguments);
-    CompletableFuture<Void> logging = Preloading.startPreloading(getCommandName(arguments));
-    ProcessContext context = ProcessContext.createForSystem();
-    CommandLine commandLine = new CommandLine(new RootCommand(context));
+    CompletableFuture<Void> logging =
+        Preloading.startPreloading(CommandRunner.getCommandName(arguments));
+    CommandRunner runner = new CommandRunner(ProcessContext.createForSystem());
     logging.join();
-    System.exit(runCommand(context, commandLine, arguments));
+    System.exit(runner.runCommand(arguments));
   }
 
   /** Runs one command and returns its exit code. */
   public static int runCommand(ProcessContext context, String... arguments) {
-    return runCommand(context, new CommandLine(new RootCommand(context)), arguments);
-  }
-
-  private static int runCommand(
-      ProcessContext context, CommandLine commandLine, String[] arguments) {
-    ErrorReporter errorReporter = new ErrorReporter(context.standardError());
-    addSubcommands(commandLine, getCommandName(arguments));
-    try {
-      int exitCode =
-          commandLine
-              .setOut(context.standardOutput())
-              .setErr(context.standardError())
-              .registerConverter(Address.class, convertWith(Address::parse))
-              .registerConverter(Role.class, convertWith(EnrolmentRow::parseRole))
-              .setExpandAtFiles(false)
-              .setCaseInsensitiveEnumValuesAllowed(true)
-              .setParameterExceptionHandler(errorReporter)
-              .setExecutionExceptionHandler(errorReporter)
-              .execute(arguments);
-      return exitCode == ExitCode.DONE && context.standardOutput().checkError()
-          ? errorReporter.reportFailure(new IOException("standard output is closed or full"))
-          : exitCode;
-    } catch (OutOfMemoryError error) {
-      return errorReporter.reportFailure(error);
-    } finally {
-      context.standardOutput().flush();
-      context.standardError().flush();
-    }
-  }
-
-  private static String getCommandName(String[] arguments) {
-    return arguments.length == 0 ? "" : arguments[0];
-  }
-
-  /** Makes a parser's failure a usage error. */
-  private static <T> ITypeConverter<T> convertWith(Function<String, T> parser) {
-    return text -> {
-      try {
-        return parser.apply(text);
-      } catch (SynclineException exception) {
-        throw new TypeConversionException(exception.getMessage());
-      }
-    };
-  }
-
-  /**
-   * Adds only the invoked command if it is built in: picocli reflects on every one that it gets.
-   */
-  private static void addSubcommands(CommandLine commandLine, String invokedName) {
-    if (CommandCatalog.NAMES.contains(invokedName) && !invokedName.equals("completion")) {
-      commandLine.addSubcommand(invokedName, CommandCatalog.createCommand(invokedName));
-      // SQL can start with a comment, which looks like an option.
-      commandLine.setUnmatchedOptionsArePositionalParams(invokedName.equals("sql"));
-      return;
-    }
-    for (String name : CommandCatalog.NAMES) {
-      commandLine.addSubcommand(name, CommandCatalog.createCommand(name));
-    }
-    for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
-      commandLine.addSubcommand(provider.getName(), provider.createCommand());
-    }
+    return new CommandRunner(context).runCommand(arguments);
   }
 }

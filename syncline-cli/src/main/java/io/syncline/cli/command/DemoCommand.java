@@ -1,5 +1,6 @@
 package io.syncline.cli.command;
 
+import io.syncline.cli.InProcessCommand;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.demo.DemoScenario;
 import io.syncline.cli.output.TextFormat;
@@ -29,7 +30,11 @@ final class DemoCommand extends BaseCommand {
     LocalCluster cluster = new LocalCluster(root, SynclineLauncher.SHORT_RUN_OPTIONS);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes));
     try {
-      new DemoScenario(cluster, root.resolve("migrations"), getContext().standardOutput())
+      new DemoScenario(
+              cluster,
+              root.resolve("migrations"),
+              getContext().standardOutput(),
+              InProcessCommand::runCommand)
           .runScenario();
     } catch (SynclineException exception) {
       printWarning("the sites and their logs are in " + root);

@@ -3,7 +3,6 @@ package io.syncline.cli.demo;
 import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.syncline.cli.InProcessCommand;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.cluster.Polling;
 import io.syncline.cli.command.ExitCode;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,8 +38,14 @@ public final class DemoScenario {
   private final LocalCluster cluster;
   private final Path migrationDirectory;
   private final PrintWriter output;
+  private final Function<String[], CommandResult> commandRunner;
 
-  public DemoScenario(LocalCluster cluster, Path migrationDirectory, PrintWriter output) {
+  public DemoScenario(
+      LocalCluster cluster,
+      Path migrationDirectory,
+      PrintWriter output,
+      Function<String[], CommandResult> commandRunner) {
+    this.commandRunner = commandRunner;
     this.cluster = cluster;
     this.migrationDirectory = migrationDirectory;
     this.output = new PrintWriter(output, true);
@@ -186,7 +192,8 @@ public final class DemoScenario {
   private JsonNode runReport(String command, String name, String... arguments) {
     List<String> allArguments = new ArrayList<>(cluster.listArguments(command, name, arguments));
     allArguments.add("--json");
-    return InProcessCommand.runCommand(allArguments.toArray(String[]::new))
+    return commandRunner
+        .apply(allArguments.toArray(String[]::new))
         .checkExitCode(ExitCode.DONE)
         .parseJson();
   }
