@@ -128,12 +128,15 @@ public final class NodeServices {
                         streamLog -> alignStreams(streamLog, applied.get(), skipsApplied)));
   }
 
-  /** Runs the known migrations if a seal would otherwise wait for its encoding. */
+  /** Runs short migrations while a seal is encoded. A long one follows the push. */
   public void migrateWhileSealIsPrepared() {
     replica.executeAhead(
         opened -> {
           if (opened.isPreparingSeal()) {
-            site.applyMigrations(opened);
+            site.installMigrations(opened);
+            if (!opened.getSchema().hasLongMigration()) {
+              opened.applyPendingMigrations();
+            }
           }
         });
   }
