@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import io.syncline.core.Text;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.collection.Collector;
 import io.syncline.storage.schema.RepairReport;
 import io.syncline.storage.schema.SchemaRepair;
 import io.syncline.storage.sqlite.Database;
@@ -60,11 +61,15 @@ public final class ReplicaRepair {
 
   /** See {@link SchemaRepair#repairSchema}. */
   public RepairReport repairReplica(@Nullable Path referenceFile) {
+    if (referenceFile != null) {
+      Collector.checkComparable(database, referenceFile);
+    }
     return runRepair(repair -> repair.repairSchema(referenceFile));
   }
 
   /** Also compares the tables that show no drift. See {@link SchemaRepair#compareTables}. */
   public RepairReport repairAndCompare(Path referenceFile) {
+    Collector.checkComparable(database, referenceFile);
     return runRepair(
         repair -> {
           repair.repairSchema(referenceFile);

@@ -53,7 +53,9 @@ final class ClockRestorer {
     for (Cell sourceCell : source.cells()) {
       Cell localCell = cells.get(sourceCell.columnId());
       Cell restored =
-          restoreCell(table.getColumn(sourceCell.columnId()), localCell, sourceCell, times);
+          localCell != null && isWrite(localCell.timestamp())
+              ? null
+              : restoreCell(table.getColumn(sourceCell.columnId()), localCell, sourceCell, times);
       if (restored != null
           && (localCell == null || restored.timestamp().isAfter(localCell.timestamp()))) {
         cells.put(restored.columnId(), restored);
@@ -72,8 +74,10 @@ final class ClockRestorer {
         times.join(
             new RowState(
                 local.key(),
-                local.isVisible() && isApplied(source.insertTime()) ? source.insertTime() : null,
-                isApplied(source.deleteTime()) ? source.deleteTime() : null,
+                local.isVisible() && !isWrite(local.insertTime()) && isApplied(source.insertTime())
+                    ? source.insertTime()
+                    : null,
+                isCollectedDelete(source.deleteTime(), local) ? source.deleteTime() : null,
                 List.of(),
                 source.insertReplacedTime(),
                 source.deletedRow()));
@@ -113,6 +117,25 @@ final class ClockRestorer {
         column.id(),
         chooseLowerBound(times, source.timestamp()),
         (local != null ? local : source).value());
+  }
+
+  /**
+   * A clock is collected whole, so each write that {@code local} still has follows a collected
+   * DELETE.
+   */
+  private boolean isCollectedDelete(@Nullable Timestamp deleteTime, RowState local) {
+    return isApplied(deleteTime)
+        && !isWrite(local.deleteTime())
+        && local.cells().stream()
+            .map(Cell::timestamp)
+            .allMatch(time -> !isWrite(time) || time.isAfter(deleteTime));
+  }
+
+  /**
+   * Returns false for time zero and for a lower bound, which are all that a restoration replaces.
+   */
+  private static boolean isWrite(@Nullable Timestamp time) {
+    return time != null && time.siteId() != 0;
   }
 
   /** A restored site can reuse clocks below its greatest, so true is only probable. */

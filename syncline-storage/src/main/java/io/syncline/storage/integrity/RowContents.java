@@ -70,7 +70,8 @@ public final class RowContents {
     if (!isConsistent || !other.isConsistent) {
       return isConsistent;
     }
-    return !isSameState(state, other.state) && resultsFrom(other, state);
+    return !isSameState(state, other.state)
+        && resultsFrom(other, state.withCells(selectCells(table, state, collectedClock)));
   }
 
   /**
