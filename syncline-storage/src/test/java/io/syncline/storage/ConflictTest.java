@@ -419,6 +419,16 @@ class ConflictTest {
   }
 
   @Test
+  void listsDuplicateKeyForARowThatBothSitesDeletedAndInsertedAgain() {
+    Batch deletion = fleet.commitBatch(ben, "DELETE FROM topic");
+    fleet.commitBatch(ana, "DELETE FROM topic; INSERT INTO topic VALUES (1, 5)");
+
+    mergeBatches(ana, deletion, fleet.commitBatch(ben, "INSERT INTO topic VALUES (1, 6)"));
+
+    assertThat(listConflicts(ana)).contains("1,'reply_count',5,'duplicate_key',3");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",

@@ -212,6 +212,11 @@ final class ConflictRules {
     Timestamp deleteTime = merged.deleteTime();
     return deleteTime != null
             && !ReplacedTime.isMissingRow(cell.replacedTime())
+            && states.stream()
+                .map(RowState::insertTime)
+                .noneMatch(
+                    time ->
+                        time != null && time.isAfter(deleteTime) && !time.isAfter(cell.timestamp()))
             && (deleteTime.isAfter(cell.replacedTime()) || isReceivedInvisibly(cell, winner))
         ? new Loss(Kind.DELETED, deleteTime)
         : null;

@@ -33,13 +33,18 @@ final class FileFaults implements FaultGroup {
   public Map<Fault, BooleanSupplier> getInjectors() {
     return Map.of(
         Fault.FLIPPED_BIT,
-            () -> !hasFlippedBit && context.applyToSite(SimulatedSite::hasReplica, this::flipBit),
+            () -> !hasFlippedBit && context.applyToSite(FileFaults::isComparedSoon, this::flipBit),
         Fault.SINGLE_FILE_RESTORE,
             () -> context.chooseSite(this::canLoseFile).map(this::restoreOneFile).orElse(false));
   }
 
   @Override
   public void endFaults(double probability) {}
+
+  /** A depot that was stopped in order compares its contents only after an hour. */
+  private static boolean isComparedSoon(SimulatedSite site) {
+    return site.hasReplica() && (site.isRunning() || !site.isDepot());
+  }
 
   private void flipBit(SimulatedSite site) {
     context.recordStep("flip a bit in the data.db of " + site);
