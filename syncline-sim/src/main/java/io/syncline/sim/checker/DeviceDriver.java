@@ -76,13 +76,14 @@ final class DeviceDriver implements SiteDriver {
 
   @Override
   public void setUpSite() throws IOException, InterruptedException {
+    restorer.resumeRestore();
     if (!CheckPlan.joinsLate(deviceIndex)) {
       site.joinFleet(
           CheckPlan.findPinnedVersion(deviceIndex).stream()
               .map(version -> "--pin=" + version)
               .toArray(String[]::new));
-    } else {
-      site.runner().upgradeRelease();
+    } else if (site.runner().usesPreviousRelease()) {
+      site.upgradeRelease();
     }
     if (CheckPlan.hasRestores(deviceIndex)) {
       site.createBackup();

@@ -6,6 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /**
  * Restores an older backup over a device, and delivers the edits that the restore has displaced.
@@ -19,6 +20,9 @@ record DeviceRestorer(RecordedSite site, int deviceIndex, TransactionWriter writ
     synchronized (writer) {
       writer.closeClient();
       int sequence = site.recordRead().orElseThrow().sequences().get(deviceIndex);
+      if (sequence <= writer.getRequiredSequence()) {
+        return; // Only a later transaction shows whether the last marker row has been delivered.
+      }
       site.log().appendEvent(new DeviceRestore(sequence));
       writer.requireSequence(sequence);
       site.runner().requireSuccess("restore", site.directory(), site.getBackupFile());
@@ -27,6 +31,18 @@ record DeviceRestorer(RecordedSite site, int deviceIndex, TransactionWriter writ
         client.executeSql("INSERT INTO restore_marker VALUES ('" + marker + "')");
       }
       site.log().appendEvent(new Event.MarkerInsert(marker));
+    }
+  }
+
+  /** Repeats a restore that a power loss has interrupted. */
+  void resumeRestore() throws IOException, InterruptedException {
+    Optional<Event> lastEvent =
+        site.log().readEvents().stream()
+            .filter(event -> !(event instanceof Event.Fault))
+            .reduce((first, second) -> second);
+    if (lastEvent.filter(DeviceRestore.class::isInstance).isPresent()
+        && Files.exists(site.getBackupFile())) {
+      site.runner().requireSuccess("restore", site.directory(), site.getBackupFile());
     }
   }
 

@@ -38,6 +38,10 @@ final class TransactionWriter {
     requiredSequence = Math.max(requiredSequence, sequence);
   }
 
+  synchronized int getRequiredSequence() {
+    return requiredSequence;
+  }
+
   boolean isMissingOwnTransactions() {
     return isMissingOwnTransactions;
   }
