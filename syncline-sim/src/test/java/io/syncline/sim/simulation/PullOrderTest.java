@@ -45,7 +45,8 @@ class PullOrderTest extends SimulatedFleetTestBase {
     commitBatches(homeDepot, "region", 2);
 
     assertThat(syncAndListVisibleStates())
-        .containsExactly(List.of("old=300"), List.of("old=300", "region=200"));
+        .containsExactly(
+            List.of("old=300"), List.of("old=300", "region=100"), List.of("old=300", "region=200"));
   }
 
   @Test
@@ -65,7 +66,8 @@ class PullOrderTest extends SimulatedFleetTestBase {
     List<List<String>> states = syncAndListVisibleStates();
 
     assertThat(states.get(0)).containsExactly("old=300");
-    assertThat(states.get(1)).contains("region=200").doesNotContain("old=4000");
+    assertThat(states.get(1)).containsExactly("old=300", "region=100");
+    assertThat(states.get(2)).contains("region=200").doesNotContain("old=4000");
     assertThat(states).last().isEqualTo(List.of("old=4000", "region=200"));
   }
 

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * while the previous one is merged. The depot pauses in between, and the connection stays free for
  * receipts and heartbeats.
  *
- * <p>A larger merge costs less per edit, but delays its first edits. So each part is as large as
- * all earlier ones together, up to a limit.
+ * <p>A larger merge costs less per edit, but delays its first edits. So the second part is small,
+ * and each later one twice the previous, up to a limit.
  */
 final class PartRequester {
   /** The largest part, in first parts. It fits one commit of the page writer. */
   private static final int MAX_PART_FACTOR = 5;
+
+  private static final int SECOND_PART_DIVISOR = 4;
 
   private final NodeServices services;
   private final Link link;
@@ -30,12 +32,14 @@ final class PartRequester {
   private @Nullable PullProgress progress;
 
   private @Nullable CompletableFuture<Boolean> lastPartMerge;
-  private long requestedEditCount;
+  private long nextPartEditCount;
 
   PartRequester(NodeServices services, Link link, long backlogByteCount) {
     this.services = services;
     this.link = link;
     this.backlogByteCount = backlogByteCount;
+    nextPartEditCount =
+        Math.max(1, services.getSettings().firstPartEditCount() / SECOND_PART_DIVISOR);
     startPart(services.getSettings().firstPartEditCount());
     services.getApplier().startPrefetch(() -> new BatchPrefetch(services));
   }
@@ -75,14 +79,15 @@ final class PartRequester {
   }
 
   private void requestNextPart() {
-    long editCount =
-        Math.min(requestedEditCount, MAX_PART_FACTOR * services.getSettings().firstPartEditCount());
+    long editCount = nextPartEditCount;
+    nextPartEditCount =
+        Math.min(2 * editCount, MAX_PART_FACTOR * services.getSettings().firstPartEditCount());
     startPart(editCount);
     link.send(Message.newBuilder().setNextPartEditCount(editCount));
   }
 
   private void startPart(long editCount) {
-    requestedEditCount += editCount;
+
     progress =
         new PullProgress(services.getClock(), backlogByteCount - receivedByteCount, editCount);
   }
