@@ -24,7 +24,7 @@ final class ColdSync {
         SynclineLauncher.createProcessBuilder(WorkerProcess.listExtraOptions("device"), arguments)
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     long startNanos = System.nanoTime();
-    Process process = builder.start();
+    Process process = WorkerProcess.restrictCores(builder).start();
     try (ProcessMemory memory = new ProcessMemory(process.toHandle());
         BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
       String resultLine = output.readLine();

@@ -23,7 +23,7 @@ final class WorkerProcess implements AutoCloseable {
   }
 
   private WorkerProcess(ProcessBuilder builder) throws IOException {
-    process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    process = restrictCores(builder).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     responses = process.inputReader(StandardCharsets.UTF_8);
     requests = new PrintWriter(process.outputWriter(StandardCharsets.UTF_8), true);
   }
@@ -38,6 +38,18 @@ final class WorkerProcess implements AutoCloseable {
     jvmOptions.addAll(listExtraOptions(optionsProfile));
     return SynclineLauncher.createJavaProcessBuilder(
         optionsProfile, jvmOptions, Main.class.getName(), List.of("bench", "worker"));
+  }
+
+  /**
+   * Restricts a site's process to the CPU list in the property {@code syncline.bench.cores}, if it
+   * is set.
+   */
+  static ProcessBuilder restrictCores(ProcessBuilder builder) {
+    String cpuList = System.getProperty("syncline.bench.cores");
+    if (cpuList != null) {
+      builder.command().addAll(0, List.of("taskset", "-c", cpuList));
+    }
+    return builder;
   }
 
   /** Returns the JVM options in the property {@code syncline.bench.PROFILE.options}. */
