@@ -143,14 +143,12 @@ public final class Chunk {
     ByteWriter writer = new ByteWriter();
     writer.writeVarint(rowsByTable.size() << LAYOUT_CODE_BITS | INLINE_CODE);
     ByteWriter section = new ByteWriter();
-    ByteWriter[] streams = new ByteWriter[ChunkLayout.STREAMS.streamCount];
-    Arrays.fill(streams, section);
+
     rowsByTable.forEach(
         (tableId, rows) -> {
           section.clear();
           rows.forEach(
-              new SectionWriter(ChunkLayout.INLINE, TimestampDictionary.ofBase(base), streams)
-                  ::writeRow);
+              SectionWriter.createInline(TimestampDictionary.ofBase(base), section)::writeRow);
           writer.writeVarint(tableId);
           writer.writeVarint(rows.size());
           writer.writeSizedBytes(section.toByteArray());

@@ -101,6 +101,26 @@ public final class Section {
         RowKey.MINIMUM, lengths, layout == ChunkLayout.INLINE ? lengths : openStream(KEYS));
   }
 
+  /** Returns one section per row if the layout is inline, and otherwise this section. */
+  public List<Section> splitInlineRows() {
+    if (layout != ChunkLayout.INLINE || rowCount == 1) {
+      return List.of(this);
+    }
+    List<Section> sections = new ArrayList<>();
+    for (Iterator<RowState> rows = readRows(); rows.hasNext(); ) {
+      ByteWriter writer = new ByteWriter();
+      SectionWriter.createInline(timestamps, writer).writeRow(rows.next());
+      sections.add(
+          new Section(
+              layout,
+              tableId,
+              1,
+              timestamps,
+              new ByteReader[] {writer.openRange(0, writer.getSize())}));
+    }
+    return sections;
+  }
+
   /** Appends this section in a self-contained form that never leaves the process. */
   @SuppressWarnings("EnumOrdinal") // The ordinal is never stored.
   public void pack(ByteWriter writer) {

@@ -17,6 +17,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.TimestampCodec;
 import io.syncline.core.row.Value.IntegerValue;
 import io.syncline.core.row.ValueCodec;
+import java.util.Arrays;
 
 /** Encodes the rows of one {@link Section}, which documents the layout. */
 final class SectionWriter {
@@ -36,6 +37,12 @@ final class SectionWriter {
     this.timestamps = timestamps;
     this.streams = streams;
     timestamp = timestamps.getTimestamp(0);
+  }
+
+  static SectionWriter createInline(TimestampDictionary base, ByteWriter writer) {
+    ByteWriter[] streams = new ByteWriter[ChunkLayout.STREAMS.streamCount];
+    Arrays.fill(streams, writer);
+    return new SectionWriter(ChunkLayout.INLINE, base, streams);
   }
 
   /** Appends {@code row}, whose key is greater than the previous one. */

@@ -43,8 +43,7 @@ public final class DecodedBatches implements AutoCloseable {
   private long pendingByteCount;
   private long inFlightByteCount;
 
-  private record Task(
-      CompletableFuture<Map<Integer, TableInput.BlockBuilder>> blocks, long byteCount) {}
+  private record Task(CompletableFuture<Map<Integer, SectionBlock>> blocks, long byteCount) {}
 
   private record IndexedChunk(int batchIndex, Chunk chunk) {}
 
@@ -69,7 +68,7 @@ public final class DecodedBatches implements AutoCloseable {
   /** Makes the tables yield the rows of exactly {@code batches}. Call it once, before any fold. */
   void selectBatches(List<Batch> batches) {
     batches.forEach(batch -> selectedIndexes.set(getOrAddIndex(batch)));
-    Map<Integer, TableInput.BlockBuilder> lastBlocks = decodeChunks(pendingChunks);
+    Map<Integer, SectionBlock> lastBlocks = decodeChunks(pendingChunks);
     pendingChunks.clear();
     collectTasks(0);
     addBlocks(lastBlocks);
@@ -127,7 +126,7 @@ public final class DecodedBatches implements AutoCloseable {
     }
   }
 
-  private void addBlocks(Map<Integer, TableInput.BlockBuilder> blocks) {
+  private void addBlocks(Map<Integer, SectionBlock> blocks) {
     blocks.forEach(
         (tableId, block) ->
             inputsByTableId
@@ -135,16 +134,24 @@ public final class DecodedBatches implements AutoCloseable {
                 .addBlock(block, buffer));
   }
 
-  private static Map<Integer, TableInput.BlockBuilder> decodeChunks(List<IndexedChunk> chunks) {
-    Map<Integer, TableInput.BlockBuilder> blocks = new HashMap<>();
-    ByteWriter scratch = new ByteWriter();
+  private static Map<Integer, SectionBlock> decodeChunks(List<IndexedChunk> chunks) {
+    Map<Integer, List<SectionBlock.Entry>> entriesByTableId = new HashMap<>();
     for (IndexedChunk indexed : chunks) {
       for (Section section : indexed.chunk().decodeSections()) {
-        blocks
-            .computeIfAbsent(section.getTableId(), tableId -> new TableInput.BlockBuilder())
-            .addSection(indexed.batchIndex(), section, scratch);
+        if (section.getRowCount() > 0) {
+          List<SectionBlock.Entry> entries =
+              entriesByTableId.computeIfAbsent(section.getTableId(), tableId -> new ArrayList<>());
+          // The fold would keep thousands of sections open for their second row.
+          for (Section part : section.splitInlineRows()) {
+            entries.add(new SectionBlock.Entry(indexed.batchIndex(), part.readFirstKey(), part));
+          }
+        }
       }
     }
+    Map<Integer, SectionBlock> blocks = new HashMap<>();
+    ByteWriter scratch = new ByteWriter();
+    entriesByTableId.forEach(
+        (tableId, entries) -> blocks.put(tableId, new SectionBlock(entries, scratch)));
     return blocks;
   }
 

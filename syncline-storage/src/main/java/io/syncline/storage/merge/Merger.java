@@ -80,6 +80,12 @@ public final class Merger implements AutoCloseable {
     }
   }
 
+  /**
+   * The applicable batches, selected without the write lock and valid while the replica has {@code
+   * changeToken}.
+   */
+  private record Preview(String changeToken, List<Batch> batches) {}
+
   public Merger(
       Path file,
       int siteId,
@@ -199,6 +205,7 @@ public final class Merger implements AutoCloseable {
   /** Returns why the SQL writer must take over, or empty if the request is done. */
   private Optional<String> tryPageWriter(Request request, MergeResult result) {
     try {
+      String changeToken = stores.connection.predictChangeToken();
       List<Batch> inapplicable = new ArrayList<>();
       List<Batch> applicable =
           request.isReplay()
@@ -219,7 +226,10 @@ public final class Merger implements AutoCloseable {
         WalManager walManager = scheduler.getWalManager();
         walManager.limitSize(countEdits(applicable) / EDITS_PER_FRAME);
         result.addResult(
-            walManager.callBeforeCheckpoint(() -> mergeWithPages(request, decoded, result)));
+            walManager.callBeforeCheckpoint(
+                () ->
+                    mergeWithPages(
+                        request, new Preview(changeToken, applicable), decoded, result)));
       }
       return Optional.empty();
     } catch (SynclineException e) {
@@ -233,15 +243,18 @@ public final class Merger implements AutoCloseable {
 
   /** Adds batches that it holds to {@code heldResult}, because they stay held after an abort. */
   private MergeResult mergeWithPages(
-      Request request, DecodedBatches decoded, MergeResult heldResult) {
+      Request request, Preview preview, DecodedBatches decoded, MergeResult heldResult) {
     List<Batch> batches = new ArrayList<>();
     PageMerge.Precondition precondition =
         stores.connection.callInTransaction(
             false,
             () -> {
               MergeTransaction preparation = new MergeTransaction(stores);
-              batches.addAll(selectBatches(request, preparation));
-              preparation.checkSchemaHashes(batches);
+              boolean isPreviewValid =
+                  !request.isReplay()
+                      && preview.changeToken().equals(stores.connection.readChangeToken());
+              batches.addAll(
+                  isPreviewValid ? preview.batches() : selectBatches(request, preparation));
               try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
                 writer.prepareMerge();
               }
@@ -252,6 +265,7 @@ public final class Merger implements AutoCloseable {
       return runTransaction(request.streamOffsets(), transaction -> {});
     }
     MergeTransaction transaction = new MergeTransaction(stores);
+    transaction.checkSchemaHashes(batches);
     Runnable bookkeeping =
         () -> {
           transaction.recordBatches(batches);

@@ -45,7 +45,7 @@ final class PageMerge {
   private final Catalog catalog;
   private final String changeToken;
   private final Map<String, InternalTable> internalTables;
-  private final int maxInternalDefinitionBytes;
+
   private final RowClocks rowClocks;
   private final Map<Integer, PageTableWriter> writersByTableId = new ConcurrentHashMap<>();
   private final Queue<PageInternalRowWriter> internalWriters = new ConcurrentLinkedQueue<>();
@@ -87,10 +87,6 @@ final class PageMerge {
     changeToken = precondition.changeToken();
     reconciledSequence = precondition.reconciledSequence();
     internalTables = InternalTable.readTables(stores.database);
-    maxInternalDefinitionBytes =
-        (int)
-            stores.database.queryLong(
-                "SELECT max(octet_length(sql)) FROM main.sqlite_schema WHERE type IN ('table', 'index') AND tbl_name GLOB '_syncline_*'");
     rowClocks = new RowClocks(stores.database);
     outboxRows = new PageInternalRowWriter(internalTables, buffer);
   }
@@ -182,7 +178,7 @@ final class PageMerge {
   private Database openReader() {
     Database reader = Database.openReadOnly(stores.database.getFile());
     try {
-      reader.loadShortDefinitions(maxInternalDefinitionBytes);
+      reader.loadPlainDefinitions();
       reader.executeScript("BEGIN");
       return reader;
     } catch (RuntimeException e) {

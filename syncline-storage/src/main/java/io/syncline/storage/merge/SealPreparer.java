@@ -100,6 +100,7 @@ public final class SealPreparer implements AutoCloseable {
       long sequence,
       CompletableFuture<EncodedEdits> encoded) {
     try (Database reader = Database.openReadOnly(database.getFile())) {
+      reader.loadPlainDefinitions();
       EncodedEdits.Source source =
           new EncodedEdits.Source(
               reader,

@@ -1,12 +1,8 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.batch.Section;
-import io.syncline.core.codec.ByteReader;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -14,48 +10,77 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the sorted sections of one table into blocks of folded rows. A section is opened only when
- * its first key is due, so many small ones cost no more than a sort. Used by one thread at a time.
+ * its first key is due. Used by one thread at a time.
  */
 final class TableFolder {
   /** Small blocks stay in the CPU's cache, and a young collection copies little. */
   private static final long MAX_BLOCK_BYTES = 128 << 10;
 
   private final Table table;
+  private final PriorityQueue<Cursor> cursors = new PriorityQueue<>();
 
-  /** In descending order of their first keys. */
-  private final List<Cursor> unopenedCursors;
+  private abstract class Cursor implements Comparable<Cursor> {
+    RowKey key = RowKey.MINIMUM;
 
-  private final PriorityQueue<Cursor> openCursors = new PriorityQueue<>();
+    /** Returns the row at {@code key}, and queues the cursors of the rows after it. */
+    abstract RowState takeRow();
 
-  /** The next row of one section. */
-  static final class Cursor implements Comparable<Cursor> {
-    private final ByteReader packedSection;
-    private RowKey key;
-    private Iterator<RowState> laterRows = Collections.emptyIterator();
-
-    /** Null until the section is opened. */
-    private @Nullable RowState row;
-
-    Cursor(RowKey firstKey, ByteReader packedSection) {
-      key = firstKey;
-      this.packedSection = packedSection;
+    final void queueAt(@Nullable RowKey nextKey) {
+      if (nextKey != null) {
+        key = nextKey;
+        cursors.add(this);
+      }
     }
 
     @Override
-    public int compareTo(Cursor other) {
+    public final int compareTo(Cursor other) {
       return key.compareTo(other.key);
     }
   }
 
-  /** Takes ownership of {@code cursors}. */
-  TableFolder(Table table, List<Cursor> cursors) {
+  /** The unopened sections of a block. */
+  private final class BlockCursor extends Cursor {
+    private final SectionBlock.Reader sections;
+
+    BlockCursor(SectionBlock.Reader sections) {
+      this.sections = sections;
+    }
+
+    @Override
+    RowState takeRow() {
+      SectionCursor section = new SectionCursor(sections.readSection(table.getId()).readRows());
+      queueAt(sections.readFirstKey());
+      return section.takeRow();
+    }
+  }
+
+  private final class SectionCursor extends Cursor {
+    private final Iterator<RowState> laterRows;
+    private RowState row;
+
+    SectionCursor(Iterator<RowState> rows) {
+      row = rows.next();
+      laterRows = rows;
+    }
+
+    @Override
+    RowState takeRow() {
+      RowState taken = row;
+      if (laterRows.hasNext()) {
+        row = laterRows.next();
+        queueAt(row.key());
+      }
+      return taken;
+    }
+  }
+
+  TableFolder(Table table, List<SectionBlock.Reader> blocks) {
     this.table = table;
-    unopenedCursors = cursors;
-    cursors.sort(Comparator.reverseOrder());
+    blocks.forEach(block -> new BlockCursor(block).queueAt(block.readFirstKey()));
   }
 
   boolean hasRows() {
-    return !openCursors.isEmpty() || !unopenedCursors.isEmpty();
+    return !cursors.isEmpty();
   }
 
   /** Returns the next rows in key order. All changes to one row are in one block. */
@@ -63,42 +88,13 @@ final class TableFolder {
     TableChanges changes = new TableChanges(table);
     RowKey previousKey = RowKey.MINIMUM;
     long byteCount = 0;
-    while (hasRows()) {
-      Cursor cursor = findLeastCursor();
-      if (byteCount >= MAX_BLOCK_BYTES && !cursor.key.equals(previousKey)) {
-        break;
-      }
-      previousKey = cursor.key;
-      RowState row = takeRow(cursor);
+    while (hasRows()
+        && (byteCount < MAX_BLOCK_BYTES || cursors.element().key.equals(previousKey))) {
+      RowState row = cursors.remove().takeRow();
+      previousKey = row.key();
       changes.addChange(row);
       byteCount += row.estimateHeapBytes();
     }
     return changes;
-  }
-
-  private Cursor findLeastCursor() {
-    if (unopenedCursors.isEmpty()) {
-      return openCursors.element();
-    }
-    Cursor unopened = unopenedCursors.get(unopenedCursors.size() - 1);
-    Cursor open = openCursors.peek();
-    return open != null && open.compareTo(unopened) <= 0 ? open : unopened;
-  }
-
-  private RowState takeRow(Cursor leastCursor) {
-    RowState row = leastCursor.row;
-    if (row == null) {
-      unopenedCursors.remove(unopenedCursors.size() - 1);
-      leastCursor.laterRows = Section.unpack(table.getId(), leastCursor.packedSection).readRows();
-      row = leastCursor.laterRows.next();
-    } else {
-      openCursors.remove();
-    }
-    if (leastCursor.laterRows.hasNext()) {
-      leastCursor.row = leastCursor.laterRows.next();
-      leastCursor.key = leastCursor.row.key();
-      openCursors.add(leastCursor);
-    }
-    return row;
   }
 }

@@ -1,9 +1,5 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.batch.Section;
-import io.syncline.core.codec.ByteReader;
-import io.syncline.core.codec.ByteWriter;
-import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.SpillBuffer;
 import java.util.ArrayDeque;
@@ -14,9 +10,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The changes of one merge to one table, decompressed and not yet folded. A block has, per section,
- * the index of its batch, and then its first key and its packed form, both preceded by their
- * length. Used by one thread at a time.
+ * The changes of one merge to one table, decompressed and not yet folded. Used by one thread at a
+ * time.
  */
 final class TableInput {
   private final int tableId;
@@ -24,24 +19,6 @@ final class TableInput {
   private final Deque<SpillBuffer.Block> blocks = new ArrayDeque<>();
   private long rowCount;
   private long byteCount;
-
-  /** Collects the sections of one block. */
-  static final class BlockBuilder {
-    private final ByteWriter writer = new ByteWriter();
-    private int rowCount;
-
-    /** Overwrites {@code scratch}. */
-    void addSection(int batchIndex, Section section, ByteWriter scratch) {
-      if (section.getRowCount() > 0) {
-        scratch.clear();
-        section.pack(scratch);
-        writer.writeVarint(batchIndex);
-        writer.writeSizedBytes(section.readFirstKey().getBytes());
-        writer.writeSizedBytes(scratch);
-        rowCount += section.getRowCount();
-      }
-    }
-  }
 
   TableInput(int tableId, BitSet selectedBatchIndexes) {
     this.selectedBatchIndexes = selectedBatchIndexes;
@@ -61,10 +38,10 @@ final class TableInput {
     return byteCount;
   }
 
-  void addBlock(BlockBuilder builder, SpillBuffer buffer) {
-    blocks.add(buffer.addBlock(builder.writer.toByteArray()));
-    rowCount += builder.rowCount;
-    byteCount += builder.writer.getSize();
+  void addBlock(SectionBlock block, SpillBuffer buffer) {
+    blocks.add(buffer.addBlock(block.getBytes()));
+    rowCount += block.getRowCount();
+    byteCount += block.getBytes().length;
   }
 
   /**
@@ -73,27 +50,20 @@ final class TableInput {
    */
   void foldRows(Table table, long maxPassBytes, Consumer<TableChanges> consumer) {
     while (!blocks.isEmpty()) {
-      TableFolder folder = new TableFolder(table, takeSections(maxPassBytes));
+      TableFolder folder = new TableFolder(table, takeBlocks(maxPassBytes));
       while (folder.hasRows()) {
         consumer.accept(folder.foldNextBlock());
       }
     }
   }
 
-  private List<TableFolder.Cursor> takeSections(long maxByteCount) {
-    List<TableFolder.Cursor> sections = new ArrayList<>();
+  private List<SectionBlock.Reader> takeBlocks(long maxByteCount) {
+    List<SectionBlock.Reader> readers = new ArrayList<>();
     for (long takenCount = 0; takenCount < maxByteCount && !blocks.isEmpty(); ) {
-      ByteReader reader = new ByteReader(blocks.remove().takeBytes());
-      takenCount += reader.getRemaining();
-      while (reader.hasRemaining()) {
-        boolean isSelected = selectedBatchIndexes.get(reader.readInt("batchIndex"));
-        RowKey firstKey = RowKey.fromBytes(reader.readSizedBytes());
-        ByteReader packedSection = reader.readSlice(reader.readInt("sectionLength"));
-        if (isSelected) {
-          sections.add(new TableFolder.Cursor(firstKey, packedSection));
-        }
-      }
+      byte[] bytes = blocks.remove().takeBytes();
+      takenCount += bytes.length;
+      readers.add(new SectionBlock.Reader(bytes, selectedBatchIndexes));
     }
-    return sections;
+    return readers;
   }
 }

@@ -306,21 +306,31 @@ public final class Database implements AutoCloseable {
    * Like {@link #loadStubSchema}, but loads each definition of at most {@code maxByteCount} bytes.
    */
   public void loadShortDefinitions(int maxByteCount) {
+    loadSchemaWithin(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, maxByteCount);
+  }
+
+  /**
+   * Like {@link #loadStubSchema}, but loads each definition without nested expressions. That
+   * includes Syncline's own tables, and is for reading them only.
+   */
+  public void loadPlainDefinitions() {
+    loadSchemaWithin(SQLiteLimits.SQLITE_LIMIT_EXPR_DEPTH, 2);
+  }
+
+  private void loadSchemaWithin(SQLiteLimits limit, int value) {
     executeScript("PRAGMA writable_schema = RESET; PRAGMA writable_schema = ON");
-    int previousLimit = setSqlLengthLimit(maxByteCount);
+    int previousLimit = setLimit(limit, value);
     try {
       executeScript("SELECT 1 FROM sqlite_schema LIMIT 1");
     } finally {
-      setSqlLengthLimit(previousLimit);
+      setLimit(limit, previousLimit);
     }
   }
 
   /** Returns the previous limit. */
-  private int setSqlLengthLimit(int byteCount) {
+  private int setLimit(SQLiteLimits limit, int value) {
     try {
-      return connection
-          .getDatabase()
-          .limit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH.getId(), byteCount);
+      return connection.getDatabase().limit(limit.getId(), value);
     } catch (SQLException e) {
       throw new StorageException(file, e);
     }
