@@ -66,8 +66,7 @@ class PullOrderTest extends SimulatedFleetTestBase {
     List<List<String>> states = syncAndListVisibleStates();
 
     assertThat(states.get(0)).containsExactly("old=300");
-    assertThat(states.get(1)).containsExactly("old=300", "region=100");
-    assertThat(states.get(2)).contains("region=200").doesNotContain("old=4000");
+    assertThat(states.get(1)).contains("region=200").doesNotContain("old=4000");
     assertThat(states).last().isEqualTo(List.of("old=4000", "region=200"));
   }
 

@@ -117,6 +117,6 @@ final class MergeStores {
   }
 
   ConflictDetector.Context getConflictContext() {
-    return new ConflictDetector.Context(siteId, clock, unsealedRows::getIndexedSequence);
+    return new ConflictDetector.Context(siteId, clock, unsealedRows::findLastSequence);
   }
 }

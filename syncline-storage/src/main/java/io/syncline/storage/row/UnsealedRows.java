@@ -40,8 +40,6 @@ public final class UnsealedRows {
   /** Counts how often the index was discarded. */
   private long generation;
 
-  private volatile long indexedSequence;
-
   /** Per table, the last range of keys that a query has found to have no edit. */
   private final Map<Integer, KeyGap> gapsByTableId = new ConcurrentHashMap<>();
 
@@ -70,7 +68,7 @@ public final class UnsealedRows {
   }
 
   private ReadPosition indexNewEdits(Catalog catalog) {
-    indexedSequence = outbox.getLastSequence();
+
     ReadPosition current = position;
     if (current == null
         || database.queryLong("SELECT change_count FROM temp._syncline_unsealed_state")
@@ -105,10 +103,11 @@ public final class UnsealedRows {
     record.clear();
     RowClockCodec.writeRecord(catalog.getTable(edit.tableId()), edit.change(), true, record);
     database.execute(
-        "INSERT INTO temp._syncline_unsealed VALUES (?, ?, ?)",
+        "INSERT INTO temp._syncline_unsealed VALUES (?, ?, ?, ?)",
         edit.tableId(),
         edit.change().key().getBytes(),
-        record.toByteArray());
+        record.toByteArray(),
+        edit.sequence());
     tableIds.add(edit.tableId());
   }
 
@@ -117,7 +116,7 @@ public final class UnsealedRows {
     database.executeScript(
         """
         CREATE TEMP TABLE IF NOT EXISTS _syncline_unsealed(table_id INTEGER, row_key BLOB,
-          record BLOB NOT NULL);
+          record BLOB NOT NULL, sequence INTEGER NOT NULL);
         CREATE TEMP TABLE IF NOT EXISTS _syncline_unsealed_state AS SELECT 0 AS change_count;
         CREATE INDEX IF NOT EXISTS temp._syncline_unsealed_row ON _syncline_unsealed(table_id, row_key)""");
   }
@@ -130,9 +129,12 @@ public final class UnsealedRows {
         table.getId());
   }
 
-  /** Returns the end of the outbox at the last {@link #updateIndex}. Thread-safe. */
-  public long getIndexedSequence() {
-    return indexedSequence;
+  /** Returns the outbox sequence of the row's last edit, or 0. Callable like {@link #findEdits}. */
+  public synchronized long findLastSequence(Table table, RowKey key) {
+    return database.queryLong(
+        "SELECT max(sequence) FROM temp._syncline_unsealed WHERE table_id = ? AND row_key = ?",
+        table.getId(),
+        key.getBytes());
   }
 
   public Mark getMark() {
