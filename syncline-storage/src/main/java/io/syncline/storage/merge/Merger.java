@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Merger implements AutoCloseable {
   private static final int MAX_REPLAY_BATCH_COUNT = 50_000;
 
+  /** A live edit waits for one step of a replay. */
+  private static final long MAX_REPLAY_EDIT_COUNT = 500_000;
+
   private static final int EDITS_PER_FRAME = 3;
 
   private final MergeStores stores;
@@ -294,7 +297,7 @@ public final class Merger implements AutoCloseable {
                 .thenComparing(Batch::hash));
     heads.addAll(stores.held.listReadyBatches(schemaVersion));
     List<Batch> batches = new ArrayList<>();
-    long remainingEditCount = getMaxEditCount();
+    long remainingEditCount = Math.min(MAX_REPLAY_EDIT_COUNT, getMaxEditCount());
     while (!heads.isEmpty() && batches.size() < MAX_REPLAY_BATCH_COUNT) {
       Batch batch = heads.remove();
       remainingEditCount -= batch.header().editCount();
