@@ -25,5 +25,8 @@ for /r "%SYNCLINE_HOME%\cache\files" %%F in (*) do if not exist "%MARKER_PREFIX%
 rem Java's launcher replaces the characters that the ANSI code page lacks; the environment keeps them.
 set SYNCLINE_ARGUMENTS= %*
 
+rem The default initial heap could exceed the user's limit.
+if defined JAVA_OPTS set JAVA_OPTS=%JAVA_OPTS:-Xmx=-Xms0 -Xmx%
+
 "%JAVA%" "@%SYNCLINE_HOME%\conf\common.options" "@%SYNCLINE_HOME%\conf\%PROFILE%.options" %ONE_SHOT_OPTIONS% %CACHE_OPTIONS% "-Dsyncline.home=%SYNCLINE_HOME%" %JAVA_OPTS% -cp "%SYNCLINE_HOME%\lib\*" -Dsyncline.argumentVariable=SYNCLINE_ARGUMENTS io.syncline.cli.Main
 exit /b %ERRORLEVEL%

@@ -13,13 +13,21 @@ import java.util.regex.Pattern;
 
 /** A child process that runs a {@link NodeWorker}. It exits when its standard input closes. */
 final class WorkerProcess implements AutoCloseable {
+  /** The limit in the launcher's options, whose initial heap can exceed a lower one. */
+  private static final int DEFAULT_HEAP_MEGABYTES = 512;
+
   private final Process process;
   private final BufferedReader responses;
   private final PrintWriter requests;
 
   /** Uses the JVM options of the launcher's {@code optionsProfile}, and the given heap limit. */
   WorkerProcess(String optionsProfile, int heapMegabytes) throws IOException {
-    this(createProcessBuilder(optionsProfile, List.of("-Xmx" + heapMegabytes + "m")));
+    this(
+        createProcessBuilder(
+            optionsProfile,
+            heapMegabytes == DEFAULT_HEAP_MEGABYTES
+                ? List.of("-Xmx" + heapMegabytes + "m")
+                : List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m")));
   }
 
   private WorkerProcess(ProcessBuilder builder) throws IOException {
