@@ -8,6 +8,7 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import java.util.List;
 
 /** Executes a migration on a replica. The DDL runs without capture, so it generates no edits. */
@@ -48,7 +49,7 @@ final class MigrationRunner {
     try {
       database.runInTransaction(work);
     } catch (RuntimeException | Error e) {
-      SchemaObject.reloadSchema(database); // It may have been parsed while capture was suspended.
+      SchemaTable.reloadSchema(database); // It may have been parsed while capture was suspended.
       throw e;
     } finally {
       database.executeScript(
@@ -95,7 +96,7 @@ final class MigrationRunner {
           }
         },
         this::loadBaselineTables);
-    SchemaObject.reloadSchema(database);
+    SchemaTable.reloadSchema(database);
     if (hasStagedEdits) {
       stagedEdits.runStatements(migrations.get(0), StagedEdits.STATEMENT_AFTER_STEPS);
       bookkeeping.run();

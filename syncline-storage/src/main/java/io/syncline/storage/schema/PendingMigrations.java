@@ -23,6 +23,7 @@ final class PendingMigrations {
   private final ReplicaSchema schema;
   private final Database database;
   private final MigrationStore store;
+  private final SchemaState state;
   private final MigrationRunner runner;
   private final Clock clock;
   private long failedSchemaCookie = -1;
@@ -32,6 +33,7 @@ final class PendingMigrations {
     this.schema = schema;
     database = schema.getDatabase();
     store = schema.getStore();
+    state = new SchemaState(database);
     runner = schema.getRunner();
     clock = schema.getClock();
   }
@@ -59,7 +61,7 @@ final class PendingMigrations {
 
   /** Returns the recorded failure, unless a pin now excludes that migration. */
   Optional<String> findFailure() {
-    return schema.getVersion() < getTargetVersion() ? readFailure() : Optional.empty();
+    return schema.getVersion() < getTargetVersion() ? state.findFailure() : Optional.empty();
   }
 
   /** Applies the next {@code migrations} in the caller's transaction. */
@@ -75,7 +77,7 @@ final class PendingMigrations {
   private void recordMigrations(List<Migration> migrations) {
     migrations.forEach(migration -> store.markApplied(migration.getVersion()));
     new Conflicts(database).updateNames(migrations.get(migrations.size() - 1).getCatalog());
-    database.execute("UPDATE _syncline_schema_state SET migration_failure = NULL");
+    state.setFailure(null);
   }
 
   private int getTargetVersion() {
@@ -165,14 +167,8 @@ final class PendingMigrations {
                 "migration %s failed on this site: %s. Correct or drop the object that causes this; the",
                 migration, cause)
             + " next sync tries again";
-    if (!readFailure().equals(Optional.of(failure))) {
-      database.execute("UPDATE _syncline_schema_state SET migration_failure = ?", failure);
+    if (!state.findFailure().equals(Optional.of(failure))) {
+      state.setFailure(failure);
     }
-  }
-
-  private Optional<String> readFailure() {
-    return database.queryFirst(
-        "SELECT migration_failure FROM _syncline_schema_state WHERE migration_failure IS NOT NULL",
-        row -> row.getString(0));
   }
 }

@@ -4,6 +4,7 @@ import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.page.BulkTransaction;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,7 @@ final class PreparedTables {
     }
     copies.refreshCopies(database);
     rebuilds.forEach(rebuild -> failures.addAll(rebuild.listFailures(database)));
-    SchemaObject.editSchemaTable(
-        database, () -> rebuilds.forEach(rebuild -> rebuild.removeRows(database)));
+    SchemaTable.editRows(database, () -> rebuilds.forEach(rebuild -> rebuild.removeRows(database)));
   }
 
   /** Gives the tables their new B-trees after the last migration's steps. */
@@ -57,7 +57,7 @@ final class PreparedTables {
       return;
     }
     rebuilds.forEach(rebuild -> rebuild.checkPrediction(database));
-    SchemaObject.editSchemaTable(
+    SchemaTable.editRows(
         database, () -> rebuilds.forEach(rebuild -> rebuild.restoreRows(database)));
     rebuilds.forEach(rebuild -> rebuild.dropObsoleteIndexes(database));
     rebuilds.forEach(rebuild -> rebuild.dropCopies(database, isQuickToDrop));

@@ -31,6 +31,7 @@ public final class ReplicaSchema implements SchemaHistory {
   private final int siteId;
   private final Clock clock;
   private final MigrationStore store;
+  private final SchemaState state;
   private final MigrationRunner runner;
   private final PendingMigrations pendingMigrations;
   private final SealObstacles sealObstacles = new SealObstacles(this);
@@ -42,6 +43,7 @@ public final class ReplicaSchema implements SchemaHistory {
     this.siteId = siteId;
     this.clock = clock;
     this.store = new MigrationStore(database);
+    this.state = new SchemaState(database);
     this.runner = new MigrationRunner(database, siteId, clock);
     this.pendingMigrations = new PendingMigrations(this);
   }
@@ -50,11 +52,7 @@ public final class ReplicaSchema implements SchemaHistory {
   public static void createTables(Database database) {
     MigrationStore.createTables(database);
     SchemaBaseline.createTables(database);
-    database.executeScript(
-        """
-        CREATE TABLE _syncline_schema_state(pin INTEGER, migration_failure TEXT);
-        INSERT INTO _syncline_schema_state DEFAULT VALUES;
-        """);
+    SchemaState.createTables(database);
   }
 
   @Override
@@ -130,11 +128,7 @@ public final class ReplicaSchema implements SchemaHistory {
   }
 
   public OptionalInt getPin() {
-    return database
-        .queryFirst(
-            "SELECT pin FROM _syncline_schema_state WHERE pin IS NOT NULL",
-            row -> OptionalInt.of(row.getInt(0)))
-        .orElse(OptionalInt.empty());
+    return state.getPin();
   }
 
   /** Keeps the replica from migrating beyond {@code version}, which it must not have passed. */
@@ -151,12 +145,12 @@ public final class ReplicaSchema implements SchemaHistory {
                         version, getVersion())
                     + " reversible; pin to that version or a later one");
           }
-          database.execute("UPDATE _syncline_schema_state SET pin = ?", version);
+          state.setPin(version);
         });
   }
 
   public void clearPin() {
-    database.execute("UPDATE _syncline_schema_state SET pin = NULL");
+    state.setPin(null);
   }
 
   /** Returns why the next migration failed, with the remedy, while it is still due. */
@@ -197,7 +191,8 @@ public final class ReplicaSchema implements SchemaHistory {
   /** Removes what must not pass to another site: pin, failure and what publishing has staged. */
   public void clearSiteState() {
     inspectSchema().getUnreplicatedObjects().forEach(object -> object.drop(database));
-    database.execute("UPDATE _syncline_schema_state SET pin = NULL, migration_failure = NULL");
+    state.setPin(null);
+    state.setFailure(null);
     new StagedEdits(database).deleteThrough(Integer.MAX_VALUE);
     ShippedObjects.clearTables(database, getCatalog());
   }

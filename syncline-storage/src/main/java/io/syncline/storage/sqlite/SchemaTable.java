@@ -15,12 +15,17 @@ public final class SchemaTable {
       edit.run();
       database.executeScript("PRAGMA schema_version = " + (schemaCookie + 1));
     } finally {
-      database.executeScript("PRAGMA writable_schema = RESET");
+      reloadSchema(database);
     }
   }
 
   /** Lets {@code database}, a private copy, create tables whose names start with sqlite_. */
   public static void permitInternalNames(Database database) {
     database.executeScript("PRAGMA writable_schema = ON");
+  }
+
+  /** Discards the parsed schema of this connection, and ends write access to sqlite_schema. */
+  public static void reloadSchema(Database database) {
+    database.executeScript("PRAGMA writable_schema = RESET");
   }
 }
