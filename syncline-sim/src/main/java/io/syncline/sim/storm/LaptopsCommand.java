@@ -79,7 +79,7 @@ final class LaptopsCommand implements Callable<Integer> {
       runTasks(threads, laptops.stream().map(laptop -> createSyncTask(plan, laptop)).toList());
       waitUntilTime(windowSeconds); // Checks must not compete with other processes on this machine.
       for (StormLaptop laptop : laptops) {
-        laptop.checkContents();
+        laptop.checkContents(laptop.getIndex() != laptopIndexes.get(0));
       }
     } finally {
       threads.shutdown();

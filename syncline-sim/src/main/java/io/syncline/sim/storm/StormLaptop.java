@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /** One laptop's part in a storm. Its methods block, and run on one thread at a time. */
 final class StormLaptop {
+  private static final long FULL_STORM_EDIT_COUNT = 60_000_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration SLOW_POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -168,9 +169,10 @@ final class StormLaptop {
 
   /**
    * Compares the rows with the reference model for the authors that the laptop shows. The report
-   * then checks that its vector covers exactly those authors.
+   * then checks that its vector covers exactly those authors. A full comparison takes a minute, so
+   * {@code isSampled} covers only the rows that fit the heap after a full storm.
    */
-  void checkContents() throws IOException {
+  void checkContents(boolean isSampled) throws IOException {
     try (Site site = Site.open(directory, Clock.SYSTEM);
         Replica replica = site.openReplica();
         Visibility visibility = openVisibility(List.of())) {
@@ -179,7 +181,11 @@ final class StormLaptop {
       }
       List<Author> authors =
           plan.createAllAuthors().stream().filter(visibility::isLastEditVisible).toList();
-      ExpectedContents expected = ExpectedContents.of(workload, authors);
+      ExpectedContents expected =
+          new ExpectedContents(
+              workload,
+              isSampled ? FULL_STORM_EDIT_COUNT : (long) authors.size() * plan.countEditsPerSite());
+      authors.parallelStream().map(workload::generateEdits).forEach(expected::addEdits);
       List<String> differences =
           new ContentsChecker(expected, Workload.LATEST_VERSION)
               .findDifferences(site.getDatabaseFile());
