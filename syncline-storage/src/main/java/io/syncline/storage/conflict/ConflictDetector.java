@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +49,7 @@ public final class ConflictDetector {
    * @param lastEditSequences gives the outbox sequence of a row's last unsealed edit
    */
   public record Context(
-      int siteId, Clock clock, ToLongBiFunction<Table, RowKey> lastEditSequences) {
-    public Context(int siteId, Clock clock, LongSupplier indexedSequence) {
-      this(siteId, clock, (table, key) -> indexedSequence.getAsLong());
-    }
-  }
+      int siteId, Clock clock, ToLongBiFunction<Table, RowKey> lastEditSequences) {}
 
   /** Only reads from {@code database}. */
   public ConflictDetector(
@@ -128,10 +123,14 @@ public final class ConflictDetector {
     }
     long sequence = context.lastEditSequences.applyAsLong(table, key);
     List<SeenRows.Version> versions = listSeenVersions(key, clock);
-    versions.removeIf(version -> version.sequence() == sequence);
-    versions.add(
-        new SeenRows.Version(
-            sequence, SeenRows.selectShownState(table, key, merged, unsealedEdits)));
+    RowState shown = SeenRows.selectShownState(table, key, merged, unsealedEdits);
+    RowState last = versions.get(versions.size() - 1).row();
+    // The replay of newer edits hides what they replaced, so they alone need no version.
+    if (versions.removeIf(version -> version.sequence() == sequence)
+        || !SeenRows.hasSameRecord(
+            table, shown, SeenRows.selectShownState(table, key, last, unsealedEdits))) {
+      versions.add(new SeenRows.Version(sequence, shown));
+    }
     SeenRows.putVersions(writer, table, key, versions);
   }
 

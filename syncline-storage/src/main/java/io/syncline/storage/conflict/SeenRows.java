@@ -126,9 +126,7 @@ final class SeenRows {
     ByteWriter record = new ByteWriter();
     byte[] previousBytes = {};
     for (Version version : versions) {
-      ByteWriter row = new ByteWriter();
-      RowClockCodec.writeRecord(table, clearValues(version.row), false, row);
-      byte[] bytes = row.toByteArray();
+      byte[] bytes = encodeRow(table, version.row);
       if (!Arrays.equals(bytes, previousBytes)) {
         record.writeVarint(version.sequence);
         record.writeSizedBytes(bytes);
@@ -136,6 +134,16 @@ final class SeenRows {
       previousBytes = bytes;
     }
     writer.putRow(TABLE, table.getId(), key.getBytes(), record.toByteArray());
+  }
+
+  static boolean hasSameRecord(Table table, RowState row, RowState other) {
+    return Arrays.equals(encodeRow(table, row), encodeRow(table, other));
+  }
+
+  private static byte[] encodeRow(Table table, RowState row) {
+    ByteWriter record = new ByteWriter();
+    RowClockCodec.writeRecord(table, clearValues(row), false, record);
+    return record.toByteArray();
   }
 
   static void deleteRow(InternalRowWriter writer, Table table, RowKey key) {

@@ -9,7 +9,6 @@ import io.syncline.storage.row.TableRows;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
-import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.List;
 
 /**
@@ -17,17 +16,6 @@ import java.util.List;
  */
 public final class SnapshotConflicts {
   private SnapshotConflicts() {}
-
-  /** Call inside the transaction that loads {@code snapshot}, before it changes {@code table}. */
-  public static void examineTable(
-      Database database,
-      Database snapshot,
-      Table table,
-      UnsealedRows unsealedRows,
-      ConflictDetector.Context context) {
-    examineTable(
-        database, snapshot, table, unsealedRows, context, new SqlInternalRowWriter(database));
-  }
 
   /** Only reads {@code database}, which the load has not changed, and writes to {@code writer}. */
   public static void examineTable(
