@@ -15,15 +15,16 @@ import java.util.List;
  * file is written under the write lock of the transaction that applies the drop, so each value is
  * in the archive or arrives after the drop and enters the quarantine.
  */
-final class DropArchive {
+public final class DropArchive {
+  /** The directory beside the replica that keeps the data that migrations dropped. */
+  public static final String DIRECTORY_NAME = "archive";
 
   private final ReplicaSchema schema;
   private final Path directory;
 
   DropArchive(ReplicaSchema schema) {
     this.schema = schema;
-    directory =
-        schema.getDatabase().getFile().resolveSibling(MigrationWorkflow.ARCHIVE_DIRECTORY_NAME);
+    directory = schema.getDatabase().getFile().resolveSibling(DIRECTORY_NAME);
   }
 
   /** Returns the archive's path, which exists once a migration that drops data is applied. */

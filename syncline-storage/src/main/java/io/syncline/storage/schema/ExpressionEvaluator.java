@@ -12,11 +12,11 @@ import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.FixedTimeFunctions;
 import io.syncline.storage.sqlite.StorageException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -32,8 +32,7 @@ final class ExpressionEvaluator implements AutoCloseable {
       Pattern.compile("a?(sin|cos|tan)h?|atan2|exp|ln|log(2|10)?|pow(er)?|sqlite_.*|timediff");
 
   private static final Set<String> TIME_FUNCTIONS = PortabilityRules.TIME_FUNCTIONS;
-  static final Map<String, String> FUNCTIONS_BY_TIME_KEYWORD =
-      Map.of("current_date", "date", "current_time", "time", "current_timestamp", "datetime");
+
   private static final int SQLITE_DETERMINISTIC = 0x800;
   private static final int MAX_TIME_ARGUMENT_LENGTH = 4_096;
 
@@ -112,7 +111,8 @@ final class ExpressionEvaluator implements AutoCloseable {
     for (TokenCursor cursor = new TokenCursor(expression); cursor.hasNext(); ) {
       Token token = cursor.readToken();
       String name = foldCase(token.getName());
-      String keywordFunction = FUNCTIONS_BY_TIME_KEYWORD.get(foldCase(token.text()));
+      String keywordFunction =
+          FixedTimeFunctions.FUNCTIONS_BY_TIME_KEYWORD.get(foldCase(token.text()));
       if (keywordFunction != null) {
         words.add(keywordFunction + "(" + timeLiteral + ")");
       } else if (TIME_FUNCTIONS.contains(name) && cursor.isAt("(")) {

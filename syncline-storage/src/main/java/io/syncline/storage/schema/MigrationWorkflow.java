@@ -16,8 +16,6 @@ import java.util.Optional;
  * #runOnCopy} and {@link MigrationDryRun#stageEdits}. The caller then publishes and applies them.
  */
 public final class MigrationWorkflow {
-  /** The directory beside the replica that keeps the data that migrations dropped. */
-  public static final String ARCHIVE_DIRECTORY_NAME = "archive";
 
   private final ReplicaSchema schema;
 

@@ -5,6 +5,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.CommonHistory;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
@@ -14,22 +15,25 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Another replica of the fleet, or a snapshot, from which a repair reads the replicated values. */
 final class ReferenceReplica implements AutoCloseable {
   private final Database database;
   private final Catalog catalog;
+  private final UnaryOperator<RowState> normalizer;
   private final Map<Integer, TableRows> rowsByTable = new HashMap<>();
 
-  private ReferenceReplica(Database database, Catalog catalog) {
+  private ReferenceReplica(Database database, Catalog catalog, UnaryOperator<RowState> normalizer) {
+    this.normalizer = normalizer;
     this.database = database;
     this.catalog = catalog;
   }
 
   /** Returns a reference without tables, against which every local row is an edit. */
   static ReferenceReplica createEmpty() {
-    return new ReferenceReplica(Database.createInMemory(), Catalog.EMPTY);
+    return new ReferenceReplica(Database.createInMemory(), Catalog.EMPTY, UnaryOperator.identity());
   }
 
   /** Opens one read snapshot of {@code file}, after checking that it can serve {@code site}. */
@@ -48,7 +52,10 @@ final class ReferenceReplica implements AutoCloseable {
         throw new SynclineException(
             file + " has unsent edits or schema drift; sync that site first");
       }
-      return new ReferenceReplica(database, schema.getCatalog());
+      return new ReferenceReplica(
+          database,
+          schema.getCatalog(),
+          new CommonHistory(site.getDatabase(), database)::zeroCommonWrites);
     } catch (RuntimeException e) {
       database.close();
       throw e;
@@ -72,8 +79,15 @@ final class ReferenceReplica implements AutoCloseable {
   Optional<RowState> findRow(int tableId, RowKey key) {
     return Optional.ofNullable(findTable(tableId))
         .filter(table -> !table.isDropped())
-        .map(
-            table -> getRows(table).loadValues(key, new RowClocks(database).findClock(table, key)));
+        .map(table -> getRows(table).loadValues(key, new RowClocks(database).findClock(table, key)))
+        .map(normalizer);
+  }
+
+  /**
+   * Returns the site's {@code row} without the timestamps that either replica may have collected.
+   */
+  RowState zeroCommonWrites(RowState row) {
+    return normalizer.apply(row);
   }
 
   /** Takes a result of {@link #findTable}. */

@@ -171,7 +171,8 @@ final class RowRecovery {
     RowState empty = RowState.ofUpdate(key, List.of());
     RowState reference = context.reference.findRow(table.getId(), key).orElse(empty);
     RowState clock =
-        Objects.requireNonNullElse(new RowClocks(database).findClock(table, key), empty);
+        context.reference.zeroCommonWrites(
+            Objects.requireNonNullElse(new RowClocks(database).findClock(table, key), empty));
     RowState unsealed =
         Objects.requireNonNullElse(context.unsealedRows.findEdits(table, key), empty);
     RowState expected = clock.join(unsealed);

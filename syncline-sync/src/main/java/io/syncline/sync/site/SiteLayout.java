@@ -1,6 +1,6 @@
 package io.syncline.sync.site;
 
-import io.syncline.storage.schema.MigrationWorkflow;
+import io.syncline.storage.schema.DropArchive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ public record SiteLayout(Path directory) {
   }
 
   Path getDropArchiveDirectory() {
-    return directory.resolve(MigrationWorkflow.ARCHIVE_DIRECTORY_NAME);
+    return directory.resolve(DropArchive.DIRECTORY_NAME);
   }
 
   /** Exists while {@code init}, {@code join} or {@code restore} has not finished. */

@@ -1,12 +1,10 @@
-package io.syncline.storage.schema;
+package io.syncline.storage.sqlite;
 
 import static io.syncline.core.sql.SqlText.quoteString;
 
 import io.syncline.core.Text;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.PortabilityRules;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -25,7 +23,10 @@ import org.sqlite.core.Codes;
  * Overrides a connection's date and time functions so that the current time is the one that the
  * migration's transforms use. The built-in functions of a second connection compute the results.
  */
-final class FixedTimeFunctions implements AutoCloseable {
+public final class FixedTimeFunctions implements AutoCloseable {
+  public static final Map<String, String> FUNCTIONS_BY_TIME_KEYWORD =
+      Map.of("current_date", "date", "current_time", "time", "current_timestamp", "datetime");
+
   private static final Pattern CURRENT_TIME =
       Pattern.compile(
           "(?i)['\"](now|subsec)|current_(date|time)|(date|time|day|epoch)\\s*\\(\\s*('[^']*'\\s*)?\\)");
@@ -33,12 +34,12 @@ final class FixedTimeFunctions implements AutoCloseable {
   private final Database evaluator = Database.createInMemory();
   private final String timeLiteral;
 
-  FixedTimeFunctions(long epochMillis) {
+  public FixedTimeFunctions(long epochMillis) {
     timeLiteral = quoteString(Instant.ofEpochMilli(epochMillis).toString());
   }
 
   /** Returns a call of the date or time function {@code name} in which 'now' is a fixed time. */
-  static String formatCall(String name, List<String> arguments, String timeLiteral) {
+  public static String formatCall(String name, List<String> arguments, String timeLiteral) {
     int timeIndex = getTimeArgumentIndex(name);
     List<String> fixed = new ArrayList<>(arguments);
     if (fixed.size() == timeIndex) {
@@ -54,16 +55,16 @@ final class FixedTimeFunctions implements AutoCloseable {
     return name + "(" + String.join(", ", fixed) + ")";
   }
 
-  static int getTimeArgumentIndex(String functionName) {
+  public static int getTimeArgumentIndex(String functionName) {
     return functionName.equals("strftime") ? 1 : 0;
   }
 
   /** Does nothing unless {@code script} can read the current time, since the overrides are slow. */
-  void installOn(Database database, String script) {
+  public void installOn(Database database, String script) {
     if (!CURRENT_TIME.matcher(script).find()) {
       return;
     }
-    Map<String, String> builtInNames = new HashMap<>(ExpressionEvaluator.FUNCTIONS_BY_TIME_KEYWORD);
+    Map<String, String> builtInNames = new HashMap<>(FUNCTIONS_BY_TIME_KEYWORD);
     PortabilityRules.TIME_FUNCTIONS.forEach(name -> builtInNames.put(name, name));
     try {
       for (Map.Entry<String, String> names : builtInNames.entrySet()) {
