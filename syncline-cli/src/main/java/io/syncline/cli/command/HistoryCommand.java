@@ -4,6 +4,7 @@ import io.syncline.cli.input.KeyArgument;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.WriteReports;
 import io.syncline.core.SynclineException;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.Replica;
@@ -50,7 +51,7 @@ final class HistoryCommand extends ReplicaCommand {
         getContext(),
         new Report()
             .addField("table", table.getName())
-            .addField("key", key.getValues())
+            .addField("key", KeyVersions.toStoredValues(table, key))
             .addField("is_complete", isComplete)
             .addField("write_count", writes.size())
             .addField("writes", writes));

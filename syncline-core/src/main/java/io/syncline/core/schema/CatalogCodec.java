@@ -26,12 +26,15 @@ import java.util.Objects;
  * table       id, name, list of column, list of key column id, createdVersion, droppedVersion,
  *             list of unique
  * column      id, name, affinity, keyCollation, strictType (NULL: none), isNotNull, defaultValue,
- *             addedVersion, droppedVersion, [relaxedVersion, hasDerivation, derivation if so]
+ *             addedVersion, droppedVersion, [relaxedVersion, 0 | 1, derivation | 2, keyFormat]
+ * keyFormat   prefix, minWidth, suffix
  * derivation  tableName, expression, list of (columnId, name, collation, isReplaced)
  * unique      indexName, conflictAction
  * </pre>
  */
 final class CatalogCodec {
+  private static final int KEY_FORMAT_TAG = 2;
+
   private final boolean isVersion1;
 
   CatalogCodec(int formatVersion) {
@@ -100,6 +103,14 @@ final class CatalogCodec {
     writer.writeVarint(column.isDropped() ? column.droppedVersion() : 0);
     writer.writeVarint(column.relaxedVersion());
     Derivation derivation = column.derivation();
+    KeyFormat format = column.keyFormat();
+    if (!format.equals(KeyFormat.PLAIN)) {
+      writer.writeVarint(KEY_FORMAT_TAG);
+      writeText(writer, format.prefix());
+      writer.writeVarint(format.minWidth());
+      writeText(writer, format.suffix());
+      return;
+    }
     writeFlag(writer, derivation != null);
     if (derivation != null) {
       writeText(writer, derivation.tableName());
@@ -114,18 +125,30 @@ final class CatalogCodec {
     Affinity affinity = readEnum(reader, Affinity.values());
     Collation keyCollation = readEnum(reader, Collation.values());
     StorageClass strictType = readEnum(reader, StorageClass.values());
-    return new Column(
-        id,
-        name,
-        affinity,
-        keyCollation,
-        strictType == StorageClass.NULL ? null : strictType,
-        readFlag(reader, "isNotNull"),
-        ValueCodec.readValue(reader),
-        reader.readInt("addedVersion"),
-        readDroppedVersion(reader),
-        isVersion1 ? 0 : reader.readInt("relaxedVersion"),
-        !isVersion1 && readFlag(reader, "hasDerivation") ? readDerivation(reader) : null);
+    Column column =
+        new Column(
+            id,
+            name,
+            affinity,
+            keyCollation,
+            strictType == StorageClass.NULL ? null : strictType,
+            readFlag(reader, "isNotNull"),
+            ValueCodec.readValue(reader),
+            reader.readInt("addedVersion"),
+            readDroppedVersion(reader),
+            isVersion1 ? 0 : reader.readInt("relaxedVersion"),
+            null,
+            KeyFormat.PLAIN);
+    return switch (isVersion1 ? 0 : reader.readBoundedInt("columnTag", KEY_FORMAT_TAG)) {
+      case 0 -> column;
+      case KEY_FORMAT_TAG ->
+          column.withKeyFormat(
+              new KeyFormat(
+                  readText(reader),
+                  reader.readBoundedInt("minWidth", KeyFormat.MAX_WIDTH),
+                  readText(reader)));
+      default -> column.withDerivation(readDerivation(reader));
+    };
   }
 
   private static Derivation readDerivation(ByteReader reader) {

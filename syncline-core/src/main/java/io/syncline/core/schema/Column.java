@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     it; {@link Catalog#NOT_DROPPED} for a live column
  * @param relaxedVersion the version that removed its NOT NULL constraint or widened its key type,
  *     or 0
+ * @param keyFormat the text of an integer in a key that was widened to text
  */
 public record Column(
     int id,
@@ -32,7 +33,8 @@ public record Column(
     int addedVersion,
     int droppedVersion,
     int relaxedVersion,
-    @Nullable Derivation derivation) {
+    @Nullable Derivation derivation,
+    KeyFormat keyFormat) {
   public static final int MAX_ID = 65_535;
 
   /** Creates a column without a derivation. */
@@ -57,7 +59,8 @@ public record Column(
         addedVersion,
         droppedVersion,
         0,
-        null);
+        null,
+        KeyFormat.PLAIN);
   }
 
   public Column withName(String newName) {
@@ -74,7 +77,7 @@ public record Column(
 
   /** Returns this NOT NULL column without that constraint from {@code version} on. */
   public Column withNullableVersion(int version) {
-    return relaxColumn(version, affinity, strictType, false);
+    return relaxColumn(version, affinity, strictType, false, keyFormat);
   }
 
   /**
@@ -82,7 +85,11 @@ public record Column(
    */
   public Column withKeyType(
       int version, Affinity newAffinity, @Nullable StorageClass newStrictType) {
-    return relaxColumn(version, newAffinity, newStrictType, true);
+    return relaxColumn(version, newAffinity, newStrictType, true, keyFormat);
+  }
+
+  public Column withKeyFormat(KeyFormat format) {
+    return relaxColumn(relaxedVersion, affinity, strictType, isNotNull, format);
   }
 
   private Column copyColumn(
@@ -98,14 +105,16 @@ public record Column(
         addedVersion,
         newDroppedVersion,
         relaxedVersion,
-        newDerivation);
+        newDerivation,
+        keyFormat);
   }
 
   private Column relaxColumn(
       int version,
       Affinity newAffinity,
       @Nullable StorageClass newStrictType,
-      boolean staysNotNull) {
+      boolean staysNotNull,
+      KeyFormat format) {
     return new Column(
         id,
         name,
@@ -117,7 +126,8 @@ public record Column(
         addedVersion,
         droppedVersion,
         version,
-        derivation);
+        derivation,
+        format);
   }
 
   /** Returns whether this is a key column that held only integers before {@code relaxedVersion}. */
@@ -128,6 +138,17 @@ public record Column(
   /** Returns whether the table stores as text what a {@code RowKey} holds as an integer. */
   public boolean isKeyWidenedToText() {
     return isWidenedKey() && affinity == Affinity.TEXT;
+  }
+
+  /**
+   * Returns what the table stores at {@code schemaVersion} for {@code value} of a {@code RowKey}.
+   */
+  public Value formatKeyAt(int schemaVersion, Value value) {
+    return isKeyWidenedToText()
+            && schemaVersion >= relaxedVersion
+            && value instanceof Value.IntegerValue integer
+        ? keyFormat.formatKey(integer.value())
+        : value;
   }
 
   public Affinity getAffinityAt(int schemaVersion) {

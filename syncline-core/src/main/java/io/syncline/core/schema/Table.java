@@ -13,6 +13,7 @@ public final class Table {
   private final List<Column> cellColumns;
   private final @Nullable Column[] columnsById;
   private final boolean hasAmbiguousKey;
+  private final boolean hasChangedKey;
   private final int createdVersion;
   private final int droppedVersion;
   private final List<UniqueConstraint> uniqueConstraints;
@@ -62,6 +63,9 @@ public final class Table {
                     column.keyCollation() != Collation.BINARY
                         || column.affinity() == Affinity.BLOB);
     this.hasAmbiguousKey = isAmbiguous;
+    this.hasChangedKey =
+        keyColumns.stream()
+            .anyMatch(column -> column.isWidenedKey() || column.addedVersion() > createdVersion);
     this.cellColumns =
         columns.stream()
             .filter(
@@ -87,6 +91,42 @@ public final class Table {
   /** Returns the primary key's columns in index order. */
   public List<Column> getKeyColumns() {
     return keyColumns;
+  }
+
+  /** Returns the key as of {@code schemaVersion}. Added columns are always the last ones. */
+  public List<Column> getKeyColumnsAt(int schemaVersion) {
+    return hasChangedKey
+        ? keyColumns.stream().filter(column -> column.addedVersion() <= schemaVersion).toList()
+        : keyColumns;
+  }
+
+  /** Returns whether a migration has widened a key column or added one. */
+  public boolean hasChangedKey() {
+    return hasChangedKey;
+  }
+
+  public boolean isAddedColumn(Column column) {
+    return column.addedVersion() > createdVersion;
+  }
+
+  /** Returns whether copying a row of the older version {@code previous} gives it its key. */
+  public boolean hasKeyValuesOf(Table previous) {
+    return keyColumns.stream()
+        .map(Column::keyFormat)
+        .toList()
+        .equals(previous.keyColumns.stream().map(Column::keyFormat).toList());
+  }
+
+  /** Returns this table with only those key columns that {@code previous} has. */
+  public Table withKeyColumnsOf(Table previous) {
+    return new Table(
+        id,
+        name,
+        columns,
+        previous.keyColumns.stream().map(Column::id).toList(),
+        createdVersion,
+        droppedVersion,
+        uniqueConstraints);
   }
 
   /** Returns the live columns that an INSERT carries as cells, in ascending id order. */

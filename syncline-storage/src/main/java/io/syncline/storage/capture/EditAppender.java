@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
@@ -29,7 +30,7 @@ final class EditAppender {
     appendEdit(
         endKind,
         table,
-        change.key().getValues(),
+        KeyVersions.toStoredValues(table, change.key()),
         change.cells().stream()
             .map(cell -> new ColumnValue(cell.columnId(), cell.requireValue()))
             .toList());

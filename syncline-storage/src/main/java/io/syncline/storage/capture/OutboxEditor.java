@@ -5,6 +5,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.KeyFormat;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Affinities;
 import io.syncline.storage.sqlite.Database;
@@ -138,7 +139,8 @@ public final class OutboxEditor {
     startedTableId = id;
     List<Column> columns = new ArrayList<>();
     if (id == table.getId()) {
-      columns.addAll(kind == RecordKind.PRIOR_ROW ? List.of() : table.getKeyColumns());
+      columns.addAll(
+          kind == RecordKind.PRIOR_ROW ? List.of() : table.getKeyColumnsAt(schemaVersion));
       columns.addAll(
           kind == RecordKind.PRIOR_ROW || kind == RecordKind.INSERT_END
               ? table.getCellColumnsAt(schemaVersion)
@@ -156,7 +158,8 @@ public final class OutboxEditor {
                 sequence)
             .orElseThrow();
     Value converted = Affinities.convertValue(database, value, column.affinity());
-    if (!converted.equals(value)) {
+    // An integer in a formatted key was captured before that migration.
+    if (!converted.equals(value) && column.keyFormat().equals(KeyFormat.PLAIN)) {
       database.execute(
           Text.format("UPDATE %s SET v%d = ? WHERE sequence = ?", OutboxSql.TABLE, slotIndex),
           converted,

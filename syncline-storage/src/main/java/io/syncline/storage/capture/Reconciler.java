@@ -1,6 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.Text;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
@@ -141,7 +142,7 @@ final class Reconciler {
   /** Returns whether an edit was appended. */
   private boolean repairRow(RowId rowId, ExpectedRow expected) {
     Table table = catalog.getTable(rowId.tableId);
-    List<Value> key = rowId.key.getValues();
+    List<Value> key = KeyVersions.toStoredValues(table, rowId.key);
     Optional<List<ColumnValue>> stored;
     try {
       stored =

@@ -151,7 +151,9 @@ final class WriteReader implements AutoCloseable {
   }
 
   private List<Value> readKey(Table table) {
-    int columnCount = table.getKeyColumns().size();
+    int columnCount =
+        (table.hasChangedKey() ? table.getKeyColumnsAt(readSchemaVersion()) : table.getKeyColumns())
+            .size();
     List<Value> values = new ArrayList<>(columnCount);
     while (values.size() < columnCount) {
       values.add(records.readValue());
@@ -159,8 +161,12 @@ final class WriteReader implements AutoCloseable {
     return values;
   }
 
+  private int readSchemaVersion() {
+    return commitPoints.findPrecedingPoint(records.getSequence()).schemaVersion();
+  }
+
   private List<ColumnValue> readCells(Table table) {
-    int schemaVersion = commitPoints.findPrecedingPoint(records.getSequence()).schemaVersion();
+    int schemaVersion = readSchemaVersion();
     List<Column> columns =
         cellColumnsByTableAndVersion.computeIfAbsent(
             (long) table.getId() << Integer.SIZE | schemaVersion,

@@ -8,6 +8,7 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.sqlite.FixedTimeFunctions;
 import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.Text;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
@@ -34,7 +35,7 @@ final class RowCopies {
     database.execute(
         Text.format(
             "INSERT INTO %s %s WHERE %s", quoteIdentifier(copyName), selectSql, keyCondition),
-        key.getValues().toArray());
+        KeyVersions.toStoredValues(table, key).toArray());
   }
 
   String getName() {

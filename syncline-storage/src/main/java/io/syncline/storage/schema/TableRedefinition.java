@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -30,6 +31,7 @@ final class TableRedefinition {
 
   private final Database database;
   private final Table table;
+  private final Table previous;
   private final String tableName;
   private final Map<Integer, Integer> storedIndexesByColumnId = new TreeMap<>();
   private final Map<Integer, String> storedNames = new TreeMap<>();
@@ -38,9 +40,10 @@ final class TableRedefinition {
   /** Call before the migration's first step, while the table matches {@code previous}. */
   TableRedefinition(Database database, Table previous, Table table) {
     this.database = database;
-    this.table = table;
+    this.table = table.withKeyColumnsOf(previous); // The stored rows have only those.
+    this.previous = previous;
     tableName = "main." + quoteIdentifier(table.getName());
-    values = new DerivedValues(database, table, storedNames);
+    values = new DerivedValues(database, this.table, storedNames);
     TableInfo info = TableInfo.readTable(database, previous.getName());
     for (Column column : previous.getLiveColumns()) {
       storedIndexesByColumnId.put(
@@ -225,7 +228,12 @@ final class TableRedefinition {
     }
     for (Column column : table.getLiveColumns()) {
       names.add(quoteIdentifier(column.name()));
-      sources.add(values.formatValue(column));
+      String value = values.formatValue(column);
+      Column storedColumn = Objects.requireNonNullElse(previous.findColumn(column.id()), column);
+      sources.add(
+          storedColumn.keyFormat().equals(column.keyFormat())
+              ? value
+              : column.keyFormat().formatSql(value));
     }
     values.executeStatement(
         Text.format(

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,8 @@ public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable
   }
 
   @Override
-  public @Nullable Value evaluateExpression(Column column, List<Value> sourceValues) {
+  public @Nullable Value evaluateExpression(Column column, List<Value> rowValues) {
+    List<Value> sourceValues = table.hasChangedKey() ? formatKeys(column, rowValues) : rowValues;
     Program program = getProgram(column);
     boolean canCast = true;
     for (int index = 0; index < sourceValues.size(); index++) {
@@ -76,6 +78,16 @@ public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable
       }
       return null;
     }
+  }
+
+  private List<Value> formatKeys(Column column, List<Value> rowValues) {
+    return IntStream.range(0, rowValues.size())
+        .mapToObj(
+            index ->
+                table
+                    .getColumn(column.getSources().get(index).columnId())
+                    .formatKeyAt(column.addedVersion() - 1, rowValues.get(index)))
+        .toList();
   }
 
   private static Value runStatement(Statement statement, List<Value> parameters) {
