@@ -200,7 +200,7 @@ public final class Merger implements AutoCloseable {
           .findSqlWriterReason(part.batches())
           .or(() -> tryPageWriter(part, result))
           .ifPresent(reason -> mergeWithSql(part, reason, result));
-    } catch (PlanTooLargeException e) {
+    } catch (PlanTooLargeException | PlanMemory.TooManyRowsException e) {
       part.forEachHalf(half -> mergePart(half, result));
     }
   }
@@ -236,7 +236,9 @@ public final class Merger implements AutoCloseable {
       }
       return Optional.empty();
     } catch (SynclineException e) {
-      boolean canSplit = e instanceof PlanTooLargeException && request.batches().size() > 1;
+      boolean canSplit =
+          (e instanceof PlanTooLargeException || e instanceof PlanMemory.TooManyRowsException)
+              && request.batches().size() > 1;
       if (canSplit || (!(e instanceof PageWriteAbortedException) && !isCausedByBatch(e))) {
         throw e;
       }

@@ -65,6 +65,7 @@ final class PageMerge {
   private long reconciledSequence;
   private UnsealedRows.@Nullable Mark resolvedMark;
   private int precedingFrameCount;
+  private long internalRowCount;
 
   /** The state of the replica for which the batches were selected. */
   record Precondition(Catalog catalog, String changeToken, long reconciledSequence) {
@@ -202,6 +203,7 @@ final class PageMerge {
           table,
           Long.MAX_VALUE,
           changes -> {
+            long previousRowCount = internalRows.getRowCount();
             DroppedValues.writeValues(
                 table, changes.droppedRows(), stores.clock.getEpochMillis(), internalRows);
             if (merger != null) {
@@ -210,6 +212,8 @@ final class PageMerge {
             }
             synchronized (this) {
               result.addChangedKeys(changes);
+              internalRowCount += internalRows.getRowCount() - previousRowCount;
+              PlanMemory.checkInternalRowCount(internalRowCount);
             }
           });
       if (merger != null) {

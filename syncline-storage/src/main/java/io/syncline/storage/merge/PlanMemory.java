@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Chunk;
+import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,7 +26,26 @@ final class PlanMemory {
 
   static final long MAX_EDIT_COUNT = (MAX_PLAN_BYTES - MAX_GROUP_BYTES) / RETAINED_BYTES_PER_EDIT;
 
+  /** The conflicts, dropped values and other internal rows, whose plans stay until the commit. */
+  private static final long MAX_INTERNAL_ROW_COUNT = MAX_GROUP_BYTES / PLAN_BYTES_PER_ROW / 2;
+
+  /** An abort after which fewer batches can succeed. */
+  static final class TooManyRowsException extends PageWriteAbortedException {
+    private static final long serialVersionUID = 1;
+
+    TooManyRowsException() {
+      super(
+          "the merge lists more than " + MAX_INTERNAL_ROW_COUNT + " conflicts and dropped values");
+    }
+  }
+
   private PlanMemory() {}
+
+  static void checkInternalRowCount(long rowCount) {
+    if (rowCount > MAX_INTERNAL_ROW_COUNT) {
+      throw new TooManyRowsException();
+    }
+  }
 
   /** Returns how many of the leading {@code batches} fit one commit; at least one of them. */
   static int countFittingBatches(List<Batch> batches) {

@@ -116,6 +116,10 @@ public final class PageInternalRowWriter implements InternalRowWriter {
     submitRows(transaction);
   }
 
+  public long getRowCount() {
+    return rowsByTable.values().stream().mapToLong(Rows::getRowCount).sum();
+  }
+
   /** Returns how many keys of the table were not stored. Call it after the rows are resolved. */
   public long countNewRows(String tableName) {
     boolean[] isNewByIndex = getRows(tableName).isNewByIndex;
