@@ -4,6 +4,7 @@ import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -143,7 +144,8 @@ public final class BatchValidator {
   private void validateKey(Table table, RowKey key) {
     List<Value> values = key.getValues();
     checkCondition(
-        values.size() == table.getKeyColumns().size() && RowKey.of(table, values).equals(key),
+        KeyVersions.isValidLength(table, header.schemaVersion(), values.size())
+            && RowKey.of(table, values).equals(key),
         "a key is not canonical");
     for (int index = 0; index < values.size(); index++) {
       Column column = table.getKeyColumns().get(index);

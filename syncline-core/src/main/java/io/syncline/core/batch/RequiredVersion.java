@@ -1,6 +1,7 @@
 package io.syncline.core.batch;
 
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
@@ -32,13 +33,7 @@ final class RequiredVersion {
         }
       }
     }
-    for (int index = 0; index < table.getKeyColumns().size(); index++) {
-      Column column = table.getKeyColumns().get(index);
-      if (column.isWidenedKey()
-          && !(row.key().getValues().get(index) instanceof Value.IntegerValue)) {
-        requireVersion(column.relaxedVersion());
-      }
-    }
+    requireVersion(KeyVersions.findRequiredVersion(table, row.key()));
     for (Cell cell : row.cells()) {
       Column column = table.getColumn(cell.columnId());
       requireVersion(column.addedVersion());

@@ -9,13 +9,10 @@ import io.syncline.core.row.Value.IntegerValue;
 import io.syncline.core.row.Value.RealValue;
 import io.syncline.core.row.Value.TextValue;
 import io.syncline.core.schema.Collation;
-import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * 0x18 to 0x20: a non-negative integer in 0 to 8 bytes. 0x21: the 8 bytes of a real that is not an
  * integer. 0x30, 0x31: text or a blob, with 0x00 written as 0x00 0xFF, then 0x00.
  *
- * <p>After a migration changes an integer key to text, '5' is still encoded as 5. A row thus has
- * the same key in every schema version, and no edit or row clock needs translating.
+ * <p>A key holds the identity of {@link KeyVersions}, so it is the same in every schema version.
  */
 public final class RowKey implements Comparable<RowKey> {
   private static final int ZERO_TAG = 0x18;
@@ -35,8 +31,6 @@ public final class RowKey implements Comparable<RowKey> {
   private static final int TEXT_TAG = 0x30;
   private static final int BLOB_TAG = 0x31;
   private static final int ESCAPE = 0xFF;
-  private static final Pattern INTEGER_TEXT = Pattern.compile("0|-?[1-9][0-9]{0,18}");
-
   private final byte[] bytes;
 
   /** The first 8 bytes, which decide most comparisons without a read of the array. */
@@ -59,47 +53,23 @@ public final class RowKey implements Comparable<RowKey> {
   /** Encodes stored, non-NULL key values, given in the order of the table's key columns. */
   public static RowKey of(Table table, List<Value> values) {
     ByteWriter writer = new ByteWriter();
-    for (int index = 0; index < values.size(); index++) {
-      Column column = table.getKeyColumns().get(index);
-      Value value = values.get(index);
-      writeComponent(
-          writer, column.isKeyWidenedToText() ? parseInteger(value) : value, column.keyCollation());
+    List<Value> identity = KeyVersions.toIdentity(table, values);
+    for (int index = 0; index < identity.size(); index++) {
+      writeComponent(writer, identity.get(index), table.getKeyColumns().get(index).keyCollation());
     }
     return new RowKey(writer.toByteArray());
   }
 
-  /** Returns a non-canonical key, in which a column that was widened to text has text. */
+  /** Returns a non-canonical key with the values that {@code table} stores. */
   public RowKey toStoredKey(Table table) {
-    List<Column> columns = table.getKeyColumns();
-    for (int index = 0; index < columns.size(); index++) {
-      if (columns.get(index).isKeyWidenedToText()) {
-        return formatWidenedColumns(table);
-      }
+    if (!table.hasChangedKey()) {
+      return this;
     }
-    return this;
-  }
-
-  private RowKey formatWidenedColumns(Table table) {
     ByteWriter writer = new ByteWriter();
-    List<Value> values = getValues();
-    for (int index = 0; index < values.size(); index++) {
-      Value value = values.get(index);
-      boolean isText =
-          value instanceof IntegerValue && table.getKeyColumns().get(index).isKeyWidenedToText();
-      writeComponent(writer, isText ? Value.ofText(value.toString()) : value, Collation.BINARY);
+    for (Value value : KeyVersions.toStoredValues(table, this)) {
+      writeComponent(writer, value, Collation.BINARY);
     }
     return new RowKey(writer.toByteArray());
-  }
-
-  /**
-   * Returns the integer that SQLite converts to exactly the text {@code value}, or {@code value}.
-   */
-  private static Value parseInteger(Value value) {
-    if (value instanceof TextValue text && INTEGER_TEXT.matcher(text.toObject()).matches()) {
-      BigInteger integer = new BigInteger(text.toObject());
-      return integer.bitLength() < Long.SIZE ? Value.ofInteger(integer.longValue()) : value;
-    }
-    return value;
   }
 
   /** Returns the encoding. Callers must not modify it. */

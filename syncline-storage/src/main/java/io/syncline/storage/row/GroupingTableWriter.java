@@ -122,7 +122,7 @@ public final class GroupingTableWriter implements TableWriter {
         database.prepare(formatStatement(shape.kind(), columns, operations.size()))) {
       int index = 1;
       for (RowOperation operation : operations) {
-        index = bindsKey ? TableRows.bindKey(statement, operation.key(), index) : index;
+        index = bindsKey ? TableRows.bindKey(statement, table, operation.key(), index) : index;
         for (Cell cell : operation.cells()) {
           statement.bindValue(index++, cell.requireValue());
         }

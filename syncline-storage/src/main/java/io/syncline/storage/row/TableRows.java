@@ -2,6 +2,7 @@ package io.syncline.storage.row;
 
 import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Value;
@@ -68,7 +69,7 @@ public final class TableRows implements AutoCloseable {
                   + tableName
                   + keyCondition);
     }
-    bindKey(select, key, 1);
+    bindKey(select, table, key, 1);
     return select;
   }
 
@@ -102,7 +103,7 @@ public final class TableRows implements AutoCloseable {
                   joinColumns(columns, TableRows::quoteName, ", "),
                   joinColumns(columns, column -> "?", ", ")));
     }
-    int index = keyOnlyColumns.isEmpty() ? 1 : bindKey(insert, row.key(), 1);
+    int index = keyOnlyColumns.isEmpty() ? 1 : bindKey(insert, table, row.key(), 1);
     for (Cell cell : RowValues.addDefaults(table, row)) {
       insert.bindValue(index++, cell.requireValue());
     }
@@ -127,7 +128,7 @@ public final class TableRows implements AutoCloseable {
         update.bindValue(index++, cell.value());
       }
     }
-    bindKey(update, key, index);
+    bindKey(update, table, key, index);
     return update.executeUpdate() > 0;
   }
 
@@ -136,7 +137,7 @@ public final class TableRows implements AutoCloseable {
     if (delete == null) {
       delete = database.prepare("DELETE FROM " + tableName + keyCondition);
     }
-    bindKey(delete, key, 1);
+    bindKey(delete, table, key, 1);
     return delete.executeUpdate() > 0;
   }
 
@@ -160,9 +161,9 @@ public final class TableRows implements AutoCloseable {
     return update;
   }
 
-  static int bindKey(Statement statement, RowKey key, int firstIndex) {
+  static int bindKey(Statement statement, Table table, RowKey key, int firstIndex) {
     int index = firstIndex;
-    for (Value value : key.getValues()) {
+    for (Value value : KeyVersions.toStoredValues(table, key)) {
       statement.bindValue(index++, value);
     }
     return index;
