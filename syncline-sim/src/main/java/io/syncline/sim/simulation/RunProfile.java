@@ -26,7 +26,11 @@ record RunProfile(
       Set.of(Fault.DEVICE_RESTORE, Fault.DEVICE_REVOCATION, Fault.SINGLE_FILE_RESTORE);
 
   private static final Set<Fault> HEADQUARTERS_LOSSES =
-      Set.of(Fault.HEADQUARTERS_RESTORE, Fault.SINGLE_FILE_RESTORE, Fault.FLIPPED_BIT);
+      Set.of(
+          Fault.HEADQUARTERS_RESTORE,
+          Fault.SINGLE_FILE_RESTORE,
+          Fault.REVOCATION_ROLLBACK,
+          Fault.FLIPPED_BIT);
 
   static RunProfile generateProfile(RandomGenerator random) {
     int depotCount = chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5);

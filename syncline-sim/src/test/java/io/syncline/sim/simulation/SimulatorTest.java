@@ -45,7 +45,8 @@ class SimulatorTest {
         List.of(
             "commits undone by power loss",
             "edits kept from a revoked depot",
-            "devices restored from before a revocation")) {
+            "depots restored from before a revocation",
+            "edits merged after a later one was collected")) {
       assertThat(results).as(name).anyMatch(result -> result.counters().getOrDefault(name, 0L) > 0);
     }
   }

@@ -21,7 +21,7 @@ public final class FaultInjector {
     context = new FaultContext(fleet, recorder);
     Backups backups = new Backups(context);
     LeakTracker leaks = new LeakTracker(context);
-    membership = new MembershipFaults(context);
+    membership = new MembershipFaults(context, backups);
     groups =
         List.of(
             new NetworkFaults(context),

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** New sites, revoked devices, and destroyed or stolen depots. */
 final class MembershipFaults implements FaultGroup {
@@ -19,6 +20,7 @@ final class MembershipFaults implements FaultGroup {
 
   private final FaultContext context;
   private final SimulatedFleet fleet;
+  private final Backups backups;
   private final BitSet revokedEditIds = new BitSet();
 
   /** Hosts whose revocation every depot has known since the last loss of a depot. */
@@ -29,9 +31,11 @@ final class MembershipFaults implements FaultGroup {
 
   private int knownDepotLossCount;
   private int joinCount;
+  private Backups.@Nullable Copy copyBeforeRevocation;
   private boolean hasStolenDepot;
 
-  MembershipFaults(FaultContext context) {
+  MembershipFaults(FaultContext context, Backups backups) {
+    this.backups = backups;
     this.context = context;
     fleet = context.fleet;
   }
@@ -39,28 +43,28 @@ final class MembershipFaults implements FaultGroup {
   @Override
   public Map<Fault, BooleanSupplier> getInjectors() {
     return Map.of(
-        Fault.JOIN, this::enrollSite,
+        Fault.JOIN,
+        this::enrollSite,
+        Fault.REVOCATION_ROLLBACK,
+        this::advanceRevocationRollback,
         Fault.DEVICE_REVOCATION,
-            () ->
-                context.revokedSiteNames.isEmpty()
-                    && fleet.getHeadquarters().isRunning()
-                    && context.applyToSite(site -> !site.isDepot(), this::revokeSite),
+        this::revokeDevice,
         Fault.DESTROYED_DEPOT,
-            () ->
-                context.canLoseDepot()
-                    && fleet.getHeadquarters().isRunning()
-                    && context.applyToSite(
-                        site -> site.getCredentials().getIdentity().role() == Role.DEPOT,
-                        this::destroyDepot),
+        () ->
+            context.canLoseDepot()
+                && fleet.getHeadquarters().isRunning()
+                && context.applyToSite(
+                    site -> site.getCredentials().getIdentity().role() == Role.DEPOT,
+                    this::destroyDepot),
         Fault.STOLEN_DEPOT,
-            () ->
-                context.canLoseDepot()
-                    && fleet.getHeadquarters().isRunning()
-                    && context.applyToSite(
-                        site ->
-                            site.getCredentials().getIdentity().role() == Role.DEPOT
-                                && context.isMember(site),
-                        this::stealDepot));
+        () ->
+            context.canLoseDepot()
+                && fleet.getHeadquarters().isRunning()
+                && context.applyToSite(
+                    site ->
+                        site.getCredentials().getIdentity().role() == Role.DEPOT
+                            && context.isMember(site),
+                    this::stealDepot));
   }
 
   /** An operator repeats a revocation that failed or that a restore has undone. */
@@ -123,6 +127,33 @@ final class MembershipFaults implements FaultGroup {
       enforcedSiteNames.add(site.getName());
     }
     return enforcedSiteNames.contains(site.getName());
+  }
+
+  private boolean revokeDevice() {
+    return context.revokedSiteNames.isEmpty()
+        && fleet.getHeadquarters().isRunning()
+        && context.applyToSite(site -> !site.isDepot(), this::revokeSite);
+  }
+
+  /** Copies a depot and revokes a device. Once every depot knows that, restores the copy. */
+  private boolean advanceRevocationRollback() {
+    Backups.Copy copy = copyBeforeRevocation;
+    if (context.revokedSiteNames.isEmpty()) {
+      context.applyToSite(
+          site -> site.isDepot() && site.hasDatabase() && fleet.getDepots().size() > 1,
+          depot -> {
+            copyBeforeRevocation = backups.createCopy(depot, context.random.nextBoolean());
+            revokeDevice();
+          });
+    } else if (copy != null
+        && !enforcedSiteNames.isEmpty()
+        && context.isMember(copy.source())
+        && context.canLoseDepot()) {
+      backups.restoreCopy(copy, copy.source());
+      context.recordDepotLoss(copy.source());
+      return true;
+    }
+    return false;
   }
 
   private boolean enrollSite() {
