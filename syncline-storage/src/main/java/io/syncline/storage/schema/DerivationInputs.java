@@ -27,6 +27,7 @@ final class DerivationInputs {
   private final int keyCount;
   private final int[] sourceIds;
   private final List<String> names = new ArrayList<>();
+  private final List<Integer> ids;
   private final boolean readsKey;
 
   /** {@code storedNames} has the columns that the table stores now, in ascending id order. */
@@ -44,8 +45,17 @@ final class DerivationInputs {
     readsKey = readIds.removeAll(keyIds);
     sourceIds =
         storedNames.keySet().stream().filter(readIds::contains).mapToInt(id -> id).toArray();
-    Stream.concat(keyIds.stream(), Arrays.stream(sourceIds).boxed())
-        .forEach(id -> names.add(Objects.requireNonNull(storedNames.get(id))));
+    ids = Stream.concat(keyIds.stream(), Arrays.stream(sourceIds).boxed()).toList();
+    ids.forEach(id -> names.add(Objects.requireNonNull(storedNames.get(id))));
+  }
+
+  /**
+   * Returns the index of each source of {@code column} among the inputs, or -1 if it is derived.
+   */
+  int[] findSourceIndexes(Column column) {
+    return column.getSources().stream()
+        .mapToInt(source -> ids.indexOf(source.columnId()))
+        .toArray();
   }
 
   List<String> getNames() {

@@ -80,22 +80,31 @@ final class OnlinePlanner {
     steps.forEach(this::runStep);
     List<TableRebuild> rebuilds = new ArrayList<>();
     for (Table table : tables) {
+      Table successor = migration.getCatalog().getTable(table.getId());
+      if (!successor.isDropped() && !successor.hasKeyValuesOf(table)) {
+        logObstacle(table, "its key values change");
+        continue;
+      }
       TableStorage source = TableStorage.readStorage(database, table.getName());
       TableConversion conversion = planConversion(new TableConversion.Version(source, table));
       Optional<String> obstacle =
           conversion == null ? Optional.empty() : conversion.findObstacle(objects);
       if (obstacle.isPresent()) {
-        LOGGER.info(
-            "migration {} changes table {} under the write lock: {}",
-            migration,
-            table.getName(),
-            obstacle.get());
+        logObstacle(table, obstacle.get());
       } else {
         rebuilds.add(new TableRebuild(table, source, conversion, isLargeIndex));
       }
     }
     rebuilds.forEach(rebuild -> rebuild.createCopies(emptyCopy));
     return rebuilds;
+  }
+
+  private void logObstacle(Table table, String obstacle) {
+    LOGGER.info(
+        "migration {} changes table {} under the write lock: {}",
+        migration,
+        table.getName(),
+        obstacle);
   }
 
   private @Nullable TableConversion planConversion(TableConversion.Version before) {

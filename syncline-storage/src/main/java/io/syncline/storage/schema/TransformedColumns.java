@@ -9,11 +9,13 @@ import io.syncline.storage.page.TableCopy;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the new columns of a redefined table for the page writer's threads. */
 final class TransformedColumns implements TableCopy.ComputedColumns, AutoCloseable {
@@ -21,6 +23,10 @@ final class TransformedColumns implements TableCopy.ComputedColumns, AutoCloseab
   private final List<Column> columns;
   private final List<Column> originals;
   private final DerivationInputs inputs;
+
+  /** The inputs of each column, or null unless each is one expression of stored non-key values. */
+  private final int @Nullable [][] directInputs;
+
   private final Map<Thread, Evaluator> evaluators = new ConcurrentHashMap<>();
   private final Set<List<Value>> failedKeys = ConcurrentHashMap.newKeySet();
 
@@ -35,7 +41,30 @@ final class TransformedColumns implements TableCopy.ComputedColumns, AutoCloseab
 
     List<Value> deriveValues(List<Value> sourceValues) {
       failedColumns.clear();
-      return deriver.deriveValues(originals, inputs.createRow(sourceValues));
+      List<Value> results =
+          directInputs == null ? null : tryEvaluateDirectly(directInputs, sourceValues);
+      return results != null
+          ? results
+          : deriver.deriveValues(originals, inputs.createRow(sourceValues));
+    }
+
+    /** Saves the deriver's allocations. Returns null if an expression fails. */
+    private @Nullable List<Value> tryEvaluateDirectly(
+        int[][] inputIndexes, List<Value> sourceValues) {
+      Value[] results = new Value[inputIndexes.length];
+      for (int columnIndex = 0; columnIndex < results.length; columnIndex++) {
+        Value[] arguments = new Value[inputIndexes[columnIndex].length];
+        for (int index = 0; index < arguments.length; index++) {
+          arguments[index] = sourceValues.get(inputIndexes[columnIndex][index]);
+        }
+        Column column = originals.get(columnIndex);
+        Value result = sqlite.evaluateExpression(column, Arrays.asList(arguments));
+        if (result == null || !column.canStore(result.getStorageClass())) {
+          return null;
+        }
+        results[columnIndex] = result;
+      }
+      return Arrays.asList(results);
     }
   }
 
@@ -47,6 +76,13 @@ final class TransformedColumns implements TableCopy.ComputedColumns, AutoCloseab
             .map(column -> values.needsEvaluation(column) ? column : values.findOriginal(column))
             .toList();
     inputs = values.getInputs();
+    int[][] sourceIndexes = originals.stream().map(inputs::findSourceIndexes).toArray(int[][]::new);
+    boolean isDirect =
+        originals.stream().allMatch(column -> column.derivation() != null)
+            && Arrays.stream(sourceIndexes)
+                .flatMapToInt(Arrays::stream)
+                .allMatch(index -> index >= table.getKeyColumns().size());
+    directInputs = isDirect ? sourceIndexes : null;
   }
 
   @Override
