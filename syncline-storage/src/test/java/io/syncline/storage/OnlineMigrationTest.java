@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares migrations outside the write lock with the same ones under it. */
@@ -102,6 +103,23 @@ class OnlineMigrationTest {
         .addMigration(MigrationPlanner.planNext(known, DROP_AND_INDEX, fixture).migration());
     assertThat(online.getSchema().hasLongMigration()).isTrue();
     assertThat(online.setWriterMode(WriterMode.AUTO).getSchema().hasLongMigration()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hours = hours * 2, true", "note = 'new ' || note, false"})
+  void maintainsFullTextIndexThroughTransform(String assignment, boolean expectsCopies) {
+    tryScriptOnBoth(
+        """
+        CREATE VIRTUAL TABLE local_text USING fts5(note, content = job, content_rowid = id);
+        INSERT INTO local_text(local_text) VALUES ('rebuild');
+        CREATE TRIGGER local_update AFTER UPDATE ON job BEGIN
+          INSERT INTO local_text(local_text, rowid, note) VALUES ('delete', old.id, old.note);
+          INSERT INTO local_text(rowid, note) VALUES (new.id, new.note);
+        END""");
+    boolean[] hasCopies = {false};
+    migrateBoth("UPDATE job SET " + assignment, names -> hasCopies[0] |= !names.isEmpty());
+    assertThat(hasCopies[0]).isEqualTo(expectsCopies);
+    client.executeScript("INSERT INTO local_text(local_text, rank) VALUES ('integrity-check', 1)");
   }
 
   @Test

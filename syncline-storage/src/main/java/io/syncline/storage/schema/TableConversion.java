@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a migration changes in the B-trees of a table that it keeps. */
@@ -78,7 +80,11 @@ final class TableConversion {
       return Optional.of("its rowids change");
     } else if (builtIndexes.stream().anyMatch(TableStorage.Index::needsUniquenessCheck)) {
       return Optional.of("a unique index must be checked");
-    } else if (transformedColumns != null && objects.stream().anyMatch(this::mayFireOnTransform)) {
+    } else if (transformedColumns != null
+        && objects.stream()
+            .anyMatch(
+                object ->
+                    mayFireOnTransform(object) && !reindexesUnchangedValues(object, objects))) {
       return Optional.of("a local trigger must see the new values");
     }
     return Optional.empty();
@@ -96,17 +102,38 @@ final class TableConversion {
       return event.isAt("UPDATE");
     }
     do {
-      Optional<String> name =
-          source
-              .layout()
-              .table()
-              .findColumn(event.readToken().getName())
-              .map(TableInfo.ColumnInfo::name);
-      if (name.isEmpty() || !name.get().equals(sourceColumnsByTarget.get(name.get()))) {
+      if (!isUnchanged(event.readToken().getName())) {
         return true;
       }
     } while (event.skipIfAt(","));
     return false;
+  }
+
+  /** Returns whether {@code trigger} only writes a full-text index's present entries again. */
+  private boolean reindexesUnchangedValues(SchemaObject trigger, List<SchemaObject> objects) {
+    SqlStatement statement = trigger.parseSql();
+    return !statement.containsSequence("SELECT")
+        && Stream.concat(source.getColumns().stream(), target.getColumns().stream())
+            .allMatch(
+                column -> isUnchanged(column.name()) || !statement.containsName(column.name()))
+        && statement.findWrittenTables().stream()
+            .allMatch(
+                name ->
+                    objects.stream()
+                        .anyMatch(
+                            object ->
+                                object.isTable()
+                                    && object.belongsTo(name)
+                                    && object.parseSql().containsSequence("CREATE", "VIRTUAL")));
+  }
+
+  private boolean isUnchanged(String columnName) {
+    return source
+        .layout()
+        .table()
+        .findColumn(columnName)
+        .filter(column -> column.name().equals(sourceColumnsByTarget.get(column.name())))
+        .isPresent();
   }
 
   private boolean showsDefault(Column column, Value value) {
