@@ -7,6 +7,7 @@ import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.wal.WalVerifier;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ final class SharedSite {
   private final Path directory;
   private final AtomicLong changesSinceCommitPoint = new AtomicLong();
   private final ScheduledExecutorService sampler;
+  private final WalVerifier walVerifier;
 
   /** Guarded by {@code this}. */
   private final Replica replica;
@@ -54,6 +56,7 @@ final class SharedSite {
     this.key = key;
     this.directory = directory;
     replica = Replica.open(key.databaseFile, key.clock);
+    walVerifier = new WalVerifier(key.databaseFile);
     sampleClock();
     sampler =
         Executors.newSingleThreadScheduledExecutor(task -> createDaemon(task, "syncline-clock"));
@@ -89,7 +92,11 @@ final class SharedSite {
         openSync.close();
       }
     } finally {
-      closeReplica();
+      try {
+        walVerifier.close();
+      } finally {
+        closeReplica();
+      }
     }
   }
 
@@ -97,6 +104,10 @@ final class SharedSite {
     Thread thread = new Thread(task, name);
     thread.setDaemon(true);
     return thread;
+  }
+
+  WalVerifier getWalVerifier() {
+    return walVerifier;
   }
 
   Path getDatabaseFile() {

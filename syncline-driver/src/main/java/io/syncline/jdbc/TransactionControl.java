@@ -255,6 +255,7 @@ final class TransactionControl {
     if (changeCount != reportedChangeCount) {
       site.recordCommit(changeCount - reportedChangeCount);
       reportedChangeCount = changeCount;
+      restarts.awaitValidChecksums(site.getWalVerifier());
     }
   }
 

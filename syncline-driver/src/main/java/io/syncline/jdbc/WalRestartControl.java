@@ -3,12 +3,14 @@ package io.syncline.jdbc;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.wal.RestartBarrier;
 import io.syncline.storage.wal.WalGuard;
+import io.syncline.storage.wal.WalVerifier;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
@@ -62,6 +64,22 @@ final class WalRestartControl implements AutoCloseable {
     }
   }
 
+  /** Call after a commit. Returns once recovery would keep it. */
+  void awaitValidChecksums(WalVerifier verifier) throws SQLException {
+    waitUntil(
+        () -> {
+          if (verifier.verifyChecksums()) {
+            return true;
+          }
+          openQueries.detachQueries();
+          verifier.tryEmptyWal();
+          return false;
+        },
+        () ->
+            new SQLException(
+                "the transaction is committed, but a crash could undo it: an older SQLite client wrote an invalid WAL checksum, and an open transaction prevents the repair"));
+  }
+
   boolean isProtecting() {
     return barrier.isSet();
   }
@@ -108,13 +126,21 @@ final class WalRestartControl implements AutoCloseable {
   }
 
   private void waitUntil(SqlCall<Boolean> condition) throws SQLException {
+    waitUntil(
+        condition,
+        () ->
+            new SQLiteException(
+                "another connection's checkpoint has not ended", SQLiteErrorCode.SQLITE_BUSY));
+  }
+
+  private void waitUntil(SqlCall<Boolean> condition, Supplier<SQLException> timeoutError)
+      throws SQLException {
     long startNanos = System.nanoTime();
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(connection.getBusyTimeout());
     try {
       for (int attemptCount = 0; !condition.call(); attemptCount++) {
         if (attemptCount > 0 && System.nanoTime() - startNanos > timeoutNanos) {
-          throw new SQLiteException(
-              "another connection's checkpoint has not ended", SQLiteErrorCode.SQLITE_BUSY);
+          throw timeoutError.get();
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(attemptCount));
       }

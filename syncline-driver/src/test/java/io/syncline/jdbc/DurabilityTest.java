@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.syncline.core.Clock;
 import io.syncline.storage.sqlite.Database;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -103,6 +105,32 @@ class DurabilityTest extends FleetTestBase {
 
     assertThat(queryColumn(connection, SELECT_CODES)).containsExactly("a", "b");
     assertThat(queryColumn(connection, "PRAGMA wal_checkpoint(TRUNCATE)")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN DEFERRED; %s; COMMIT"})
+  void commitAfterInvalidChecksumSurvivesRecovery(String script) throws Exception {
+    Path directory = fleet.getHeadquartersDirectory();
+    try (Connection oldClient =
+            DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("data.db"));
+        RandomAccessFile wal =
+            new RandomAccessFile(directory.resolve("data.db-wal").toFile(), "rw")) {
+      executeSql(oldClient, createInsert("a"));
+      wal.seek(
+          wal.length()
+              - Long.parseLong(queryColumn(oldClient, "PRAGMA page_size").get(0))
+              - Long.BYTES);
+      wal.writeLong(0);
+    }
+
+    executeSql(connection, script.replace("%s", createInsert("b")));
+
+    Files.copy(directory.resolve("data.db-wal"), root.resolve("crashed.db-wal"));
+    Files.copy(directory.resolve("data.db"), root.resolve("crashed.db"));
+    try (Connection recovered =
+        DriverManager.getConnection("jdbc:sqlite:" + root.resolve("crashed.db"))) {
+      assertThat(queryColumn(recovered, SELECT_CODES)).containsExactly("a", "b");
+    }
   }
 
   @Test
