@@ -8,6 +8,7 @@ import io.syncline.core.schema.PortabilityRules;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.CounterTriggers;
 import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlStatement;
@@ -127,7 +128,29 @@ final class ObjectRules {
                     constraint.indexName(), table.table().getName())
                 + " OR IGNORE and OR REPLACE work; ON CONFLICT, with or without a target, and foreign keys"
                 + " to it fail. Existing and merged duplicates stay, and `violations` lists them.");
+        describeKeyConflicts(table);
       }
+    }
+  }
+
+  /** A trigger sees no upsert clause, so it can misjudge a row that also duplicates the key. */
+  private void describeKeyConflicts(TargetSchema.TargetTable table) {
+    String name = table.table().getName();
+    if (table
+        .successor()
+        .lineage()
+        .getDefinition()
+        .getConstraints(Constraint.Kind.PRIMARY_KEY)
+        .stream()
+        .anyMatch(key -> key.conflictAction().matches("ignore|replace"))) {
+      findings.addWarning(
+          Text.format(
+              "The primary key of %s declares ON CONFLICT. A row that duplicates both it and a UNIQUE value can be skipped where SQLite would fail or run an upsert; use an OR clause in the statement instead.",
+              name));
+    }
+    if (table.successor().info().hasRowidAlias()) {
+      findings.addWarning(
+          "Those triggers read the INTEGER PRIMARY KEY -1 as an omitted key, so IGNORE can skip an upsert of row -1.");
     }
   }
 

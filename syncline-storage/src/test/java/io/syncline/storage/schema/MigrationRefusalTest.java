@@ -132,6 +132,16 @@ class MigrationRefusalTest {
   }
 
   @Test
+  void warnsWhereUniqueTriggersCanSkipRow() {
+    assertThat(
+            String.join(
+                " ",
+                planSql("CREATE TABLE t(id INTEGER PRIMARY KEY ON CONFLICT REPLACE, a UNIQUE)")
+                    .notes()))
+        .contains("primary key of t declares ON CONFLICT", "row -1");
+  }
+
+  @Test
   void refusesNestingThatOverflowsTheOldParser() {
     String expression = "replace(1, 2, ".repeat(18) + "3" + ")".repeat(18);
     assertThatThrownBy(() -> planSql("CREATE VIEW v AS SELECT " + expression))
