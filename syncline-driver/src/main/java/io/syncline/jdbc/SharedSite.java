@@ -92,11 +92,7 @@ final class SharedSite {
         openSync.close();
       }
     } finally {
-      try {
-        walVerifier.close();
-      } finally {
-        closeReplica();
-      }
+      closeReplica();
     }
   }
 
@@ -170,6 +166,7 @@ final class SharedSite {
     try {
       if (!isClosed) {
         replica.getOutbox().checkpointEditCount();
+        walVerifier.verifyChecksums(); // Leaves few of a merge's frames to the next save.
       }
     } catch (SynclineException e) {
       LOGGER.warn("cannot store the outbox's edit count; the next interval retries", e);
@@ -189,7 +186,9 @@ final class SharedSite {
   private synchronized void closeReplica() {
     sampleClock();
     isClosed = true;
-    replica.close();
+    try (replica) {
+      walVerifier.close();
+    }
   }
 
   private static Path findDatabaseFile(Path directory, Clock clock) {
