@@ -60,7 +60,7 @@ public record SyncSettings(
           1_000,
           4,
           16 << 20,
-          13_000);
+          4_000);
 
   public SyncSettings {
     checkBounds("heartbeatMillis", heartbeatMillis, 1, Integer.MAX_VALUE);
