@@ -429,6 +429,23 @@ class ConflictTest {
   }
 
   @Test
+  void keepsConflictOfAnInsertAcrossATransformWhenASiteWithUnsealedEditsDeletesTheRow() {
+    fleet.publishMigration("UPDATE job SET state = upper(state)");
+    List.of(office, ben).forEach(fleet::applyMigrations);
+    fleet.executeSql(office, "UPDATE job SET note = 'unsealed' WHERE id = 1");
+    Batch[] batches = {
+      fleet.commitBatch(ana, "REPLACE INTO job VALUES (1, 'done', NULL)"),
+      fleet.commitBatch(ben, "UPDATE job SET state = 'OPEN' WHERE id = 1")
+    };
+    fleet.applyMigrations(ana);
+    List.of(office, ana).forEach(replica -> mergeBatches(replica, batches));
+
+    mergeBatches(ana, fleet.commitBatch(office, "DELETE FROM job"));
+
+    assertThat(listConflicts(ana)).containsExactly("1,'state','done','overwritten',3");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",

@@ -9,12 +9,12 @@ import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
-import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.conflict.Conflict.Kind;
 import io.syncline.storage.conflict.DeliveryTimes.Reception;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -89,8 +89,7 @@ final class ConflictRules {
 
   /** Returns whether a later cell in {@code row} hides {@code cell}, across a column transform. */
   static boolean isSuperseded(Table table, Cell cell, RowState row) {
-    return table.getLineage().hasDerivedColumns()
-        && cell.columnId() > INSERT_COLUMN_ID
+    return isTransformed(table, cell.columnId())
         && listColumnCells(table, row, cell.columnId()).stream()
             .anyMatch(other -> other.timestamp().isAfter(cell.timestamp()));
   }
@@ -100,16 +99,20 @@ final class ConflictRules {
    * turned it into or from.
    */
   static List<Cell> listColumnCells(Table table, RowState row, int columnId) {
-    if (table.getLineage().hasDerivedColumns()) {
-      Column column = table.getColumn(columnId);
-      if (column.isDropped() || column.derivation() != null) {
-        return row.cells().stream()
-            .filter(cell -> isSameColumn(table, columnId, cell.columnId()))
-            .toList();
-      }
+    if (isTransformed(table, columnId)) {
+      return row.cells().stream()
+          .filter(cell -> isSameColumn(table, columnId, cell.columnId()))
+          .toList();
     }
     Cell cell = row.findCell(columnId);
     return cell == null ? List.of() : List.of(cell);
+  }
+
+  private static boolean isTransformed(Table table, int columnId) {
+    return table.getLineage().hasDerivedColumns()
+        && columnId > INSERT_COLUMN_ID
+        && (table.getColumn(columnId).isDropped()
+            || table.getColumn(columnId).derivation() != null);
   }
 
   /** Returns whether the ids are equal, or a migration has replaced one by the other. */
@@ -284,6 +287,21 @@ final class ConflictRules {
                     && insertTime.isAfter(time));
   }
 
+  /** The author of the DELETE can have had the column only under another id. */
+  private Timestamp findReplacedTime(DeletedRow deleted, int columnId) {
+    if (!isTransformed(table, columnId)) {
+      return deleted.getReplacedTime(columnId);
+    }
+    return deleted.columnTimes().stream()
+        .filter(
+            column ->
+                table.findColumn(column.columnId()) != null
+                    && isSameColumn(table, columnId, column.columnId()))
+        .map(DeletedRow.ColumnTime::time)
+        .max(Comparator.naturalOrder())
+        .orElse(deleted.rowTime());
+  }
+
   private List<LaterWrite> listLaterWrites(Cell cell) {
     List<LaterWrite> writes = new ArrayList<>();
     for (RowState state : states) {
@@ -291,7 +309,7 @@ final class ConflictRules {
       if (deleteTime != null && !cell.timestamp().isAfter(deleteTime)) {
         writes.add(
             new LaterWrite(
-                state, deleteTime, state.deletedRow().getReplacedTime(cell.columnId()), true));
+                state, deleteTime, findReplacedTime(state.deletedRow(), cell.columnId()), true));
       }
       Timestamp insertTime = state.insertTime();
       if (cell.columnId() != INSERT_COLUMN_ID) {
