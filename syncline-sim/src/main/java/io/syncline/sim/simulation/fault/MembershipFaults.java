@@ -132,7 +132,7 @@ final class MembershipFaults implements FaultGroup {
   private boolean revokeDevice() {
     return context.revokedSiteNames.isEmpty()
         && fleet.getHeadquarters().isRunning()
-        && context.applyToSite(site -> !site.isDepot(), this::revokeSite);
+        && context.applyToSite(site -> !site.isDepot(), this::stealSite);
   }
 
   /** Copies a depot and revokes a device. Once every depot knows that, restores the copy. */
@@ -192,10 +192,15 @@ final class MembershipFaults implements FaultGroup {
     context.recordStep(depot + " is stolen");
     context.recordDepotLoss(depot);
     hasStolenDepot = true;
+    stealSite(depot);
+  }
+
+  /** A site that learns of its revocation stops by itself, unless a thief has modified it. */
+  private void stealSite(SimulatedSite site) {
     if (context.random.nextBoolean()) {
-      fleet.getNetwork().hideRevocation(depot.getName());
+      fleet.getNetwork().hideRevocation(site.getName());
     }
-    revokeSite(depot);
+    revokeSite(site);
   }
 
   /**
