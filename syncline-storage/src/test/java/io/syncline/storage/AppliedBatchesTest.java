@@ -5,8 +5,11 @@ import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +66,35 @@ class AppliedBatchesTest {
       assertThat(mergeBatches(reader, first).getAppliedEditCount()).isEqualTo(1);
       assertThat(reader.replayBatches().getAppliedEditCount()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void keepsOneBatchOfAnIdleSite() {
+    Batch[] batches = commitBatches();
+    mergeBatches(reader, batches);
+    AppliedBatches applied = new AppliedBatches(reader.getDatabase());
+    Map<Integer, Long> maxClocks = applied.getMaxClocks();
+
+    applied.trimIdleChains(
+        reader.getSiteId(), fleet.getEpochMillis() + Duration.ofDays(36).toMillis());
+
+    assertThat(reader.getDatabase().queryLong(SELECT_SIZE)).isLessThan(50);
+    assertThat(applied.getMaxClocks()).isEqualTo(maxClocks);
+    assertThat(mergeBatches(reader, batches).getAppliedEditCount()).isZero();
+    assertThat(
+            mergeBatches(reader, fleet.commitBatch(author, "DELETE FROM job"))
+                .getAppliedEditCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void deletesAnOwnBatchThatExceedsOneTransaction() {
+    fleet.commitBatch(author, "INSERT INTO job VALUES (2, randomblob(20000000))");
+    author.getSealedBatches().recordReceipt(1, 2, 7, 2);
+
+    author.getSealedBatches().deleteReplicated(Map.of(7L, 2L), Long.MAX_VALUE);
+
+    assertThat(author.getDatabase().queryLong("SELECT count(*) FROM _syncline_body")).isZero();
   }
 
   private Batch[] commitBatches() {

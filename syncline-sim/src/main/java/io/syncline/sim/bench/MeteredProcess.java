@@ -1,6 +1,5 @@
 package io.syncline.sim.bench;
 
-import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,9 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A {@code syncline} child process and its resource usage, which Linux reports in {@code /proc}.
- */
+/** A child process and its resource usage, which Linux reports in {@code /proc}. */
 final class MeteredProcess implements AutoCloseable {
   private final Process process;
   private final @Nullable Path fsyncTraceFile;
@@ -52,13 +49,11 @@ final class MeteredProcess implements AutoCloseable {
   /**
    * If {@code fsyncTraceFile} is not null, runs the command under strace, which writes that file.
    */
-  MeteredProcess(List<String> arguments, @Nullable Path fsyncTraceFile) throws IOException {
+  MeteredProcess(ProcessBuilder builder, @Nullable Path fsyncTraceFile) throws IOException {
     this.fsyncTraceFile = fsyncTraceFile;
-    String profile = arguments.get(0).equals("serve") ? "serve" : "device";
-    ProcessBuilder builder =
-        SynclineLauncher.createProcessBuilder(WorkerProcess.listExtraOptions(profile), arguments)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT);
     if (fsyncTraceFile != null) {
       builder
           .command()

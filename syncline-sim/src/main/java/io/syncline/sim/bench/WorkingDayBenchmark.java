@@ -10,6 +10,7 @@ import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BatchEncoder;
 import io.syncline.sim.bench.workload.ContentsChecker;
 import io.syncline.sim.bench.workload.ExpectedContents;
+import io.syncline.sim.bench.workload.SqlClient;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
@@ -27,6 +28,7 @@ import io.syncline.sync.site.SiteLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,6 +64,11 @@ final class WorkingDayBenchmark extends BenchmarkCommand {
   @Option(names = "--count-fsyncs", description = "Runs the laptop under strace to count fsyncs.")
   private boolean countsFsyncs;
 
+  @Option(
+      names = "--driver",
+      description = "Syncs through the JDBC driver, with default JVM options.")
+  private boolean usesDriver;
+
   private final ResultLine result = new ResultLine("working-day");
   private final Deque<Batch> unsentBatches = new ArrayDeque<>();
   private int sentBatchCount;
@@ -91,7 +98,10 @@ final class WorkingDayBenchmark extends BenchmarkCommand {
             getDirectory(Fixture.DEPOT).toString(),
             "--listen",
             fleet.address().toString());
-    try (MeteredProcess depot = new MeteredProcess(serve, null)) {
+    try (MeteredProcess depot =
+        new MeteredProcess(
+            SynclineLauncher.createProcessBuilder(WorkerProcess.listExtraOptions("serve"), serve),
+            null)) {
       List<String> sync = List.of("sync", getDirectory(Fixture.LAPTOP).toString());
       Timer.waitUntil(
           "the depot served",
@@ -170,8 +180,7 @@ final class WorkingDayBenchmark extends BenchmarkCommand {
       throws Exception {
     try (MeteredProcess laptop =
         new MeteredProcess(
-            List.of("sync", getDirectory(Fixture.LAPTOP).toString(), "--watch"),
-            countsFsyncs ? getDirectory("fsyncs.txt") : null)) {
+            createLaptopCommand(), countsFsyncs ? getDirectory("fsyncs.txt") : null)) {
       startFeed(feed, seconds / 2 * editsPerSecond).join();
       measureLoad(feed, depot, laptop);
       CompletableFuture<Void> sent = startFeed(feed, Double.POSITIVE_INFINITY);
@@ -196,6 +205,15 @@ final class WorkingDayBenchmark extends BenchmarkCommand {
           .addField("idle_wakeups_per_s", idle.getWakeupsPerSecond())
           .addField("idle_cpu_percent", idle.getCpuPercent());
     }
+  }
+
+  private ProcessBuilder createLaptopCommand() throws IOException {
+    String directory = getDirectory(Fixture.LAPTOP).toString();
+    List<String> jvmOptions = WorkerProcess.listExtraOptions("device");
+    return usesDriver
+        ? SynclineLauncher.createJavaProcessBuilder(
+            "application", jvmOptions, IdleApplication.class.getName(), List.of(directory))
+        : SynclineLauncher.createProcessBuilder(jvmOptions, List.of("sync", directory, "--watch"));
   }
 
   private void measureLoad(FleetFeed feed, MeteredProcess depot, MeteredProcess laptop)
@@ -280,5 +298,17 @@ final class WorkingDayBenchmark extends BenchmarkCommand {
 
   private Path getDatabaseFile(String name) throws IOException {
     return FleetBuilder.getDatabaseFile(getDirectory(name));
+  }
+
+  /** Keeps a JDBC connection to the site in {@code arguments[0]} open until its input ends. */
+  static final class IdleApplication {
+    private IdleApplication() {}
+
+    public static void main(String[] arguments) throws IOException, SQLException {
+      SqlClient client = SqlClient.openThroughDriver(Path.of(arguments[0] + "?sync=true"));
+      try (client) {
+        System.in.readAllBytes();
+      }
+    }
   }
 }

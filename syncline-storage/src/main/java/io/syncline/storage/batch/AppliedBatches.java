@@ -146,7 +146,7 @@ public final class AppliedBatches {
     for (int index = 0; index < siteIds.size(); index += CHAINS_PER_TRANSACTION) {
       List<Integer> part =
           siteIds.subList(index, Math.min(siteIds.size(), index + CHAINS_PER_TRANSACTION));
-      database.runInTransaction(() -> part.forEach(this::trimChain));
+      database.runInTransaction(() -> trimChains(part));
     }
   }
 
@@ -218,10 +218,14 @@ public final class AppliedBatches {
     return siteIds;
   }
 
-  private void trimChain(int siteId) {
-    AppliedChain chain = readChain(siteId);
-    chain.retainEntries(1);
-    writeChain(siteId, chain);
+  /** SQLite merges underfull pages after a DELETE, but not after an UPDATE. */
+  private void trimChains(List<Integer> siteIds) {
+    Map<Integer, AppliedChain> chains = new TreeMap<>();
+    for (int siteId : siteIds) {
+      chains.computeIfAbsent(siteId, this::readChain).retainEntries(1);
+      database.execute("DELETE FROM _syncline_chain WHERE site_id = ?", siteId);
+    }
+    chains.forEach(this::writeChain);
   }
 
   private boolean isSkipped(int siteId, Hash hash) {

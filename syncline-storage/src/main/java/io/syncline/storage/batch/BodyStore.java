@@ -27,6 +27,8 @@ import org.sqlite.SQLiteErrorCode;
  */
 public final class BodyStore {
   private static final int PART_BYTES = 256 << 10;
+  private static final int PARTS_PER_DELETION = 64;
+  private static final String DELETED_BODY_ID = "deleted_body_id";
 
   private final Database database;
 
@@ -152,6 +154,35 @@ public final class BodyStore {
       }
       return Optional.of("a stored batch is damaged");
     }
+  }
+
+  /** Like {@link #deleteBody}, but leaves most of a large body to {@link #finishDeletion}. */
+  void startDeletion(long bodyId) {
+    if (deleteParts(bodyId) == PARTS_PER_DELETION) {
+      Metadata metadata = new Metadata(database);
+      deleteBody(metadata.getLong(DELETED_BODY_ID));
+      metadata.setValue(DELETED_BODY_ID, bodyId);
+    }
+  }
+
+  /** Runs short transactions. It also completes a deletion that a crash has interrupted. */
+  void finishDeletion() {
+    Metadata metadata = new Metadata(database);
+    while (metadata.getLong(DELETED_BODY_ID) != 0) {
+      database.runInTransaction(
+          () -> {
+            if (deleteParts(metadata.getLong(DELETED_BODY_ID)) < PARTS_PER_DELETION) {
+              metadata.setValue(DELETED_BODY_ID, 0);
+            }
+          });
+    }
+  }
+
+  private long deleteParts(long bodyId) {
+    return database.execute(
+        "DELETE FROM _syncline_body WHERE rowid IN (SELECT rowid FROM _syncline_body WHERE body_id = ? LIMIT ?)",
+        bodyId,
+        PARTS_PER_DELETION);
   }
 
   void deleteBody(long bodyId) {

@@ -140,6 +140,7 @@ public final class SealedBatches {
 
   /** Deletes the batches sealed before a time whose receipt {@code replicatedVector} covers. */
   public void deleteReplicated(Map<Long, Long> replicatedVector, long sealedBeforeMillis) {
+    bodies.finishDeletion();
     for (long streamId : listReceiptStreams()) {
       // The oldest batches that fit one short transaction.
       String sequencesSql =
@@ -192,7 +193,8 @@ public final class SealedBatches {
             database
                 .queryList(
                     "DELETE" + fromClause + " RETURNING body_id", row -> row.getLong(0), parameters)
-                .forEach(bodies::deleteBody));
+                .forEach(bodies::startDeletion));
+    bodies.finishDeletion();
   }
 
   private List<Batch> listRange(

@@ -86,9 +86,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     packScheduler = new PackScheduler(services);
     liveForwarder =
         new LiveForwarder(
-            services.getEnvironment().getEventLoop(),
-            services.getClock(),
-            advances -> List.copyOf(devices).forEach(device -> device.forwardAdvances(advances)));
+            services.getEnvironment().getEventLoop(), services.getClock(), this::deliverAdvances);
     publicationRecovery = new PublicationRecovery(services);
     statistics = new DepotStatistics(services);
     comparisons = new DepotComparisons(this, services);
@@ -246,7 +244,6 @@ final class Depot implements Gossip.Host, LogService.Listener {
     gossip.spreadAdvances(intervals);
     liveForwarder.forwardAdvances(intervals);
     packScheduler.recordAdvances(intervals);
-    services.getApplier().requestStep();
     statistics.invalidateLogSize();
     if (readiness.isCatchingUp()) {
       updateState();
@@ -256,6 +253,11 @@ final class Depot implements Gossip.Host, LogService.Listener {
   @Override
   public void onRewind() {
     updateState(true);
+  }
+
+  private void deliverAdvances(List<Interval> advances) {
+    List.copyOf(devices).forEach(device -> device.forwardAdvances(advances));
+    services.getApplier().requestStep();
   }
 
   private void updateState(boolean hasRewound) {

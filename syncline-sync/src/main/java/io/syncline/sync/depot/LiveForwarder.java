@@ -9,8 +9,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Decides when watching devices get new entries: at once while the fleet is quiet, and together
- * every 1.5 s while it is busy. Each delivery costs a device an fsync and a merge transaction.
+ * Decides when watching devices and the depot's tables get new entries: at once while the fleet is
+ * quiet, and together every 1.5 s while it is busy. Each delivery costs a device an fsync and a
+ * merge transaction.
  */
 final class LiveForwarder {
   private static final long BATCH_MILLIS = 1_500;
