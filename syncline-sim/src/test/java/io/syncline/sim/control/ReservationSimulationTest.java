@@ -254,7 +254,12 @@ class ReservationSimulationTest {
       environment = new SimulatedEnvironment(host, network);
       site = Site.open(directory, host);
       service = new ControlService(environment, site.getControlStore());
-      if (!getName().startsWith("copy")) {
+      if (getName().startsWith("copy")) {
+        // A copy that has served once, as if the original had been down, is not refused.
+        try (ControlService earlier = new ControlService(environment, site.getControlStore())) {
+          awaitResult(earlier.listen(getAddress(), () -> null));
+        }
+      } else {
         awaitResult(service.listen(getAddress(), () -> null));
         service.announceAddress(getAddress());
         service.enableVoting();

@@ -40,6 +40,7 @@ class BackupTest extends ControlFleetTestBase {
 
   @Test
   void restoresRowsUnsentEditsAndAuthority() {
+    fleet.closeNode(headquarters);
     ControlNode restored = fleet.restoreNode(backupFile, "restored");
     assertThat(restored.queryLong("SELECT length(body) FROM job")).isEqualTo(100_000);
     try (Replica replica = restored.site.openReplica()) {
