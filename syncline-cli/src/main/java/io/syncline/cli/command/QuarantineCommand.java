@@ -6,6 +6,7 @@ import io.syncline.cli.report.SiteNames;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.collection.Collector;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.runtime.Futures;
@@ -46,7 +47,7 @@ final class QuarantineCommand extends ReplicaCommand {
       arity = "0..1",
       paramLabel = "AUTHOR",
       description =
-          "At headquarters: make every site apply the edits listed as revoked_depot, all or those of one site.")
+          "At headquarters: make every site apply the edits listed as revoked_depot, all or those of one site. Without AUTHOR, also those listed as history, whose row clocks are lost.")
   @Nullable String releasedAuthor;
 
   @Override
@@ -81,11 +82,21 @@ final class QuarantineCommand extends ReplicaCommand {
           site.getIdentity() + " cannot release edits; run this command at headquarters");
     }
     SiteNames names = new SiteNames(site);
-    return new UnverifiedBatches(replica.getDatabase())
-        .releaseBatches(
-            siteId -> author.isEmpty() || author.equals(names.getName(siteId)),
-            new UnverifiedBatches.Sender(
-                replica.getSiteId(), replica.getSchema(), site.getClock()));
+    long historyEditCount =
+        author.isEmpty()
+            ? new Collector(
+                    replica.getDatabase(),
+                    replica.getSchema(),
+                    replica.getOutbox(),
+                    site.getClock())
+                .releaseLateBatches()
+            : 0;
+    return historyEditCount
+        + new UnverifiedBatches(replica.getDatabase())
+            .releaseBatches(
+                siteId -> author.isEmpty() || author.equals(names.getName(siteId)),
+                new UnverifiedBatches.Sender(
+                    replica.getSiteId(), replica.getSchema(), site.getClock()));
   }
 
   private void replayOffline(Site site) {

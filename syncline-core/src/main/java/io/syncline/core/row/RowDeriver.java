@@ -67,7 +67,7 @@ public final class RowDeriver {
       Cell cell = findShownCell(column, merged);
       if (cell != null) {
         cells.add(cell);
-      } else if (hasSourceWrite(column, change)) {
+      } else if (hasWinningSourceWrite(column, change, merged)) {
         cells.add(evaluation.deriveCell(column));
       }
     }
@@ -123,6 +123,18 @@ public final class RowDeriver {
     return false;
   }
 
+  private boolean hasWinningSourceWrite(Column column, RowState change, RowState merged) {
+    for (Cell cell : change.cells()) {
+      if (lineage.dependsOn(column.id(), cell.columnId()) && cell.timestamp().clock() != 0) {
+        Cell winner = merged.findCell(cell.columnId());
+        if (winner != null && winner.timestamp().equals(cell.timestamp())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private boolean hasSourceWrite(Column column, RowState row) {
     for (Cell cell : row.cells()) {
       if (lineage.dependsOn(column.id(), cell.columnId()) && cell.timestamp().clock() != 0) {
@@ -164,7 +176,8 @@ public final class RowDeriver {
       List<Column> keyColumns = table.getKeyColumns();
       for (int index = 0; index < keyColumns.size(); index++) {
         if (keyColumns.get(index).id() == column.id()) {
-          return row.key().getValues().get(index);
+          List<Value> values = row.key().getValues(); // A key can omit the columns added to it.
+          return index < values.size() ? values.get(index) : column.defaultValue();
         }
       }
       return deriveCell(column).requireValue();

@@ -48,4 +48,8 @@ record History(long seed, int siteCount, List<Step> steps) {
   History withSteps(List<Step> newSteps) {
     return new History(seed, siteCount, List.copyOf(newSteps));
   }
+
+  boolean hasClones() {
+    return steps.stream().anyMatch(step -> step.kind() == Step.Kind.CLONE);
+  }
 }

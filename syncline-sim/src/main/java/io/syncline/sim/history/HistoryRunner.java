@@ -41,10 +41,8 @@ final class HistoryRunner {
     this.directory = directory;
     this.log = log;
     conflictChecker = new ConflictChecker(schema);
-    historySources =
-        new HistorySources(
-            schema, sites, allBatches, this::allocateFile, new RandomSource(-history.seed()));
-    hasClones = history.steps().stream().anyMatch(step -> step.kind() == Step.Kind.CLONE);
+    historySources = new HistorySources(schema, sites, allBatches, this::allocateFile, history);
+    hasClones = history.hasClones();
   }
 
   /** Throws if a replica fails or differs from the model. Replaces all files in the directory. */

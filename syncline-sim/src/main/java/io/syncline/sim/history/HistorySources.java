@@ -1,6 +1,5 @@
 package io.syncline.sim.history;
 
-import io.syncline.sim.model.Edit;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ final class HistorySources {
   private final ReceivedBatches allBatches;
   private final Supplier<Path> fileAllocator;
   private final RandomSource random;
+  private final boolean hasClones;
 
   /** Takes live views of the history's sites and batches. */
   HistorySources(
@@ -24,28 +24,39 @@ final class HistorySources {
       List<ModeledSite> sites,
       ReceivedBatches allBatches,
       Supplier<Path> fileAllocator,
-      RandomSource random) {
+      History history) {
     this.schema = schema;
     this.sites = sites;
     this.allBatches = allBatches;
     this.fileAllocator = fileAllocator;
-    this.random = random;
+    random = new RandomSource(-history.seed());
+    hasClones = history.hasClones();
   }
 
   /** Returns a description of the source that it used. */
   String restoreHistory(ModeledSite site) {
     for (ModeledSite source : random.shuffleElements(sites)) {
-      if (!source.equals(site) && source.getVersion() <= site.getLatestVersion()) {
-        List<Edit> unsealedEdits = source.readUnsealedEdits();
-        if (site.restoreHistory(source.getReplica(), source.getReceivedBatches())) {
+      if (!source.equals(site)) {
+        source.auditStatements();
+        if (site.restoreHistory(source.getReplica(), source.getReceivedBatches(), hasClones)) {
           site.getProvisionalRows().addRows(source.getProvisionalRows());
-          site.getProvisionalRows().addUnsealedEdits(unsealedEdits);
+
           return "replica" + sites.indexOf(source);
         }
       }
     }
     List<SealedBatch> batches = new ArrayList<>(site.getReceivedBatches());
     batches.addAll(random.chooseSubset(allBatches.getBatches(), 50));
+    for (List<SealedBatch> merged : List.of(batches, site.getReceivedBatches())) {
+      if (tryHeadquarters(site, merged)) {
+        return "headquarters with " + merged;
+      }
+    }
+    throw new PropertyViolationException(
+        "a site refuses the history of a replica that has the same batches");
+  }
+
+  private boolean tryHeadquarters(ModeledSite site, List<SealedBatch> batches) {
     Path file = fileAllocator.get();
     Directories.copyFile(schema.getInitialDatabase(HEADQUARTERS_COPY_SITE_ID), file);
     try (ReplicaDriver headquarters =
@@ -55,11 +66,7 @@ final class HistorySources {
       headquarters.applyMigrations(schema.getMigrations().subList(0, site.getLatestVersion()));
       headquarters.mergeBatches(batches.stream().map(SealedBatch::batch).toList());
       headquarters.replayQuarantine();
-      if (!site.restoreHistory(headquarters.getReplica(), batches)) {
-        throw new PropertyViolationException(
-            "a site refuses the history of a replica that has all its batches");
-      }
+      return site.restoreHistory(headquarters.getReplica(), batches, hasClones);
     }
-    return "headquarters with " + batches;
   }
 }

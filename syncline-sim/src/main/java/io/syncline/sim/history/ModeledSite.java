@@ -17,6 +17,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
@@ -179,8 +180,11 @@ final class ModeledSite implements AutoCloseable {
     return provisionalRows;
   }
 
-  List<Edit> readUnsealedEdits() {
+  void auditStatements() {
     runAfterAudit(() -> {});
+  }
+
+  private List<Edit> readUnsealedEdits() {
     return unsealed.isEmpty() ? List.of() : unsealed.readEdits(getReplica(), hadClockError);
   }
 
@@ -194,8 +198,11 @@ final class ModeledSite implements AutoCloseable {
    * Returns whether {@code source}, which has received {@code sourceBatches}, could supply the
    * clocks.
    */
-  boolean restoreHistory(Replica source, List<SealedBatch> sourceBatches) {
-    if (!driver.restoreHistory(source)) {
+  boolean restoreHistory(Replica source, List<SealedBatch> sourceBatches, boolean hasClones) {
+    // Without clones, the site must notice each batch that it lacks and that hides a timestamp.
+    List<SealedBatch> pendingBatches =
+        sourceBatches.stream().filter(batch -> hasClones || received.containsBatch(batch)).toList();
+    if (driver.restoreHistory(source) != HistoryRestoration.Outcome.COMPLETE) {
       return false;
     }
     log.addCount(Counter.HISTORY_RESTORATIONS, 1);
@@ -206,7 +213,7 @@ final class ModeledSite implements AutoCloseable {
             .flatMap(batch -> batch.edits().stream())
             .map(Edit::rowId)
             .collect(toSet()),
-        sourceBatches);
+        pendingBatches);
     return true;
   }
 

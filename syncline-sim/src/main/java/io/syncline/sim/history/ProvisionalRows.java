@@ -15,7 +15,6 @@ import java.util.Set;
  */
 final class ProvisionalRows {
   private final Map<Hash, Set<RowId>> rowIdsByPendingBatch = new HashMap<>();
-  private final Set<RowId> unsealedRowIds = new HashSet<>();
 
   void addRestoration(Set<RowId> restoredRowIds, List<SealedBatch> sourceBatches) {
     for (SealedBatch batch : sourceBatches) {
@@ -26,25 +25,14 @@ final class ProvisionalRows {
     }
   }
 
-  /** Takes a source's edits that have no batch yet. Their rows stay until {@link #clear}. */
-  void addUnsealedEdits(List<Edit> edits) {
-    edits.forEach(edit -> unsealedRowIds.add(edit.rowId()));
-  }
-
   void addRows(ProvisionalRows other) {
     other.rowIdsByPendingBatch.forEach((hash, rowIds) -> getRowIds(hash).addAll(rowIds));
-    unsealedRowIds.addAll(other.unsealedRowIds);
-  }
-
-  void clear() {
-    rowIdsByPendingBatch.clear();
-    unsealedRowIds.clear();
   }
 
   Set<RowId> findRowIds(List<SealedBatch> appliedBatches) {
     Map<Hash, Set<RowId>> pending = new HashMap<>(rowIdsByPendingBatch);
     appliedBatches.forEach(batch -> pending.remove(batch.batch().hash()));
-    Set<RowId> rowIds = new HashSet<>(unsealedRowIds);
+    Set<RowId> rowIds = new HashSet<>();
     pending.values().forEach(rowIds::addAll);
     return rowIds;
   }

@@ -133,10 +133,8 @@ final class ReplicaDriver implements AutoCloseable {
     return new HistoryRestoration(replica.getDatabase(), replica.getSchema(), replica.getOutbox());
   }
 
-  /**
-   * Restores collected row clocks from {@code source}, and returns whether it could supply them.
-   */
-  boolean restoreHistory(Replica source) {
+  /** Restores collected row clocks from {@code source}. */
+  HistoryRestoration.Outcome restoreHistory(Replica source) {
     HistoryRestoration restoration = createRestoration();
     HistoryRestoration.Outcome outcome;
     do {
@@ -147,8 +145,9 @@ final class ReplicaDriver implements AutoCloseable {
                   source.getDatabase(),
                   source.getSchema(),
                   source.getOutbox()));
+
     } while (outcome == HistoryRestoration.Outcome.INCOMPLETE);
-    return outcome == HistoryRestoration.Outcome.COMPLETE;
+    return outcome;
   }
 
   @Override

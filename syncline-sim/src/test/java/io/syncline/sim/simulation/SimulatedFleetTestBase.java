@@ -79,7 +79,13 @@ abstract class SimulatedFleetTestBase {
           .as(site.getName())
           .isEqualTo(fleet.getHeadquarters().getReplica().computeDigest());
       assertThat(site.getReplica().getStatus().pendingEditCount()).as(site.getName()).isZero();
-      assertThat(site.getReplica().getStatus().quarantinedEditCount()).as(site.getName()).isZero();
+      assertThat(site.getReplica().getStatus().quarantinedEditCount())
+          .as("%s lists only edits that await an operator", site.getName())
+          .isEqualTo(
+              site.getReplica()
+                  .getDatabase()
+                  .queryLong(
+                      "SELECT sum(edit_count) FROM syncline_quarantine WHERE reason = 'revoked_depot'"));
     }
   }
 }

@@ -7,7 +7,9 @@ import io.syncline.core.codec.Hash;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Stores received batches that cannot apply yet, as they arrived.
@@ -245,6 +247,28 @@ public final class HeldBatches {
   /** Holds the batch until the site has {@code schemaVersion}. */
   public void setRequiredVersion(Hash hash, int schemaVersion) {
     database.execute(
-        "UPDATE _syncline_held SET required_version = ? WHERE hash = ?", schemaVersion, hash);
+        "UPDATE _syncline_held SET required_version = ?, history_state = 0 WHERE hash = ?",
+        schemaVersion,
+        hash);
+  }
+
+  /**
+   * Returns, for each site whose held batches can all apply at {@code schemaVersion}, their
+   * greatest clock.
+   */
+  public Map<Integer, Long> getMaxClocks(int schemaVersion) {
+    Map<Integer, Long> clocks = new HashMap<>();
+    database.forEachRow(
+        "SELECT site_id, max(max_clock) FROM _syncline_held WHERE required_version <= ?1 AND site_id NOT IN (SELECT site_id FROM _syncline_held WHERE required_version > ?1 OR error NOT NULL OR (is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held))) GROUP BY 1",
+        row -> clocks.put(row.getInt(0), row.getLong(1)),
+        schemaVersion);
+    return clocks;
+  }
+
+  public boolean hasBatchesAfterVersion(int schemaVersion) {
+    return database.queryLong(
+            "SELECT EXISTS (SELECT 1 FROM _syncline_held WHERE required_version > ?)",
+            schemaVersion)
+        != 0;
   }
 }

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,32 @@ final class ClockRestorer {
         cells.values().stream()
             .filter(cell -> cell.timestamp().isAfter(times.deleteTime()))
             .toList());
+  }
+
+  /**
+   * Returns whether a write for which {@code isMissing} is true hides a timestamp that {@code
+   * local} may have collected, of the row or of one of the columns.
+   */
+  static boolean isUndecided(
+      RowState local,
+      RowState source,
+      IntPredicate isColumnNeeded,
+      Predicate<Timestamp> isMissing) {
+    if (isWrite(local.deleteTime())) {
+      return false;
+    }
+    for (Cell cell : source.cells()) {
+      if (isColumnNeeded.test(cell.columnId()) && isMissing.test(cell.timestamp())) {
+        Cell localCell = local.findCell(cell.columnId());
+        if (localCell == null || !isWrite(localCell.timestamp())) {
+          return true;
+        }
+      }
+    }
+    return (source.deleteTime() != null && isMissing.test(source.deleteTime()))
+        || (source.insertTime() != null
+            && !isWrite(local.insertTime())
+            && isMissing.test(source.insertTime()));
   }
 
   /** Returns the INSERT and the DELETE. */

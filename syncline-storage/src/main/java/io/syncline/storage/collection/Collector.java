@@ -6,6 +6,7 @@ import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.log.VersionVector;
@@ -144,6 +145,25 @@ public final class Collector {
                 + " cannot be compared with this site, because one of them has collected the row clocks of edits that the other lacks; use a current snapshot of headquarters");
       }
     }
+  }
+
+  /**
+   * If batches await collected clocks that no site has, lets those rows count as unedited from now
+   * on, so that late edits win. Returns the number of edits that can now apply.
+   */
+  public long releaseLateBatches() {
+    return database.callInTransaction(
+        () -> {
+          long editCount =
+              new HeldBatches(database)
+                  .listBatchesAwaitingHistory(schema.getVersion(), Integer.MAX_VALUE).stream()
+                      .mapToLong(batch -> batch.header().editCount())
+                      .sum();
+          if (editCount > 0) { // The least horizon that keeps the cut, which snapshots still need.
+            moveHorizon(new Horizon(Timestamp.toClock(1), 0), Horizon.readHorizon(database));
+          }
+          return editCount;
+        });
   }
 
   /** Call it in the transaction that loads {@code snapshot}, before any change. */

@@ -7,6 +7,7 @@ import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
@@ -22,16 +23,17 @@ import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,11 @@ public final class HistoryRestoration {
   private final HeldBatches held;
   private final CollectionCuts cuts;
   private final Deque<Supplier<Chunk>> unreadChunks = new ArrayDeque<>();
-  private final NavigableSet<RowReference> remainingRows = new TreeSet<>();
+
+  /** The rows to query, with the columns that updates write; bit 0 stands for all. */
+  private final Map<RowReference, BitSet> remainingRows = new TreeMap<>();
+
+  private final Map<RowReference, BitSet> undecidedRows = new HashMap<>();
   private final Set<ClockRestorer.Delete> heldDeletes = new HashSet<>();
 
   /** The rows of the last query, and whether the table had each. */
@@ -63,6 +69,11 @@ public final class HistoryRestoration {
   public enum Outcome {
     /** Send the next query. */
     INCOMPLETE,
+    /**
+     * The source has edits that this site lacks, and that have replaced timestamps which it needs.
+     * Send the next query once they may have arrived.
+     */
+    AWAITING_EDITS,
     /** The batches that this source can serve are ready for a replay. Others can remain. */
     COMPLETE,
     /** The source lacks an edit that this site has collected, or either lacks a migration. */
@@ -147,12 +158,40 @@ public final class HistoryRestoration {
             (changeToken.equals(store.readChangeToken()) ? clocks : restoreClocks(records))
                 .flushBlocks();
             records.keySet().forEach(remainingRows::remove);
-            if (isExhausted()) {
+            if (isExhausted() && undecidedRows.isEmpty()) {
               recordRestoration(current, true);
             }
           }
         });
-    return selection != null && isExhausted() ? Outcome.COMPLETE : Outcome.INCOMPLETE;
+    if (selection == null || !isExhausted()) {
+      return Outcome.INCOMPLETE;
+    }
+    if (!undecidedRows.isEmpty()) {
+      return postponeUndecidedRows(current);
+    }
+    clearSelection();
+    return Outcome.COMPLETE;
+  }
+
+  /**
+   * On a pinned site the missing edits can be held, so the late batches wait for the same version.
+   */
+  private Outcome postponeUndecidedRows(Selection current) {
+    if (current.sourceVersion > current.schemaVersion
+        && held.hasBatchesAfterVersion(current.schemaVersion)) {
+      current.batchesBySiteId.values().stream()
+          .flatMap(List::stream)
+          .filter(batch -> writesAnyRow(batch, undecidedRows::containsKey))
+          .forEach(
+              batch ->
+                  runInTransaction(
+                      () -> held.setRequiredVersion(batch.hash(), current.sourceVersion)));
+      clearSelection();
+      return Outcome.INCOMPLETE;
+    }
+    remainingRows.putAll(undecidedRows);
+    undecidedRows.clear();
+    return Outcome.AWAITING_EDITS;
   }
 
   private Outcome selectBatches(HistorySource source) {
@@ -167,7 +206,8 @@ public final class HistoryRestoration {
       if (source.horizon().excludesBatch(batch)
           || excludedHashes.contains(batch.header().predecessor())) {
         excludedHashes.add(batch.hash());
-      } else if (writesAnyTable(batch, incompleteTableIds)) {
+      } else if (!incompleteTableIds.isEmpty()
+          && writesAnyRow(batch, row -> incompleteTableIds.contains(row.tableId()))) {
         runInTransaction(() -> held.setRequiredVersion(batch.hash(), source.schemaVersion()));
       } else {
         batchesBySiteId
@@ -205,16 +245,24 @@ public final class HistoryRestoration {
     return tableIds;
   }
 
-  private static boolean writesAnyTable(Batch batch, Set<Integer> tableIds) {
-    Set<Integer> writtenIds = new HashSet<>();
-    if (!tableIds.isEmpty()) {
-      batch.forEachRow((tableId, row) -> writtenIds.add(tableId));
-    }
-    return !Collections.disjoint(writtenIds, tableIds);
+  private static boolean writesAnyRow(Batch batch, Predicate<RowReference> isSelected) {
+    boolean[] isFound = {false};
+    batch.forEachRow(
+        (tableId, row) -> isFound[0] |= isSelected.test(new RowReference(tableId, row.key())));
+    return isFound[0];
   }
 
-  private void addRow(int tableId, RowState change) {
-    remainingRows.add(new RowReference(tableId, change.key()));
+  private void addRow(Table table, RowState change) {
+    int tableId = table.getId();
+    BitSet columnIds =
+        remainingRows.computeIfAbsent(new RowReference(tableId, change.key()), row -> new BitSet());
+    if (change.insertTime() != null
+        || change.deleteTime() != null
+        || table.getLineage().hasDerivedColumns()) {
+      columnIds.set(0);
+    } else {
+      change.cells().forEach(cell -> columnIds.set(cell.columnId()));
+    }
     if (change.deleteTime() != null) {
       heldDeletes.add(new ClockRestorer.Delete(tableId, change.key(), change.deleteTime()));
     }
@@ -223,14 +271,15 @@ public final class HistoryRestoration {
   private void appendRows(Catalog catalog, ByteWriter writer) {
     while (remainingRows.size() < HistoryQuery.MAX_ROW_COUNT && !unreadChunks.isEmpty()) {
       for (Section section : unreadChunks.remove().get().decodeSections()) {
-        if (!catalog.getTable(section.getTableId()).isDropped()) {
-          section.forEachRow(row -> addRow(section.getTableId(), row));
+        Table table = catalog.getTable(section.getTableId());
+        if (!table.isDropped()) {
+          section.forEachRow(row -> addRow(table, row));
         }
       }
     }
     int maxByteCount = writer.getSize() + HistoryQuery.TARGET_BYTE_COUNT;
     try (RowStateReader states = new RowStateReader(database)) {
-      for (RowReference row : remainingRows) {
+      for (RowReference row : remainingRows.keySet()) {
         if (queriedRows.size() == HistoryQuery.MAX_ROW_COUNT || writer.getSize() >= maxByteCount) {
           return;
         }
@@ -253,11 +302,10 @@ public final class HistoryRestoration {
     }
     Catalog catalog = schema.getCatalog();
 
+    Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
     ClockRestorer restorer =
-        new ClockRestorer(
-            Horizon.readHorizon(database),
-            new AppliedBatches(database).getMaxClocks(),
-            heldDeletes);
+        new ClockRestorer(Horizon.readHorizon(database), appliedClocks, heldDeletes);
+    Predicate<Timestamp> isMissing = createMissingTest(selection, appliedClocks);
 
     try (RowStateReader states = new RowStateReader(database, outbox, catalog, records.keySet())) {
       records.forEach(
@@ -274,6 +322,11 @@ public final class HistoryRestoration {
             RowState local = states.readState(table, row.key());
             boolean isDeletedSinceQuery =
                 queriedRows.getOrDefault(row, false) && !local.isVisible();
+            BitSet columnIds = Objects.requireNonNull(remainingRows.get(row));
+            if (ClockRestorer.isUndecided(
+                local, source, id -> columnIds.get(0) || columnIds.get(id), isMissing)) {
+              undecidedRows.computeIfAbsent(row, unused -> new BitSet()).or(columnIds);
+            }
             RowState restored =
                 isDeletedSinceQuery ? local : restorer.restoreClock(table, local, source);
             if (!restored.equals(local)) {
@@ -282,6 +335,21 @@ public final class HistoryRestoration {
           });
     }
     return updates.finishClocks();
+  }
+
+  /**
+   * Returns a test for the writes that are neither applied, nor replayed along with the selected
+   * batches.
+   */
+  private Predicate<Timestamp> createMissingTest(
+      Selection selected, Map<Integer, Long> appliedClocks) {
+    Map<Integer, Long> maxClocks = held.getMaxClocks(selected.schemaVersion);
+    appliedClocks.forEach((siteId, clock) -> maxClocks.merge(siteId, clock, Math::max));
+    selected.batchesBySiteId.forEach(
+        (siteId, batches) ->
+            batches.forEach(
+                batch -> maxClocks.merge(siteId, batch.header().maxClock(), Math::max)));
+    return time -> time.siteId() != 0 && time.clock() > maxClocks.getOrDefault(time.siteId(), 0L);
   }
 
   private void recordRestoration(Selection selected, boolean isComplete) {
@@ -307,6 +375,7 @@ public final class HistoryRestoration {
     unreadChunks.clear();
     remainingRows.clear();
     heldDeletes.clear();
+    undecidedRows.clear();
   }
 
   private void runInTransaction(Runnable work) {

@@ -2,6 +2,7 @@ package io.syncline.storage.integrity;
 
 import io.syncline.core.Text;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Value;
@@ -103,13 +104,13 @@ public final class ContentScanner {
                 "SELECT %s FROM main.%s AS t WHERE 1",
                 joinColumns(columns, ContentScanner::quoteName),
                 SqlText.quoteIdentifier(table.getName())));
-    List<Value> parameters = new ArrayList<>(afterKey.getValues());
+    List<Value> parameters = new ArrayList<>(KeyVersions.toStoredValues(table, afterKey));
     if (!parameters.isEmpty()) {
       sql.append(Text.format(" AND (%s) > (%s)", keyNames, keyParameters));
     }
     if (endKey != null) {
       sql.append(Text.format(" AND (%s) <= (%s)", keyNames, keyParameters));
-      parameters.addAll(endKey.getValues());
+      parameters.addAll(KeyVersions.toStoredValues(table, endKey));
     }
     sql.append(" ORDER BY ")
         .append(

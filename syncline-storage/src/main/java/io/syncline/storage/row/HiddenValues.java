@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.joining;
 
 import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.KeyFormat;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
@@ -145,17 +147,19 @@ public final class HiddenValues {
     }
 
     void saveEditedRows() {
-      int[] valueIndexes = sources.stream().mapToInt(previous.getCellColumns()::indexOf).toArray();
-      try (TableRows rows = new TableRows(database, previous)) {
+      try (Statement row = database.prepare(formatRowQuery())) {
         new RowClocks(database)
             .forEachClock(
                 previous,
                 lastKey,
                 clock -> {
                   lastKey = clock.key();
-                  List<Value> values = lacksSourceValue(clock) ? rows.findValues(lastKey) : null;
-                  if (values != null) {
-                    putClock(addValues(lastKey, clock, index -> values.get(valueIndexes[index])));
+                  if (lacksSourceValue(clock)) {
+                    row.bindAll(KeyVersions.toStoredValues(previous, lastKey).toArray());
+                    if (row.step()) {
+                      putClock(addValues(lastKey, clock, row::getValue));
+                    }
+                    row.reset();
                   }
                   return !isFull();
                 });
@@ -164,8 +168,8 @@ public final class HiddenValues {
 
     void saveScannedRows(Statement rows) {
       while (!isFull() && rows.step()) {
-        List<Value> keyValues = new ArrayList<>(table.getKeyColumns().size());
-        while (keyValues.size() < table.getKeyColumns().size()) {
+        List<Value> keyValues = new ArrayList<>(previous.getKeyColumns().size());
+        while (keyValues.size() < previous.getKeyColumns().size()) {
           keyValues.add(rows.getValue(sources.size() + keyValues.size()));
         }
         RowKey key = RowKey.of(table, keyValues);
@@ -196,6 +200,16 @@ public final class HiddenValues {
     return false;
   }
 
+  private String formatRowQuery() {
+    return Text.format(
+        "SELECT %s FROM main.%s WHERE %s",
+        sources.stream().map(column -> quoteIdentifier(column.name())).collect(joining(", ")),
+        quoteIdentifier(previous.getName()),
+        previous.getKeyColumns().stream()
+            .map(column -> quoteIdentifier(column.name()) + " = ? COLLATE " + column.keyCollation())
+            .collect(joining(" AND ")));
+  }
+
   private String formatQuery() {
     return Text.format(
         "SELECT %s FROM main.%s ORDER BY %s",
@@ -207,6 +221,9 @@ public final class HiddenValues {
   }
 
   private static String formatSortKey(Column column) {
+    if (!column.keyFormat().equals(KeyFormat.PLAIN)) {
+      return Text.format("length(%1$s), %1$s", quoteIdentifier(column.name()));
+    }
     return Text.format(
         column.isKeyWidenedToText()
             ? "iif(%1$s = '' || CAST(%1$s AS INT), CAST(%1$s AS INT), %1$s)"

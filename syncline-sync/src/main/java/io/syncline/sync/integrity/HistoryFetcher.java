@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,8 @@ public final class HistoryFetcher {
       CompletableFuture.completedFuture(Optional.empty());
   private @Nullable ComparisonConnection connection;
   private Optional<String> loggedProblem = Optional.empty();
+  private BooleanSupplier pullRestarter = () -> false;
+  private @Nullable HistoryRestoration unfinishedRestoration;
   private int skippedHeartbeatCount;
   private boolean isClosed;
 
@@ -47,6 +51,20 @@ public final class HistoryFetcher {
   public HistoryFetcher(NodeServices services, @Nullable Address preferredAddress) {
     this.services = services;
     this.preferredAddress = preferredAddress;
+  }
+
+  /**
+   * For a connection that receives no further edits: {@code restarter} is called when a source has
+   * edits that must arrive first. It returns whether it has ended the session in order to pull
+   * again.
+   */
+  public void setPullRestarter(BooleanSupplier restarter) {
+    pullRestarter = restarter;
+  }
+
+  /** Continues the work of the round's previous session, so that one further pull suffices. */
+  public void continueFrom(HistoryFetcher previous) {
+    unfinishedRestoration = previous.unfinishedRestoration;
   }
 
   /** Completes with empty once no batch awaits clocks, and otherwise with the cause. */
@@ -133,7 +151,11 @@ public final class HistoryFetcher {
     return services
         .getReplica()
         .submit(HistoryFetcher::createRestoration)
-        .thenCompose(restoration -> runQueries(source, restoration, MAX_RETRY_COUNT))
+        .thenCompose(
+            created -> {
+              unfinishedRestoration = Objects.requireNonNullElse(unfinishedRestoration, created);
+              return runQueries(source, unfinishedRestoration, MAX_RETRY_COUNT);
+            })
         .thenCompose(unused -> awaitReplay())
         .thenCompose(unused -> isFetchNeeded())
         .thenCompose(
@@ -168,9 +190,21 @@ public final class HistoryFetcher {
                   case NOT_SYNCHRONIZED ->
                       awaitRetry(retryCount)
                           .thenCompose(unused -> runQueries(source, restoration, retryCount - 1));
+                  case AWAITING_EDITS ->
+                      awaitEdits(retryCount)
+                          .thenCompose(unused -> runQueries(source, restoration, retryCount - 1));
                   case SOURCE_COLLECTED ->
-                      throw new PostponedException("it has collected them too");
+                      throw new PostponedException(
+                          "it has collected them too; if it is headquarters, restore its backup, or run 'syncline quarantine DIR --release' there to let these edits win");
                 });
+  }
+
+  private CompletableFuture<Boolean> awaitEdits(int retryCount) {
+    if (pullRestarter.getAsBoolean()) {
+      isClosed = true;
+      throw new PostponedException("it has further edits");
+    }
+    return awaitRetry(retryCount);
   }
 
   private CompletableFuture<Boolean> awaitReplay() {
@@ -180,7 +214,7 @@ public final class HistoryFetcher {
   private CompletableFuture<Boolean> awaitRetry(int retryCount) {
     if (retryCount == 0) {
       throw new PostponedException(
-          "it lacks edits that this site has, or has another schema version");
+          "it and this site have not yet merged the same edits and migrations");
     }
     CompletableFuture<Boolean> delay = new CompletableFuture<>();
     services

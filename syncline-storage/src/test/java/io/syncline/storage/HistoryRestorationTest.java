@@ -1,0 +1,115 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.storage.collection.Collector;
+import io.syncline.storage.collection.HistoryQuery;
+import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.collection.HistoryRestoration.Outcome;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A laptop has collected a write, and holds an older one of the same value. */
+class HistoryRestorationTest {
+  private static final String STATE_SQL = "SELECT state FROM job";
+
+  private ReplicaFixture fixture;
+  private Replica depot;
+  private Replica laptop;
+  private Batch insert;
+  private Batch update;
+  private HistoryRestoration restoration;
+
+  @BeforeEach
+  void holdLateBatch(@TempDir Path directory) {
+    fixture = new ReplicaFixture(directory);
+    fixture.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT)");
+    depot = fixture.createReplica();
+    laptop = fixture.createReplica();
+    Replica author = fixture.createReplica();
+    insert = fixture.commitBatch(depot, "INSERT INTO job VALUES (1, 'new'), (2, 'new')");
+    deliverBatch(insert, depot, laptop, author);
+    Batch lateBatch = fixture.commitBatch(author, "UPDATE job SET state = 'late'");
+    update = fixture.commitBatch(depot, "UPDATE job SET state = 'done' WHERE id = 1");
+    deliverBatch(update, depot, laptop);
+    fixture.advanceClock(1_000);
+    new Collector(laptop.getDatabase(), laptop.getSchema(), laptop.getOutbox(), fixture)
+        .advanceIfDue(fixture.getEpochMillis(), 0, true);
+    laptop.compactRowClocks();
+    assertThat(queryRows(laptop, "SELECT * FROM _syncline_clock_run")).isEmpty();
+    deliverBatch(lateBatch, depot, laptop);
+    restoration =
+        new HistoryRestoration(laptop.getDatabase(), laptop.getSchema(), laptop.getOutbox());
+  }
+
+  @AfterEach
+  void closeSites() {
+    fixture.close();
+  }
+
+  @Test
+  void refusesSourceThatLacksCollectedEdit() {
+    Replica source = fixture.createReplica();
+    deliverBatch(insert, source);
+    assertThat(restoreAndReplay(source)).isEqualTo(Outcome.NOT_SYNCHRONIZED);
+
+    deliverBatch(update, source);
+
+    assertThat(restoreAndReplay(source)).isEqualTo(Outcome.COMPLETE);
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'done'", "'late'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE job SET state = 'paid' WHERE id = 1",
+        "DELETE FROM job WHERE id = 1",
+        "REPLACE INTO job VALUES (1, 'paid')"
+      })
+  void awaitsEditThatHidesCollectedTimestamp(String sql) {
+    Batch pendingBatch = fixture.commitBatch(depot, sql);
+
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.AWAITING_EDITS);
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'done'", "'new'");
+
+    deliverBatch(pendingBatch, laptop);
+
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+    assertThat(queryRows(laptop, STATE_SQL))
+        .isEqualTo(queryRows(depot, STATE_SQL))
+        .endsWith("'late'");
+  }
+
+  private Outcome restoreAndReplay(Replica source) {
+    Outcome outcome;
+    do {
+      outcome =
+          restoration.acceptReply(
+              HistoryQuery.answerQuery(
+                  restoration.createQuery(),
+                  source.getDatabase(),
+                  source.getSchema(),
+                  source.getOutbox()));
+      laptop.compactRowClocks();
+      laptop.replayBatches();
+    } while (outcome == Outcome.INCOMPLETE);
+    return outcome;
+  }
+
+  /** Each author's batches form one stream. */
+  private static void deliverBatch(Batch batch, Replica... replicas) {
+    for (Replica replica : replicas) {
+      replica.mergeBatches(
+          List.of(batch), Map.of((long) batch.header().siteId(), batch.header().sequence()));
+    }
+  }
+}
