@@ -6,42 +6,96 @@ import io.syncline.core.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The same backlog is loaded as a snapshot on a fast link, and from the log on a slow one. */
+/** A long backlog is loaded as a snapshot on a fast link, and as its changed rows on a slow one. */
 class CatchUpChoiceTest extends SimulatedFleetTestBase {
   private static final String INSERT_JOBS =
       """
-      WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 5000)
+      WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < %d)
       INSERT INTO job SELECT '%s' || i, hex(randomblob(%d)) FROM n""";
 
-  /** The snapshot is then faster from about 70 kB/s. */
+  private SimulatedSite headquarters;
+  private SimulatedSite device;
+  private long receivedByteCount;
+
   @Override
   SyncSettings createSettings() {
     return super.createSettings().toBuilder()
         .setMinSnapshotBacklogBytes(100_000)
-        .setMergeNanosPerEdit(8_000_000)
+        .setMergeNanosPerEdit(1_000_000)
         .build();
   }
 
-  @ParameterizedTest
-  @CsvSource({"12500000, true", "20000, false"})
-  void choosesBySpeedOfLink(long bytesPerSecond, boolean isSnapshotExpected) {
-    SimulatedSite headquarters = fleet.createHeadquarters(JOB_SCHEMA);
-    commitSql(headquarters, Text.format(INSERT_JOBS, "base", 500));
+  @BeforeEach
+  void createSites() {
+    headquarters = fleet.createHeadquarters(JOB_SCHEMA);
+    commitSql(headquarters, Text.format(INSERT_JOBS, 5_000, "base", 500));
     headquarters.getReplica().getDatabase().checkpointWal();
-    SimulatedSite device = addDevice("device");
+    device = addDevice("device");
     syncDevice(device);
     commitSql(device, "INSERT INTO job VALUES ('own', 'unsent')");
-    commitSql(headquarters, Text.format(INSERT_JOBS, "backlog", 40));
-    fleet.getScheduler().runFor(5_000);
+    fleet
+        .getNetwork()
+        .addObserver(
+            (source, destination, frame) ->
+                receivedByteCount += destination.equals("device") ? frame.length : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5000, 12500000, true, false",
+    "5000, 200000, true, true",
+    "10, 200000, false, false"
+  })
+  void choosesByBacklogAndSpeedOfLink(
+      int editCount,
+      long bytesPerSecond,
+      boolean isSnapshotExpected,
+      boolean areChangedRowsExpected) {
+    commitSql(headquarters, Text.format(INSERT_JOBS, editCount, "backlog", 200_000 / editCount));
     fleet.getNetwork().limitBandwidth(device.getName(), bytesPerSecond);
 
     SyncResult result = syncDevice(device);
 
     assertThat(result.isSnapshotLoaded()).isEqualTo(isSnapshotExpected);
-    assertThat(readJobs(device)).hasSize(10_001).contains("own=unsent");
+    assertThat(hasChangeFile()).isEqualTo(areChangedRowsExpected);
+    assertThat(readJobs(device)).hasSize(5_001 + editCount).contains("own=unsent");
     settleFleet();
+  }
+
+  @Test
+  void pushesBeforeSnapshotAndResumesChangedRowsWithLateEdit() {
+    SimulatedSite late = addDevice("late");
+    commitSql(late, "UPDATE job SET state = 'late' WHERE id = 'base1'");
+    commitSql(headquarters, "UPDATE job SET state = 'seen' WHERE id = 'base2'");
+    syncDevice(device);
+    syncDevice(late);
+    commitSql(device, "INSERT INTO job VALUES ('urgent', 'unsent')");
+    commitSql(headquarters, Text.format(INSERT_JOBS, 5_000, "backlog", 40));
+    fleet.getNetwork().limitBandwidth(device.getName(), 200_000);
+    receivedByteCount = 0;
+
+    CompletableFuture<SyncResult> round = device.sync();
+    fleet.waitUntil("the changed rows are written", this::hasChangeFile);
+    assertThat(readJobs(headquarters)).contains("urgent=unsent");
+    fleet.waitUntil("most changed rows have arrived", () -> receivedByteCount > 5_000_000);
+    device.getDatabase().execute("UPDATE job SET state = 'saved' WHERE id = 'base3'");
+    fleet.getNetwork().resetConnections(device.getName());
+
+    assertThat(fleet.awaitResult(round).isSnapshotLoaded()).isTrue();
+    assertThat(receivedByteCount).isLessThan(10_000_000);
+    assertThat(readJobs(device)).contains("base1=late", "base2=seen", "base3=saved");
+    settleFleet();
+  }
+
+  private boolean hasChangeFile() {
+    return Stream.of(headquarters.getDirectory().resolve("snapshots").toFile().list())
+        .anyMatch(name -> name.contains(".changes-"));
   }
 }

@@ -9,7 +9,6 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.HeldBatches;
@@ -28,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -204,9 +202,9 @@ final class SnapshotJoin {
             if (clock.getMaxClock() < horizon.clock()) {
               return;
             }
-            RowState row = loadValues(rows, clock);
+            RowState row = SnapshotRows.loadValues(rows, clock);
             if (!clock.equals(snapshotClocks.findClock(clock.key()))
-                || !row.equals(loadValues(snapshotRows, clock))) {
+                || !row.equals(SnapshotRows.loadValues(snapshotRows, clock))) {
               mergeRow(table, horizon.selectRecentWrites(row), writer);
               rowids.restoreRowid(row.key());
             }
@@ -235,25 +233,16 @@ final class SnapshotJoin {
 
   private void mergeEditedRows(Table snapshotTable, ChangeWriter writer) {
     Table table = catalog.getTable(snapshotTable.getId());
-    // Time-zero state is the same on every replica, but this site may have collected hidden cells.
     boolean hasCollected = Horizon.readHorizon(stores.database).clock() > 0;
-    Predicate<Cell> isNeeded =
-        cell ->
-            cell.timestamp().clock() > 0
-                || (hasCollected && snapshotTable.getColumn(cell.columnId()).isDropped());
     try (TableRows rows = new TableRows(snapshot, snapshotTable)) {
       new RowClocks(snapshot)
           .forEachClock(
               snapshotTable,
-              clock -> {
-                RowState row = loadValues(rows, clock);
-                mergeRow(
-                    table,
-                    row.withCells(row.cells().stream().filter(isNeeded).toList())
-                        .withInsertTime(
-                            Timestamp.ZERO.equals(row.insertTime()) ? null : row.insertTime()),
-                    writer);
-              });
+              clock ->
+                  mergeRow(
+                      table,
+                      SnapshotRows.readEdits(rows, snapshotTable, clock, hasCollected),
+                      writer));
     }
   }
 
@@ -262,10 +251,6 @@ final class SnapshotJoin {
     changes.addChange(row);
     writer.writeReceivedRows(changes);
     result.addChangedKeys(changes);
-  }
-
-  private static RowState loadValues(TableRows rows, RowState clock) {
-    return clock.isVisible() ? rows.loadValues(clock.key(), clock) : clock;
   }
 
   private static boolean hasAuthor(RowState row, Set<Integer> siteIds) {
@@ -300,7 +285,7 @@ final class SnapshotJoin {
   }
 
   /** Adds what {@code snapshot} has applied, dropped and held. */
-  private void mergeBatchRecords() {
+  void mergeBatchRecords() {
     stores.applied.copyFrom(snapshot);
     stores.dropped.copyFrom(snapshot);
     new UnverifiedBatches(stores.database).copyFrom(snapshot);

@@ -69,6 +69,25 @@ public final class SnapshotLoader {
         .orElseGet(() -> loadWithSql(snapshotFile, /* isReplacement= */ true, sealEdits));
   }
 
+  /**
+   * Fails unless the snapshot has this schema version, and merging its edited rows is a valid join.
+   */
+  public void checkJoin(Path snapshotFile) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      SnapshotJoin.listCopyableTables(
+          stores, snapshot, checkSchema(snapshot, /* needsSameVersion= */ true));
+    }
+  }
+
+  /** Records the snapshot's batches as applied or held, once the caller has merged its rows. */
+  public void mergeBatchRecords(Path snapshotFile) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      stores.database.runInTransaction(
+          new SnapshotJoin(stores, stores, snapshot, stores.database, new MergeResult())
+              ::mergeBatchRecords);
+    }
+  }
+
   private boolean isStagingUsed(Path snapshotFile) {
     long byteCount = snapshotFile.toFile().length() + stores.database.getFile().toFile().length();
     return stores.writerMode == WriterMode.PAGE
@@ -152,9 +171,9 @@ public final class SnapshotLoader {
     return Optional.of(result);
   }
 
-  private Catalog checkSchema(Database snapshot, boolean isReplacement) {
+  private Catalog checkSchema(Database snapshot, boolean needsSameVersion) {
     ReplicaFormat.checkFormat(snapshot);
-    int minVersion = isReplacement ? stores.schema.getVersion() : 0;
+    int minVersion = needsSameVersion ? stores.schema.getVersion() : 0;
     ReplicaSchema snapshotSchema = new ReplicaSchema(snapshot, stores.siteId, stores.clock);
     int version = snapshotSchema.getVersion();
     if (!stores.schema.findDrift().isEmpty()) {

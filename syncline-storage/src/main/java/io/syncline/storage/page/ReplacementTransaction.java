@@ -49,15 +49,16 @@ public final class ReplacementTransaction implements AutoCloseable {
 
     Side(TransactionScope scope, TaskPool tasks) {
       watchedTrees = new PageForest(scope.store, tasks);
+
       Database database = scope.layouts.getConnection();
-      database.loadStubSchema();
+
       database.forEachRow(
           "SELECT tbl_name, name, ifnull(sql, ''), rootpage FROM sqlite_schema WHERE rootpage > 0",
           row ->
               rootsByTable
                   .computeIfAbsent(SqlText.foldCase(row.getString(0)), name -> new HashMap<>())
                   .put(new TreeDefinition(row.getString(1), row.getString(2)), row.getInt(3)));
-      database.executeScript("PRAGMA writable_schema = RESET");
+
       if ((int) database.readSchemaCookie() != scope.store.getSchemaCookie()) {
         throw new PageWriteAbortedException("a client changed the schema");
       }

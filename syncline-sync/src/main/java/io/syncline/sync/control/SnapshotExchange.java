@@ -1,9 +1,13 @@
 package io.syncline.sync.control;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.sync.control.ControlProto.ControlFrame;
 import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.PeerText;
 import io.syncline.sync.snapshot.SnapshotDownload;
+import io.syncline.sync.snapshot.SnapshotProto.ChangeBytes;
+import io.syncline.sync.snapshot.SnapshotProto.ChangesRequest;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
@@ -12,6 +16,7 @@ import io.syncline.sync.snapshot.SnapshotUpload;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's snapshot frames to its download or its upload. */
@@ -21,6 +26,8 @@ public final class SnapshotExchange {
   private @Nullable SnapshotDownload download;
   private @Nullable SnapshotUpload upload;
   private @Nullable RuntimeException failure;
+  private CompletableFuture<Boolean> changeDownload = CompletableFuture.completedFuture(true);
+  private Consumer<ChangeBytes> changeReceiver = bytes -> {};
 
   SnapshotExchange(ControlService service, ControlChannel channel) {
     this.service = service;
@@ -43,21 +50,51 @@ public final class SnapshotExchange {
       return CompletableFuture.failedFuture(failure);
     }
     download =
-        new SnapshotDownload(
-            service.getEnvironment(),
-            channel,
-            request ->
-                channel.sendControlFrame(ControlFrame.newBuilder().setSnapshotRequest(request)),
-            file,
-            progress);
+        new SnapshotDownload(service.getEnvironment(), channel, this::sendRequest, file, progress);
     return download.startDownload(manifestRequest);
   }
 
-  void onResponse(SnapshotResponse response) {
-    if (download == null) {
-      throw new MalformedDataException("received a snapshot frame without a request");
+  /** Fails the running download with {@code cause}, unless all its chunks have arrived. */
+  public void cancelDownload(RuntimeException cause) {
+    if (download != null) {
+      download.onConnectionLoss(cause);
     }
-    download.onResponse(response);
+  }
+
+  /** Passes the bytes of the changed rows to {@code receiver}, and completes after the last. */
+  public CompletableFuture<Boolean> downloadChanges(
+      ChangesRequest request, Consumer<ChangeBytes> receiver) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    changeReceiver = receiver;
+    changeDownload = new CompletableFuture<>();
+    sendRequest(SnapshotRequest.newBuilder().setChanges(request).build());
+    return changeDownload;
+  }
+
+  /** Ends the download of changed rows, and releases the depot's file. */
+  public void finishChanges(RuntimeException cause) {
+    changeDownload.completeExceptionally(cause);
+    sendRequest(SnapshotRequest.newBuilder().setIsFinished(true).build());
+  }
+
+  void onResponse(SnapshotResponse response) {
+    if (changeDownload.isDone()) {
+      if (download != null) {
+        download.onResponse(response);
+      } else if (!response.hasChanges()) {
+        throw new MalformedDataException("received a snapshot frame without a request");
+      }
+    } else if (response.hasFailure()) {
+      changeDownload.completeExceptionally(
+          new SynclineException(PeerText.sanitizeText(response.getFailure())));
+    } else if (response.hasChanges()) {
+      changeReceiver.accept(response.getChanges());
+      if (response.getChanges().getIsLast()) {
+        changeDownload.complete(true);
+      }
+    }
   }
 
   void onRequest(SnapshotRequest request) {
@@ -84,9 +121,12 @@ public final class SnapshotExchange {
     if (upload != null) {
       upload.releaseSnapshot();
     }
-    if (download != null) {
-      download.onConnectionLoss(cause);
-    }
+    changeDownload.completeExceptionally(cause);
+    cancelDownload(cause);
+  }
+
+  private void sendRequest(SnapshotRequest request) {
+    channel.sendControlFrame(ControlFrame.newBuilder().setSnapshotRequest(request));
   }
 
   private void sendResponse(SnapshotResponse response) {

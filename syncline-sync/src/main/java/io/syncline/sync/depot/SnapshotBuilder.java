@@ -36,6 +36,7 @@ final class SnapshotBuilder {
   }
 
   CompletableFuture<Void> writeSnapshot(Path file) {
+    depot.getSnapshotServer().serveChangedRows(services.getSite()::openLog);
     return depot
         .getReadiness()
         .awaitClockVerdict()

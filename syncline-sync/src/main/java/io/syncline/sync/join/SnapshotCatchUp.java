@@ -1,18 +1,20 @@
 package io.syncline.sync.join;
 
+import io.syncline.core.SynclineException;
 import io.syncline.storage.NonBlockingJoin;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.ReplacementNeededException;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.SnapshotExchange;
-import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
@@ -23,6 +25,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +44,8 @@ public final class SnapshotCatchUp {
 
   /** A round needs a second snapshot only if the log does not reach back to the site's vector. */
   private boolean isFirstSnapshot = true;
+
+  private @Nullable ChangedRowsDownload interruptedDownload;
 
   public SnapshotCatchUp(NodeServices services) {
     this.services = services;
@@ -83,6 +89,9 @@ public final class SnapshotCatchUp {
    */
   public CompletableFuture<Optional<MergeResult>> loadSnapshot(
       Link link, TransferProgress progress, Runnable clockCheck) {
+    if (interruptedDownload != null) {
+      return loadChangedRows(interruptedDownload, link);
+    }
     return downloadAndLoad(link, progress, clockCheck, 0);
   }
 
@@ -94,17 +103,55 @@ public final class SnapshotCatchUp {
             .setIsCatchUp(isFirstSnapshot)
             .setIsFresh(staleCount > 0)
             .build();
-    return SnapshotExchange.of(link.getConnection())
-        .startDownload(file, progress, request)
+    SnapshotExchange exchange = SnapshotExchange.of(link.getConnection());
+    SlowDownloadDetector detector =
+        new SlowDownloadDetector(services.getClock(), progress, exchange::cancelDownload);
+    return exchange
+        .startDownload(file, canDecline() ? detector : progress, request)
         .thenCompose(unused -> loadDownload(file, clockCheck))
         .exceptionallyCompose(
-            failure ->
-                Futures.unwrapFailure(failure) instanceof StaleSnapshotException
-                        && staleCount < MAX_STALE_COUNT
-                    ? awaitDepotMerge()
-                        .thenCompose(
-                            unused -> downloadAndLoad(link, progress, clockCheck, staleCount + 1))
-                    : CompletableFuture.failedFuture(failure));
+            failure -> {
+              RuntimeException cause = Futures.unwrapFailure(failure);
+              if (cause instanceof SlowDownloadDetector.SlowDownloadException) {
+                return loadChangedRows(
+                    new ChangedRowsDownload(services, clockCheck, detector::reportChangedRows),
+                    link);
+              } else if (cause instanceof StaleSnapshotException && staleCount < MAX_STALE_COUNT) {
+                return awaitDepotMerge()
+                    .thenCompose(
+                        unused -> downloadAndLoad(link, progress, clockCheck, staleCount + 1));
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private boolean canDecline() {
+    return isFirstSnapshot && !services.getSite().getIdentity().role().isDepot();
+  }
+
+  private CompletableFuture<Optional<MergeResult>> loadChangedRows(
+      ChangedRowsDownload download, Link link) {
+    interruptedDownload = null;
+    isFirstSnapshot = false;
+    Path file = services.getSite().getSnapshotDownloadFile();
+    return download
+        .downloadSnapshot(SnapshotExchange.of(link.getConnection()))
+        .thenCompose(
+            unused ->
+                loadFile(
+                    file,
+                    replica ->
+                        NonBlockingJoin.tryMergeSnapshot(replica, file, services.getClock())))
+        .exceptionally(
+            failure -> {
+              RuntimeException cause = Futures.unwrapFailure(failure);
+              if (cause instanceof TransportException || !(cause instanceof SynclineException)) {
+                interruptedDownload = download;
+                throw cause;
+              }
+              LOGGER.info("cannot catch up from changed rows: {}", cause.getMessage());
+              return Optional.empty();
+            });
   }
 
   /** Leaves the depot time to merge this site's push, for which it may have to fetch row clocks. */
@@ -120,29 +167,32 @@ public final class SnapshotCatchUp {
   }
 
   private CompletableFuture<Optional<MergeResult>> loadDownload(Path file, Runnable clockCheck) {
-    boolean canDecline = isFirstSnapshot && !services.getSite().getIdentity().role().isDepot();
+    boolean canDecline = canDecline();
     isFirstSnapshot = false;
     return services
         .getLog()
         .submitUpdate(log -> SnapshotRanges.importRanges(file, log))
         .thenCompose(
             unused ->
-                services
-                    .getReplica()
-                    .submit(replica -> loadFile(replica, file, canDecline, clockCheck)))
-        .thenCompose(result -> services.alignLog(false).thenApply(unused -> result));
+                loadFile(file, replica -> joinOrReplace(replica, file, canDecline, clockCheck)));
   }
 
-  private Optional<MergeResult> loadFile(
-      Replica replica, Path file, boolean canDecline, Runnable clockCheck) {
-    try {
-      services.getSite().applyMigrations(replica);
-      Optional<MergeResult> result = joinOrReplace(replica, file, canDecline, clockCheck);
-      replica.makeDurable();
-      return result;
-    } finally {
-      deleteSnapshot(file);
-    }
+  private CompletableFuture<Optional<MergeResult>> loadFile(
+      Path file, Function<Replica, Optional<MergeResult>> loader) {
+    return services
+        .getReplica()
+        .submit(
+            replica -> {
+              try {
+                services.getSite().applyMigrations(replica);
+                Optional<MergeResult> result = loader.apply(replica);
+                replica.makeDurable();
+                return result;
+              } finally {
+                deleteSnapshot(file);
+              }
+            })
+        .thenCompose(result -> services.alignLog(false).thenApply(unused -> result));
   }
 
   private Optional<MergeResult> joinOrReplace(
@@ -165,6 +215,7 @@ public final class SnapshotCatchUp {
     } catch (IOException e) {
       LOGGER.debug("cannot truncate {}", file, e);
     }
-    DurableFiles.deleteRecursively(file);
+    DatabaseFiles.deleteDatabase(file);
+    DatabaseFiles.deleteDatabase(Path.of(file + "-mutex"));
   }
 }

@@ -93,6 +93,11 @@ public final class SnapshotFetcher {
         .whenComplete((file, failure) -> service.close());
   }
 
+  SnapshotFetcher setBuildTimeoutMillis(long timeoutMillis) {
+    buildTimeoutMillis = timeoutMillis;
+    return this;
+  }
+
   CompletableFuture<Path> tryNextDepot() {
     List<Address> addresses = new ArrayList<>(addressSource.get());
     addresses.removeAll(deferredAddresses);

@@ -9,10 +9,13 @@ package io.syncline.sync.snapshot;
  */
 public record CatchUpEstimate(
     long databaseByteCount, long backlogByteCount, double editMergeSeconds) {
+  /** Merging the changed rows of a week, per byte of the snapshot. */
+  public static final double CHANGED_ROWS_SECONDS_PER_BYTE = 25e-9;
+
   private static final double MERGE_SECONDS_PER_BYTE = 15e-9;
 
   /** Writing the snapshot at the depot, and loading it at the device. */
-  private static final double STORAGE_SECONDS_PER_BYTE = 15e-9;
+  private static final double STORAGE_SECONDS_PER_BYTE = 5e-9;
 
   /** Compressing and transferring it, however fast the link is. */
   private static final double TRANSFER_SECONDS_PER_BYTE = 3.5e-9;
@@ -24,8 +27,15 @@ public record CatchUpEstimate(
     return databaseByteCount < backlogByteCount;
   }
 
-  /** Returns the link speed from which the snapshot is faster, or 0 if it never is. */
+  /**
+   * Returns the link speed from which the snapshot or its changed rows are faster, or 0 if they
+   * never are.
+   */
   public long computeBreakEvenBytesPerSecond() {
+    if (editMergeSeconds
+        > databaseByteCount * (STORAGE_SECONDS_PER_BYTE + CHANGED_ROWS_SECONDS_PER_BYTE)) {
+      return 1; // They have fewer bytes than the backlog.
+    }
     double transferSeconds =
         editMergeSeconds
             + backlogByteCount * MERGE_SECONDS_PER_BYTE

@@ -47,7 +47,10 @@ final class CompressedChunks {
     Extent extent = extentsByIndex.get(index);
     if (extent != null) {
       return List.of(
-          Chunk.newBuilder().setIndex(index).setCompressedBytes(readExtent(extent)).build());
+          Chunk.newBuilder()
+              .setIndex(index)
+              .setCompressedBytes(readExtent(file, extent.offset, extent.length))
+              .build());
     }
     Chunk chunk = source.encodeChunk(index, true);
     appendChunk(chunk);
@@ -60,10 +63,10 @@ final class CompressedChunks {
     DurableFiles.deleteRecursively(file);
   }
 
-  private ByteString readExtent(Extent extent) {
+  static ByteString readExtent(Path file, long offset, int length) {
     try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-      byte[] bytes = new byte[extent.length];
-      input.seek(extent.offset);
+      byte[] bytes = new byte[length];
+      input.seek(offset);
       input.readFully(bytes);
       return UnsafeByteOperations.unsafeWrap(bytes);
     } catch (IOException e) {

@@ -7,5 +7,6 @@ import java.util.Set;
 record ServedSnapshot(
     ChunkedFile file,
     CompressedChunks compressedChunks,
+    ChangeFiles changeFiles,
     Manifest manifest,
     Set<SnapshotUpload> uploads) {}

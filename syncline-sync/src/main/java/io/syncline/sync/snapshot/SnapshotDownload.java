@@ -105,7 +105,7 @@ public final class SnapshotDownload {
       case MANIFEST -> openFile(response.getManifest());
       case CHUNK -> writeChunk(response.getChunk());
       case FAILURE -> abortDownload(createFailure(response.getFailure()));
-      case IS_HEARTBEAT -> {}
+      case IS_HEARTBEAT, CHANGES -> {}
       case KIND_NOT_SET -> throw new MalformedDataException("unknown kind of snapshot response");
     }
   }
@@ -187,6 +187,9 @@ public final class SnapshotDownload {
 
   private void requestChunks() {
     progress.reportProgress(doneByteCount, getFile().getByteCount());
+    if (!isRequesting) {
+      return; // The listener has cancelled the download.
+    }
     while (!missingIndexes.isEmpty()
         && requestedIndexes.size() + writingCount < WINDOW_CHUNK_COUNT) {
       int index = missingIndexes.remove();

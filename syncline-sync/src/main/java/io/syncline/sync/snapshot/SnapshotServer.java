@@ -2,6 +2,7 @@ package io.syncline.sync.snapshot;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.runtime.Environment;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,10 @@ public final class SnapshotServer implements AutoCloseable {
 
   private @Nullable ServedSnapshot cachedSnapshot;
   private @Nullable CompletableFuture<ServedSnapshot> runningBuild;
+  private Supplier<StreamLog> logOpener =
+      () -> {
+        throw new SynclineException("the depot serves only whole snapshots");
+      };
   private Timer expiryTimer = () -> {};
   private long mergedEditCount;
   private long builtEditCount;
@@ -91,6 +97,11 @@ public final class SnapshotServer implements AutoCloseable {
         failure -> {}); // The device's request builds again and reports the failure.
   }
 
+  /** Lets sites request changed rows, which are selected by the log that {@code opener} opens. */
+  public void serveChangedRows(Supplier<StreamLog> opener) {
+    logOpener = opener;
+  }
+
   /** Makes the next request build a new snapshot. Running uploads go on. */
   public void invalidateSnapshot() {
     invalidationCount++;
@@ -107,6 +118,10 @@ public final class SnapshotServer implements AutoCloseable {
 
   Environment getEnvironment() {
     return environment;
+  }
+
+  Supplier<StreamLog> getLogOpener() {
+    return logOpener;
   }
 
   UploadSlots getUploadSlots() {
@@ -207,7 +222,12 @@ public final class SnapshotServer implements AutoCloseable {
     Manifest manifest =
         Manifest.newBuilder().setByteCount(file.getByteCount()).addAllChunkHashes(hashes).build();
     ServedSnapshot snapshot =
-        new ServedSnapshot(file, new CompressedChunks(file), manifest, new LinkedHashSet<>());
+        new ServedSnapshot(
+            file,
+            new CompressedChunks(file),
+            new ChangeFiles(environment, file.getFile()),
+            manifest,
+            new LinkedHashSet<>());
     snapshots.add(snapshot);
     return snapshot;
   }
@@ -220,6 +240,7 @@ public final class SnapshotServer implements AutoCloseable {
 
   private void deleteSnapshot(ServedSnapshot snapshot) {
     snapshots.remove(snapshot);
+    snapshot.changeFiles().deleteFiles(buildWorker);
     snapshot.file().closeFile();
     buildWorker.execute(() -> DurableFiles.deleteRecursively(snapshot.file().getFile()));
     buildWorker.execute(snapshot.compressedChunks()::deleteFile);

@@ -6,6 +6,7 @@ import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.snapshot.SnapshotProto.ChangesRequest;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotUpload {
   private static final long STALL_TIMEOUT_MILLIS = 300_000;
+  private static final int CHANGE_MESSAGE_BYTES = 256 << 10;
 
   private final SnapshotServer server;
   private final Connection connection;
@@ -30,6 +32,11 @@ public final class SnapshotUpload {
   private @Nullable ServedSnapshot snapshot;
   private Timer stallTimer = () -> {};
   private int encodingCount;
+
+  /** The changed rows that are being sent, unless a read of them is running. */
+  private @Nullable ChangeFile idleChangeFile;
+
+  private long changePosition;
 
   /** Changes when a transfer ends, so that its late results are discarded. */
   private int transferNumber;
@@ -43,7 +50,12 @@ public final class SnapshotUpload {
 
   public void onRequest(SnapshotRequest request) {
     switch (request.getKindCase()) {
-      case MANIFEST -> startTransfer(request.getManifest());
+      case MANIFEST ->
+          startTransfer(
+              request.getManifest(),
+              acquired ->
+                  sendProgress(SnapshotResponse.newBuilder().setManifest(acquired.manifest())));
+      case CHANGES -> startChangeTransfer(request.getChanges());
       case CHUNK_INDEX -> queueChunk(request);
       case IS_FINISHED -> releaseSnapshot();
       case IS_HEARTBEAT -> {
@@ -56,6 +68,9 @@ public final class SnapshotUpload {
   }
 
   public void sendChunks() {
+    if (idleChangeFile != null && connection.isWritable()) {
+      sendChangeBytes(idleChangeFile);
+    }
     while (snapshot != null
         && !chunkRequests.isEmpty()
         && encodingCount < server.getUploadSlots().getChunkAllowance()
@@ -68,6 +83,7 @@ public final class SnapshotUpload {
     transferNumber++;
     stallTimer.cancel();
     chunkRequests.clear();
+    idleChangeFile = null;
     if (snapshot != null) {
       snapshot.uploads().remove(this);
       snapshot = null;
@@ -81,7 +97,31 @@ public final class SnapshotUpload {
     sender.accept(SnapshotResponse.newBuilder().setFailure(reason).build());
   }
 
-  private void startTransfer(ManifestRequest request) {
+  private void startChangeTransfer(ChangesRequest request) {
+    startTransfer(
+        ManifestRequest.newBuilder().setIsResuming(true).build(),
+        acquired ->
+            handleIfCurrent(
+                acquired.changeFiles().acquireFile(request, server.getLogOpener()),
+                file -> {
+                  idleChangeFile = file;
+                  changePosition = request.getPosition();
+                }));
+  }
+
+  private void sendChangeBytes(ChangeFile file) {
+    idleChangeFile = null;
+    handleIfCurrent(
+        file.readBytes(
+            changePosition, CHANGE_MESSAGE_BYTES, server.getChunkWorkers().getNextWorker()),
+        bytes -> {
+          changePosition += bytes.getContent().size();
+          idleChangeFile = bytes.getIsLast() ? null : file;
+          sendProgress(SnapshotResponse.newBuilder().setChanges(bytes));
+        });
+  }
+
+  private void startTransfer(ManifestRequest request, Consumer<ServedSnapshot> onAcquired) {
     releaseSnapshot();
     handleIfCurrent(
         server
@@ -91,7 +131,7 @@ public final class SnapshotUpload {
         acquired -> {
           snapshot = acquired;
           acquired.uploads().add(this);
-          sendProgress(SnapshotResponse.newBuilder().setManifest(acquired.manifest()));
+          onAcquired.accept(acquired);
         });
   }
 

@@ -16,7 +16,7 @@ class CatchUpEstimateTest {
 
   @Test
   void requiresAFasterLinkTheShorterTheBacklogIs() {
-    assertThat(computeBreakEven(100_000_000, 60)).isGreaterThan(DSL_BYTES_PER_SECOND);
+    assertThat(computeBreakEven(100_000_000, 25)).isGreaterThan(DSL_BYTES_PER_SECOND);
     assertThat(computeBreakEven(1_300_000_000, 900)).isBetween(1L, DSL_BYTES_PER_SECOND);
   }
 

@@ -1,0 +1,281 @@
+package io.syncline.sync.join;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.SynclineException;
+import io.syncline.storage.Replica;
+import io.syncline.storage.changes.ChangedRowsMerger;
+import io.syncline.storage.changes.EditBounds;
+import io.syncline.storage.log.SnapshotRanges;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.control.SnapshotExchange;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.runtime.Worker;
+import io.syncline.sync.snapshot.SnapshotProto.ChangeBytes;
+import io.syncline.sync.snapshot.SnapshotProto.ChangesRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Produces a snapshot file from a copy of the site's own replica and the depot's changed rows,
+ * which it merges while they arrive. Confined to the event loop.
+ */
+final class ChangedRowsDownload {
+  private static final int MAX_SEAL_ATTEMPT_COUNT = 20;
+
+  /** The files are deleted if no connection resumes the download within this time. */
+  private static final long RESUME_TIMEOUT_MILLIS = 60_000;
+
+  private final NodeServices services;
+
+  private final Path snapshotFile;
+  private final Path internalTablesFile;
+  private final Path recordFile;
+  private final Runnable clockCheck;
+  private final LongConsumer progress;
+  private final Worker appendWorker;
+  private final CompletableFuture<FileChannel> records;
+  private final StorageWorker<ChangedRowsMerger> merger;
+  private final CompletableFuture<Boolean> snapshotEnd;
+
+  /** Completes when bytes were stored, or the download has ended. */
+  private CompletableFuture<Boolean> arrival = new CompletableFuture<>();
+
+  private EventLoop.Timer resumeTimer = () -> {};
+  private long fileId;
+  private long receivedByteCount;
+  private long storedByteCount;
+  private boolean isComplete;
+  private @Nullable RuntimeException failure;
+
+  ChangedRowsDownload(NodeServices services, Runnable clockCheck, LongConsumer progress) {
+    this.services = services;
+
+    this.clockCheck = clockCheck;
+    this.progress = progress;
+    snapshotFile = services.getSite().getSnapshotDownloadFile();
+    internalTablesFile = Path.of(snapshotFile + ".internal");
+    recordFile = Path.of(snapshotFile + ".changes");
+    Environment environment = services.getEnvironment();
+    appendWorker = environment.createWorker("snapshot");
+    records = appendWorker.submit(this::openRecordFile);
+    merger =
+        new StorageWorker<>(
+            environment.createWorker("snapshot-changes"),
+            this::openMerger,
+            ChangedRowsMerger::close);
+    snapshotEnd = produceSnapshot();
+  }
+
+  /**
+   * Completes when the site's download file is the snapshot. After a {@link TransportException},
+   * another call resumes the download; any other failure ends it.
+   */
+  CompletableFuture<Boolean> downloadSnapshot(SnapshotExchange exchange) {
+    if (snapshotEnd.isDone() || isComplete) {
+      return snapshotEnd;
+    }
+    resumeTimer.cancel();
+    CompletableFuture<Boolean> attempt = new CompletableFuture<>();
+    Futures.handleOutcome(
+        records
+            .thenCompose(unused -> services.getReplica().submit(ChangedRowsDownload::createRequest))
+            .thenCompose(
+                request ->
+                    exchange.downloadChanges(
+                        request.toBuilder()
+                            .setFileId(fileId)
+                            .setPosition(receivedByteCount)
+                            .build(),
+                        this::appendBytes))
+            .thenCompose(unused -> appendWorker.submit(() -> true)),
+        unused -> {
+          isComplete = true;
+          arrival.complete(true);
+        },
+        cause -> {
+          if (cause instanceof TransportException) {
+            resumeTimer =
+                services
+                    .getEnvironment()
+                    .getEventLoop()
+                    .schedule(
+                        RESUME_TIMEOUT_MILLIS,
+                        () ->
+                            recordFailure(
+                                new SynclineException("the download was not resumed in time")));
+            attempt.completeExceptionally(cause);
+          } else {
+            recordFailure(cause);
+          }
+        });
+    Futures.handleOutcome(
+        snapshotEnd.whenComplete(
+            (unused, cause) -> exchange.finishChanges(StorageWorker.createStoppedError())),
+        attempt::complete,
+        attempt::completeExceptionally);
+    return attempt;
+  }
+
+  private CompletableFuture<Boolean> produceSnapshot() {
+    CompletableFuture<Boolean> result =
+        arrival
+            .thenCompose(
+                unused ->
+                    failure != null
+                        ? CompletableFuture.<Boolean>failedFuture(failure)
+                        : services.getReplica().execute(this::copyReplica))
+            .thenCompose(
+                unused -> {
+                  CompletableFuture<Boolean> end = new CompletableFuture<>();
+                  mergeRecords(end);
+                  return end;
+                })
+            .thenCompose(
+                unused ->
+                    services
+                        .getLog()
+                        .submitUpdate(log -> SnapshotRanges.importRanges(internalTablesFile, log)));
+    return result
+        .handle((unused, cause) -> cause != null && receivedByteCount > 0)
+        .thenCompose(this::releaseFiles)
+        .thenCompose(unused -> result);
+  }
+
+  private static ChangesRequest createRequest(Replica replica) {
+    return replica
+        .getDatabase()
+        .callInSnapshot(
+            () ->
+                ChangesRequest.newBuilder()
+                    .putAllOffsetsByStreamId(replica.getAppliedVector())
+                    .putAllHeldClocksBySiteId(
+                        EditBounds.ofHeldBatches(replica.getDatabase()).minClocksBySiteId())
+                    .build());
+  }
+
+  /** A snapshot has no unsealed edit, so the copy must start between a seal and the next save. */
+  private void copyReplica(Replica replica) {
+    DatabaseFiles.deleteDatabase(snapshotFile);
+    for (int attemptIndex = 0; attemptIndex < MAX_SEAL_ATTEMPT_COUNT; attemptIndex++) {
+      replica.sealEdits(clockCheck);
+      if (replica
+          .getDatabase()
+          .callInSnapshot(
+              () ->
+                  replica.getOutbox().isEmpty()
+                      && replica.tryWriteSnapshot(
+                          snapshotFile, services.getSite().getFileCopier()::copyDatabase))) {
+        return;
+      }
+    }
+    throw new SynclineException(
+        "local writes did not pause in " + MAX_SEAL_ATTEMPT_COUNT + " attempts");
+  }
+
+  private void mergeRecords(CompletableFuture<Boolean> end) {
+    if (failure != null) {
+      end.completeExceptionally(failure);
+      return;
+    }
+    arrival = new CompletableFuture<>();
+    long limit = storedByteCount;
+    boolean isLastLimit = isComplete;
+    Futures.handleOutcome(
+        merger.submit(opened -> opened.mergeRecords(limit)),
+        hasMerged -> {
+          if (hasMerged) {
+            mergeRecords(end);
+          } else if (isLastLimit) {
+            Futures.handleOutcome(
+                merger.execute(opened -> opened.finishSnapshot(limit)),
+                end::complete,
+                end::completeExceptionally);
+          } else {
+            Futures.handleOutcome(arrival, unused -> mergeRecords(end), end::completeExceptionally);
+          }
+        },
+        end::completeExceptionally);
+  }
+
+  private void appendBytes(ChangeBytes message) {
+    ByteString bytes = message.getContent();
+    fileId = message.getFileId();
+    long position = receivedByteCount;
+    receivedByteCount += bytes.size();
+    Futures.handleOutcome(
+        appendWorker.submitAction(() -> writeBytes(bytes.asReadOnlyByteBuffer().slice(), position)),
+        unused -> {
+          storedByteCount += bytes.size();
+          progress.accept(storedByteCount);
+          arrival.complete(true);
+        },
+        this::recordFailure);
+  }
+
+  private void recordFailure(RuntimeException cause) {
+    failure = cause;
+    arrival.complete(true);
+  }
+
+  private FileChannel openRecordFile() {
+    DatabaseFiles.deleteDatabase(internalTablesFile);
+    try {
+      return FileChannel.open(
+          recordFile,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.READ,
+          StandardOpenOption.WRITE,
+          StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("write", recordFile, e);
+    }
+  }
+
+  private ChangedRowsMerger openMerger() {
+    Replica copy =
+        Replica.open(snapshotFile, services.getClock())
+            .setExecutors(services.getEnvironment().createStorageExecutors());
+    return new ChangedRowsMerger(records.join(), copy, internalTablesFile);
+  }
+
+  private void writeBytes(ByteBuffer buffer, long position) {
+    try {
+      while (buffer.hasRemaining()) {
+        records.join().write(buffer, position + buffer.position());
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("write", recordFile, e);
+    }
+  }
+
+  private CompletableFuture<Void> releaseFiles(boolean deletesSnapshot) {
+    return merger
+        .close()
+        .thenCompose(
+            unused ->
+                appendWorker.submitAction(
+                    () -> {
+                      DatabaseFiles.deleteDatabase(internalTablesFile);
+                      if (deletesSnapshot) {
+                        SnapshotCatchUp.deleteSnapshot(snapshotFile);
+                      }
+                      try {
+                        records.join().close();
+                      } catch (IOException e) {
+                        throw FileFailures.describeFailure("close", recordFile, e);
+                      }
+                    }));
+  }
+}
