@@ -28,6 +28,7 @@ import java.util.function.Consumer;
  */
 public final class ReplacementTransaction implements AutoCloseable {
   private static final int TASK_PAGE_COUNT = 256;
+  private static final int BUFFER_BYTES = 8 << 20;
 
   private final TransactionScope source;
   private final TransactionScope target;
@@ -129,7 +130,7 @@ public final class ReplacementTransaction implements AutoCloseable {
     WalSettings defaults = WalSettings.DEFAULT;
     WalSettings settings =
         new WalSettings(
-            defaults.bufferSize(),
+            BUFFER_BYTES,
             Math.max(defaults.minGapSize(), gapSize),
             defaults.rebaseTimeoutNanos(),
             defaults.fileDecorator());

@@ -8,6 +8,7 @@ import io.syncline.storage.changes.EditBounds;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.SnapshotExchange;
+import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
@@ -39,6 +40,7 @@ final class ChangedRowsDownload {
 
   private final NodeServices services;
 
+  private final Path filePrefix;
   private final Path snapshotFile;
   private final Path internalTablesFile;
   private final Path recordFile;
@@ -64,7 +66,10 @@ final class ChangedRowsDownload {
 
     this.clockCheck = clockCheck;
     this.progress = progress;
-    snapshotFile = services.getSite().getSnapshotDownloadFile();
+    // The download of an earlier round can still be waiting, so each has its own files.
+    filePrefix = Path.of(services.getSite().getSnapshotDownloadFile() + ".copy-");
+    snapshotFile =
+        Path.of(filePrefix + Long.toHexString(services.getEnvironment().getRandom().nextLong()));
     internalTablesFile = Path.of(snapshotFile + ".internal");
     recordFile = Path.of(snapshotFile + ".changes");
     Environment environment = services.getEnvironment();
@@ -78,9 +83,13 @@ final class ChangedRowsDownload {
     snapshotEnd = produceSnapshot();
   }
 
+  Path getSnapshotFile() {
+    return snapshotFile;
+  }
+
   /**
-   * Completes when the site's download file is the snapshot. After a {@link TransportException},
-   * another call resumes the download; any other failure ends it.
+   * Completes when {@link #getSnapshotFile} is ready. After a {@link TransportException}, another
+   * call resumes the download; any other failure ends it.
    */
   CompletableFuture<Boolean> downloadSnapshot(SnapshotExchange exchange) {
     if (snapshotEnd.isDone() || isComplete) {
@@ -148,7 +157,7 @@ final class ChangedRowsDownload {
                         .getLog()
                         .submitUpdate(log -> SnapshotRanges.importRanges(internalTablesFile, log)));
     return result
-        .handle((unused, cause) -> cause != null && receivedByteCount > 0)
+        .handle((unused, cause) -> cause != null)
         .thenCompose(this::releaseFiles)
         .thenCompose(unused -> result);
   }
@@ -167,7 +176,7 @@ final class ChangedRowsDownload {
 
   /** A snapshot has no unsealed edit, so the copy must start between a seal and the next save. */
   private void copyReplica(Replica replica) {
-    DatabaseFiles.deleteDatabase(snapshotFile);
+
     for (int attemptIndex = 0; attemptIndex < MAX_SEAL_ATTEMPT_COUNT; attemptIndex++) {
       replica.sealEdits(clockCheck);
       if (replica
@@ -230,8 +239,11 @@ final class ChangedRowsDownload {
   }
 
   private FileChannel openRecordFile() {
-    DatabaseFiles.deleteDatabase(internalTablesFile);
     try {
+      DurableFiles.listDirectory(DurableFiles.getParentDirectory(filePrefix)).stream()
+          .filter(
+              file -> file.getFileName().toString().startsWith(filePrefix.getFileName().toString()))
+          .forEach(DurableFiles::deleteRecursively);
       return FileChannel.open(
           recordFile,
           StandardOpenOption.CREATE,

@@ -133,7 +133,7 @@ public final class SnapshotCatchUp {
       ChangedRowsDownload download, Link link) {
     interruptedDownload = null;
     isFirstSnapshot = false;
-    Path file = services.getSite().getSnapshotDownloadFile();
+    Path file = download.getSnapshotFile();
     return download
         .downloadSnapshot(SnapshotExchange.of(link.getConnection()))
         .thenCompose(
@@ -190,6 +190,7 @@ public final class SnapshotCatchUp {
                 return result;
               } finally {
                 deleteSnapshot(file);
+                DatabaseFiles.deleteDatabase(services.getSite().getSnapshotDownloadFile());
               }
             })
         .thenCompose(result -> services.alignLog(false).thenApply(unused -> result));
