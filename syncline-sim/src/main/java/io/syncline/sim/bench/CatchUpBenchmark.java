@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -155,8 +156,9 @@ final class CatchUpBenchmark extends BenchmarkCommand {
           laptop.sendRequest(
               new Request(Action.SYNC, directory.toString(), depot, source, false),
               SyncSample.class);
-      saveSeconds = client.stop().stream().sorted().toList();
+      saveSeconds = client.stop();
     }
+    List<Double> sortedSeconds = saveSeconds.stream().sorted().toList();
     SyncResult result = Objects.requireNonNull(sample.result());
     ResultLine line =
         new ResultLine("run " + formatName(source))
@@ -167,8 +169,9 @@ final class CatchUpBenchmark extends BenchmarkCommand {
             .addField("private_mb", sample.privateBytes() / 1_000_000)
             .addField("replica_mb", Files.size(file) / 1_000_000)
             .addField("saves", saveSeconds.size())
-            .addField("save_p99_s", saveSeconds.get(saveSeconds.size() * 99 / 100))
-            .addField("save_max_s", saveSeconds.get(saveSeconds.size() - 1));
+            .addField("save_p99_s", sortedSeconds.get(saveSeconds.size() * 99 / 100))
+            .addField("save_max_s", Collections.max(saveSeconds))
+            .addField("slowest_save", saveSeconds.indexOf(Collections.max(saveSeconds)));
     sample.secondsByEvent().forEach(line::addField);
     printLine(line);
     testbed.checkContents(name);

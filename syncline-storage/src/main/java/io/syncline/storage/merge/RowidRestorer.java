@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.Text;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 final class RowidRestorer {
   private final Database previous;
   private final Database database;
+  private final Table table;
   private final String tableName;
 
   /** Empty if the table has no separate rowid that SQL can name. */
@@ -32,6 +34,7 @@ final class RowidRestorer {
   RowidRestorer(Database previous, Database database, Table table) {
     this.previous = previous;
     this.database = database;
+    this.table = table;
     tableName = "main." + SqlText.quoteIdentifier(table.getName());
     rowidName =
         database
@@ -86,7 +89,8 @@ final class RowidRestorer {
   }
 
   private Optional<Value> findRowid(Database source, RowKey key) {
-    return source.queryFirst(selectSql, row -> row.getValue(0), key.getValues().toArray());
+    return source.queryFirst(
+        selectSql, row -> row.getValue(0), KeyVersions.toStoredValues(table, key).toArray());
   }
 
   /** Deletes and inserts, because a local trigger need not fire for an update of the rowid. */

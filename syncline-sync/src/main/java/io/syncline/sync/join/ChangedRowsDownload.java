@@ -22,8 +22,10 @@ import io.syncline.sync.snapshot.SnapshotProto.ChangesRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangedRowsDownload {
   private static final int MAX_SEAL_ATTEMPT_COUNT = 20;
+  private static final long SYNC_INTERVAL_MILLIS = 10;
 
   /** The files are deleted if no connection resumes the download within this time. */
   private static final long RESUME_TIMEOUT_MILLIS = 60_000;
@@ -81,6 +84,7 @@ final class ChangedRowsDownload {
             this::openMerger,
             ChangedRowsMerger::close);
     snapshotEnd = produceSnapshot();
+    scheduleSync(environment.createWorker("snapshot-sync"));
   }
 
   Path getSnapshotFile() {
@@ -231,6 +235,36 @@ final class ChangedRowsDownload {
           arrival.complete(true);
         },
         this::recordFailure);
+  }
+
+  /**
+   * A checkpoint of the copy would otherwise flush gigabytes at once, and delay the fsync of a
+   * save.
+   */
+  private void scheduleSync(Worker worker) {
+    if (!snapshotEnd.isDone()) {
+      worker
+          .getEventLoop()
+          .schedule(
+              SYNC_INTERVAL_MILLIS,
+              () ->
+                  Futures.handleOutcome(
+                      worker.submitAction(this::syncCopy),
+                      unused -> scheduleSync(worker),
+                      this::recordFailure));
+    }
+  }
+
+  /** Closing releases this process's locks on the copy, which no other process opens. */
+  private void syncCopy() {
+    for (Path file : List.of(snapshotFile, Path.of(snapshotFile + "-wal"))) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.force(false);
+      } catch (NoSuchFileException e) { // It is not created yet, or already deleted.
+      } catch (IOException e) {
+        throw FileFailures.describeFailure("write", file, e);
+      }
+    }
   }
 
   private void recordFailure(RuntimeException cause) {
