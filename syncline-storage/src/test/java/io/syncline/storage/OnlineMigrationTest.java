@@ -123,6 +123,17 @@ class OnlineMigrationTest {
   }
 
   @Test
+  void backfillsFromStoredSpellingOfKey() {
+    fixture.publishMigration("CREATE TABLE tag(name TEXT COLLATE NOCASE PRIMARY KEY, label TEXT)");
+    fixture.applyMigrations(online);
+    fixture.executeSql(online, "INSERT INTO tag VALUES ('A', NULL)");
+    fixture.publishMigration(
+        "UPDATE tag SET label = coalesce(label, name); UPDATE tag SET label = label || name");
+    fixture.applyMigrations(online);
+    assertThat(queryRows(online, "SELECT label FROM tag")).containsExactly("'AA'");
+  }
+
+  @Test
   void letsLocalStatementsReadRows() {
     migrateBoth(
         DROP_AND_INDEX + "; CREATE TABLE local_ids(id); INSERT INTO local_ids SELECT id FROM job",

@@ -28,7 +28,6 @@ final class DerivationInputs {
   private final int[] sourceIds;
   private final List<String> names = new ArrayList<>();
   private final List<Integer> ids;
-  private final boolean readsKey;
 
   /** {@code storedNames} has the columns that the table stores now, in ascending id order. */
   DerivationInputs(Table table, Map<Integer, String> storedNames) {
@@ -42,7 +41,7 @@ final class DerivationInputs {
       }
     }
     keyCount = keyIds.size();
-    readsKey = readIds.removeAll(keyIds);
+    // A key column that is read also gets a cell, because a RowKey normalizes its spelling.
     sourceIds =
         storedNames.keySet().stream().filter(readIds::contains).mapToInt(id -> id).toArray();
     ids = Stream.concat(keyIds.stream(), Arrays.stream(sourceIds).boxed()).toList();
@@ -89,11 +88,7 @@ final class DerivationInputs {
     return values;
   }
 
-  /** Returns the input of a {@link RowDeriver}, with a valid key only if an expression reads it. */
-  RowState createRow(List<Value> values) {
-    return createRow(values, readsKey);
-  }
-
+  /** Returns the input of a {@link RowDeriver}, which needs the key only to report a failure. */
   RowState createRow(List<Value> values, boolean needsKey) {
     List<Cell> cells = new ArrayList<>(sourceIds.length);
     for (int index = 0; index < sourceIds.length; index++) {

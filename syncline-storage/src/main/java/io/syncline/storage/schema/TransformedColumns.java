@@ -24,7 +24,7 @@ final class TransformedColumns implements TableCopy.ComputedColumns, AutoCloseab
   private final List<Column> originals;
   private final DerivationInputs inputs;
 
-  /** The inputs of each column, or null unless each is one expression of stored non-key values. */
+  /** The inputs of each column, or null unless each is one expression of stored values. */
   private final int @Nullable [][] directInputs;
 
   private final Map<Thread, Evaluator> evaluators = new ConcurrentHashMap<>();
@@ -45,7 +45,7 @@ final class TransformedColumns implements TableCopy.ComputedColumns, AutoCloseab
           directInputs == null ? null : tryEvaluateDirectly(directInputs, sourceValues);
       return results != null
           ? results
-          : deriver.deriveValues(originals, inputs.createRow(sourceValues));
+          : deriver.deriveValues(originals, inputs.createRow(sourceValues, /* needsKey= */ false));
     }
 
     /** Saves the deriver's allocations. Returns null if an expression fails. */
@@ -81,7 +81,7 @@ final class TransformedColumns implements TableCopy.ComputedColumns, AutoCloseab
         originals.stream().allMatch(column -> column.derivation() != null)
             && Arrays.stream(sourceIndexes)
                 .flatMapToInt(Arrays::stream)
-                .allMatch(index -> index >= table.getKeyColumns().size());
+                .allMatch(index -> index >= 0);
     directInputs = isDirect ? sourceIndexes : null;
   }
 

@@ -27,6 +27,7 @@ final class RandomMigration {
   private final Map<String, String> typesByColumn = new LinkedHashMap<>();
   private final Map<String, String> termsByIndex = new LinkedHashMap<>();
   private final String tableEnding;
+  private final String keySql;
   private final int rowCount;
   private final int maxValueSize;
   private String keyColumn;
@@ -37,6 +38,7 @@ final class RandomMigration {
     maxValueSize = random.nextInt(4) == 0 ? 5000 : 100;
     rowCount = 1 + random.nextInt(maxValueSize > 100 ? 100 : 1500);
     keyColumn = chooseElement(random, KEYS);
+    keySql = keyColumn.contains("TEXT") ? "n || 'A'" : "n";
     for (String name : List.of("a", "b", "c", "d")) {
       typesByColumn.put(name, chooseElement(random, TYPES));
     }
@@ -191,9 +193,10 @@ final class RandomMigration {
 
   private String formatInsert(int start, int end) {
     return Text.format(
-        "WITH numbers(n) AS (SELECT %d UNION ALL SELECT n + 1 FROM numbers WHERE n < %d) REPLACE INTO t(k, a, b, c, d) SELECT n, %s FROM numbers",
+        "WITH numbers(n) AS (SELECT %d UNION ALL SELECT n + 1 FROM numbers WHERE n < %d) REPLACE INTO t(k, a, b, c, d) SELECT %s, %s FROM numbers",
         start,
         end,
+        keySql,
         Stream.generate(this::createValueSql).limit(4).collect(Collectors.joining(", ")));
   }
 
