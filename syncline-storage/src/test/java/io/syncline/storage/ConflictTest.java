@@ -446,6 +446,17 @@ class ConflictTest {
   }
 
   @Test
+  void listsColumnOfAnInsertThatAnUpdateHidFromTheDeleteFoldedWithIt() {
+    Batch insertion = fleet.commitBatch(ana, "DELETE FROM topic; INSERT INTO topic VALUES (1, 5)");
+    fleet.executeSql(ben, "UPDATE topic SET reply_count = 6");
+    mergeBatches(ben, insertion);
+
+    mergeBatches(ana, fleet.commitBatch(ben, "DELETE FROM topic"));
+
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'deleted',3");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",

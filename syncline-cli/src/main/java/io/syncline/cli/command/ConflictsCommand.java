@@ -54,7 +54,10 @@ final class ConflictsCommand extends ReplicaCommand {
     printConflicts(
         site.getIdentity().name(),
         conflictCount,
-        conflicts.listConflicts(replica.getSiteId(), limitOption.getLimit()).stream()
+        conflicts
+            .listConflicts(
+                replica.getSchema().getCatalog(), replica.getSiteId(), limitOption.getLimit())
+            .stream()
             .map(conflict -> describeConflict(conflict, names))
             .toList());
     if (conflictCount > limitOption.getLimit()) {

@@ -1,6 +1,7 @@
 package io.syncline.storage.conflict;
 
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
@@ -59,15 +60,17 @@ public final class Conflicts {
   }
 
   /** Returns the {@code limit} conflicts that were found last, of the site {@code siteId}. */
-  public List<Conflict> listConflicts(int siteId, int limit) {
+  public List<Conflict> listConflicts(Catalog catalog, int siteId, int limit) {
     return database.queryList(
         """
-        SELECT kind, winner_clock, winner_site_id, clock, table_name, row_key, column_name, value
+        SELECT kind, winner_clock, winner_site_id, clock, table_name, row_key, column_name, value,
+          table_id
         FROM _syncline_conflict ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
         row ->
             new Conflict(
                 row.getString(4),
-                RowKey.fromBytes(row.getBytes(5)).getValues(),
+                KeyVersions.toStoredValues(
+                    catalog.getTable(row.getInt(8)), RowKey.fromBytes(row.getBytes(5))),
                 row.isNull(6) ? null : row.getString(6),
                 row.getValue(7),
                 readLoss(row).kind(),
@@ -87,7 +90,9 @@ public final class Conflicts {
         rowCount -> {});
   }
 
-  /** Shows the conflicts under the names in {@code catalog}. Call it with each migration. */
+  /**
+   * Shows the conflicts under the names and keys in {@code catalog}. Call it with each migration.
+   */
   public void updateNames(Catalog catalog) {
     for (int[] ids :
         database.queryList(
@@ -102,6 +107,21 @@ public final class Conflicts {
           ids[1],
           table.getName(),
           findColumnName(table, ids[1]));
+    }
+    catalog.getLiveTables().stream().filter(Table::hasChangedKey).forEach(this::updateKeys);
+  }
+
+  private void updateKeys(Table table) {
+    for (RowKey key :
+        database.queryList(
+            "SELECT DISTINCT row_key FROM _syncline_conflict WHERE table_id = ?",
+            row -> RowKey.fromBytes(row.getBytes(0)),
+            table.getId())) {
+      database.execute(
+          "UPDATE _syncline_conflict SET shown_key = ?3 WHERE table_id = ?1 AND row_key = ?2 AND shown_key != ?3 COLLATE NOCASE",
+          table.getId(),
+          key.getBytes(),
+          formatKey(KeyVersions.toStoredValues(table, key)));
     }
   }
 
@@ -165,7 +185,7 @@ public final class Conflicts {
         nowMillis,
         table.getName(),
         findColumnName(table, cell.columnId()),
-        keyValues.size() == 1 ? keyValues.get(0) : formatJsonArray(keyValues),
+        formatKey(keyValues),
         cell.requireValue());
   }
 
@@ -174,7 +194,10 @@ public final class Conflicts {
         TABLE, table.getId(), key.getBytes(), cell.columnId(), cell.timestamp().clock());
   }
 
-  private Value formatJsonArray(List<Value> values) {
+  private Value formatKey(List<Value> values) {
+    if (values.size() == 1) {
+      return values.get(0);
+    }
     List<String> parameters =
         IntStream.rangeClosed(1, values.size()).mapToObj(index -> "?" + index).toList();
     return database

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Gives the edits of one seal their {@link ReplacedTime}s. It only reads the replica, in the
@@ -104,7 +105,7 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
         Map<Long, RowState> seenByEditClock = replayEdits(table, edits, versions, seen);
         seenByEditTime = time -> Objects.requireNonNull(seenByEditClock.get(time.clock()));
       }
-      rows.set(index, annotateRow(table, row, seenByEditTime, insertClocks));
+      rows.set(index, annotateRow(table, row, edits, seenByEditTime, insertClocks));
       cursor.putClock(SeenRows.addEdits(seen, row), false);
     }
     cursor.finish();
@@ -171,6 +172,7 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
   private RowState annotateRow(
       Table table,
       RowState row,
+      List<UnsealedEdit> edits,
       Function<Timestamp, RowState> seenByEditTime,
       long[] insertClocks) {
     List<Cell> cells = new ArrayList<>(row.cells().size());
@@ -190,7 +192,7 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
       deletedRow =
           new DeletedRow(
               addHorizon(rowTime, deleteTime, seen),
-              listColumnTimes(table, seen, rowTime),
+              listColumnTimes(table, seen, edits, rowTime, deleteTime),
               !isNewRow(row, seen) && hasNearbyInsert(deleteTime, insertClocks));
     }
     Timestamp insertReplacedTime = ReplacedTime.UNKNOWN;
@@ -235,10 +237,28 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     return time;
   }
 
-  private static List<ColumnTime> listColumnTimes(Table table, RowState seen, Timestamp rowTime) {
-    return seen.cells().stream()
-        .map(cell -> new ColumnTime(cell.columnId(), findShownTime(table, seen, cell.columnId())))
-        .filter(column -> column.time().clock() != 0 && !column.time().equals(rowTime))
+  /**
+   * A column that {@code seen} lacks would count as seen at {@code rowTime}, although one of {@code
+   * edits} hid that value.
+   */
+  private List<ColumnTime> listColumnTimes(
+      Table table,
+      RowState seen,
+      List<UnsealedEdit> edits,
+      Timestamp rowTime,
+      Timestamp deleteTime) {
+    boolean hasSeenInsert = seen.isVisible() && rowTime.clock() != 0;
+    return Stream.concat(
+            seen.cells().stream(), edits.stream().flatMap(edit -> edit.change().cells().stream()))
+        .map(Cell::columnId)
+        .distinct()
+        .map(
+            columnId ->
+                new ColumnTime(
+                    columnId, addHorizon(findShownTime(table, seen, columnId), deleteTime, seen)))
+        .filter(
+            column ->
+                (hasSeenInsert || column.time().clock() != 0) && !column.time().equals(rowTime))
         .toList();
   }
 
