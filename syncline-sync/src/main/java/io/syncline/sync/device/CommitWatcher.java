@@ -94,7 +94,7 @@ final class CommitWatcher {
     }
     lastSequence = sequence;
     long delayMillis =
-        areCommitsAnnounced ? Math.min(IDLE_POLL_MILLIS, 1 + idleMillis / 2) : pollMillis;
+        areCommitsAnnounced ? Math.min(IDLE_POLL_MILLIS, 1 + idleMillis / 4) : pollMillis;
     timer = environment.getEventLoop().schedule(delayMillis, this::pollOutbox);
     if (hasCommit) {
       commitListener.run();

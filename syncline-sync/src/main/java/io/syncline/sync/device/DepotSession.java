@@ -102,6 +102,13 @@ final class DepotSession implements Link.Listener, PushSender.Target {
     relaySender = new RangeSender(link, services, this::recordRelayStep);
     rangeReceiver = new RangeReceiver(link, services, round.getOwnEntries(), this::recordRange);
     historyFetcher = new HistoryFetcher(services, agreement.address());
+    DepotSession previous = round.getSession();
+    if (previous != null) {
+      historyFetcher.continueFrom(previous.historyFetcher);
+    }
+    if (!round.isWatching()) {
+      historyFetcher.setPullRestarter(this::tryRestartPull);
+    }
     reporter = new StatusReporter(services, link, agreement.clockSteps(), this::isDepotIsolated);
     speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
@@ -388,6 +395,10 @@ final class DepotSession implements Link.Listener, PushSender.Target {
 
   private RuntimeException createPushRefusal() {
     return Link.createUnreachableError(PeerText.sanitizeText(agreement.welcome().getPushRefusal()));
+  }
+
+  private boolean tryRestartPull() {
+    return round.tryAddPull() && roundEnd.completeExceptionally(new Failover.ReconnectException());
   }
 
   private void finishPull() {

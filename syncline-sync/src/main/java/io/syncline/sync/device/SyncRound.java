@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One round across all its attempts: it starts a session on each depot and adds up their work. */
 final class SyncRound implements Failover.Exchange<SyncResult> {
   private static final int MAX_SNAPSHOT_COUNT = 3;
+  private static final int MAX_EXTRA_PULL_COUNT = 3;
 
   private final NodeServices services;
   private final SyncListener listener;
@@ -38,6 +39,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private long receivedByteCount;
   private long snapshotByteCount;
   private int snapshotCount;
+  private int extraPullCount;
   private boolean isSnapshotLoaded;
   private boolean acceptsOwnEntries;
   private boolean isSnapshotRequested;
@@ -150,6 +152,11 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
         + snapshotByteCount
         + pushedByteCount
         + (session == null ? 0 : session.getPushSender().getConfirmedByteCount());
+  }
+
+  /** Returns whether the round may pull once more, for writes that a late batch waits for. */
+  boolean tryAddPull() {
+    return ++extraPullCount <= MAX_EXTRA_PULL_COUNT;
   }
 
   /** Makes the next attempts ask for a snapshot in place of a long log. */
