@@ -84,6 +84,12 @@ TEMP or attached databases, VACUUM, ANALYZE, REINDEX and the pragmas that write.
 If the due restart cannot be made, only a statement whose program writes `main` waits. The reader also keeps the automatic
 checkpoint from completing, so the driver runs one afterwards.
 
+The first version also set that barrier inside IMMEDIATE transactions, by mistake. When a checkpoint completed during one, its
+next write waited for its own lock. The process checker found it.
+
+An older client can also commit an invalid WAL checksum, after which recovery drops the driver's commits. Verifying before a
+write would need the write lock, so the driver verifies the new frames after each commit, and empties an invalid WAL before it returns.
+
 ## Compiled programs
 
 Hibernate and `JdbcTemplate` prepare a write for each save. The driver keeps the programs of the last 64 closed writes per

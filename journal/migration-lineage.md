@@ -90,14 +90,20 @@ Two causes of refusal remain.
 
 ## Key changes
 
-A row keeps its identity only if its encoded key is the same in both versions. In these histories the other key changes added a
-column to the key, recoded key values or computed a new key, in under 1% of the files. Their late edits are listed.
+A row keeps its identity only if its encoded key is the same in both versions. Under 1% of these files add a column to a key,
+recode key values or compute a new key.
 
 | Option | Why not |
 |---|---|
 | Keep the old key as the identity while it stays unique | An extended key exists to let the old one repeat. Otherwise the new key would be a constraint that merges can violate, so foreign keys and upserts could not use it |
 | Headquarters or the author writes the late edits again | They would get new timestamps, and overwrite later writes |
-| Map keys while merging | Sound, but the merge, the seal, row clocks and snapshots would each need it. Not built |
+| Map keys while merging | General, but the merge, the seal, row clocks and snapshots would each need a second sort, and two old keys can map to one |
+
+Instead the encoding stays the same, and only its conversion to stored values changes (`KeyVersions`). 'J5' is encoded as 5,
+and an added key column is omitted while it has the constant that the migration gave it. Nothing is translated, and a pinned
+site even applies newer edits of such rows. This needs an inverse, so it covers a prefix, a suffix and zero padding of an
+integer key, and constant columns. A prefix on a text key would need an escape for later keys without it, and was not built.
+Such a table is copied under the write lock.
 
 ## Cost at headquarters
 

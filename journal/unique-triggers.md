@@ -68,9 +68,9 @@ All remaining differences follow from three facts of SQLite.
 | The message under OR ABORT, FAIL or ROLLBACK, or in an upsert's update | By 3 the statement may be OR FAIL, so by 2 the probe must raise | SQLite's code, and its text after an internal name, which the driver removes |
 | The same, where a key's declared REPLACE removes the duplicate | Only the AFTER trigger knows that no upsert applied, and one row is left | The same |
 | The same, for an expression index | The message is the name of the real index, and the plain one has that name | The same |
-| A row that also duplicates a key other than the rowid is stopped by the key | By 3 it may be an upsert, which must proceed | The key's error or declared action |
-| Under a key's declared REPLACE, a declared IGNORE or FAIL precedes an upsert or OR clause | By 3 either choice is wrong for some statement; the declared behaviour was preferred | That action; the manual lists it |
-| The explicit key -1 in an upsert with an OR clause | NEW.id is -1 for an unassigned key too | The clause applies; the manual lists it |
+| A row that also duplicates a key other than the rowid is stopped by the key | By 3 it may be an upsert, which must proceed | The key's error; for a declared IGNORE, a warning in the plan |
+| Under a key's declared REPLACE, a declared IGNORE or FAIL precedes an upsert or OR clause | By 3 either choice is wrong for some statement; the declared behaviour was preferred | That action; `init --check` and the plan warn |
+| The explicit key -1 in an upsert with an OR clause | NEW.id is -1 for an unassigned key too | The clause applies; they warn too |
 
 The counter of an AUTOINCREMENT helper table could show that an update belongs to an INSERT statement. It would not
 distinguish an upsert from a trigger's `UPDATE OR FAIL`, and was not built.

@@ -8,6 +8,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Derivation;
+import io.syncline.core.schema.KeyFormat;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.Expressions;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,12 +81,14 @@ final class CatalogTableBuilder {
         tableId,
         info.name(),
         columns,
-        previous == null
-            ? info.key().stream()
-                .map(column -> Objects.requireNonNull(idsByName.get(column.name())))
-                .distinct()
-                .toList()
-            : previous.getKeyColumns().stream().map(Column::id).toList(),
+        Stream.concat(
+                Stream.ofNullable(previous)
+                    .flatMap(table -> table.getKeyColumns().stream())
+                    .map(Column::id),
+                info.key().stream()
+                    .flatMap(column -> Stream.ofNullable(idsByName.get(column.name()))))
+            .distinct()
+            .toList(),
         previous == null ? version : previous.getCreatedVersion(),
         Catalog.NOT_DROPPED,
         constraints);
@@ -120,6 +124,9 @@ final class CatalogTableBuilder {
               || (readerCounts.getOrDefault(stored.id(), 0) == 1
                   && stored.strictType() == info.findStrictType(column)))) {
         keepId(stored, column);
+      } else if (column.isKey()) {
+        addLiveColumn(
+            column, true, Objects.requireNonNull(evaluator.evaluateConstant(value)), null);
       } else {
         Set<Integer> replacedIds = new TreeSet<>(value.getStoredColumnIds());
         replacedIds.removeIf(
@@ -134,7 +141,12 @@ final class CatalogTableBuilder {
     boolean becomesNullable = stored.isNotNull() && !column.isNotNull() && !column.isKey();
     Column renamed = stored.withName(column.name());
     if (stored.strictType() != info.findStrictType(column)) {
-      renamed = renamed.withKeyType(version, column.getAffinity(), info.findStrictType(column));
+      renamed =
+          renamed
+              .withKeyType(version, column.getAffinity(), info.findStrictType(column))
+              .withKeyFormat(
+                  KeyExpressions.findFormat(lineage.getState(column.name()).value().getExpression())
+                      .orElse(KeyFormat.PLAIN));
     }
     columns.set(stored.id() - 1, becomesNullable ? renamed.withNullableVersion(version) : renamed);
   }

@@ -6,6 +6,7 @@ import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.StorageException;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,7 +21,7 @@ final class DeclaredSchema {
   static Database createDraft(Database siteSchema, Catalog catalog) {
     Database draft = copyIntoMemory(siteSchema);
     draft.executeScript("PRAGMA user_version = " + catalog.getUserVersion());
-    SchemaObject.editSchemaTable(
+    SchemaTable.editRows(
         draft,
         () -> {
           for (SchemaObject object : SchemaObject.readApplicationObjects(draft)) {

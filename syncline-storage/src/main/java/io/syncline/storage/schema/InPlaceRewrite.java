@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.storage.schema.TableInfo.IndexColumn;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ final class InPlaceRewrite {
         () -> {
           createSequenceTable(database);
           planUpdates();
-          SchemaObject.editSchemaTable(database, this::applyUpdates);
+          SchemaTable.editRows(database, this::applyUpdates);
           indexesToRebuild.forEach(
               name -> database.executeScript("REINDEX main." + quoteIdentifier(name)));
         });

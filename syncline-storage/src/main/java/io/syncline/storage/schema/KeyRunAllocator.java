@@ -8,6 +8,7 @@ import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.storage.capture.KeyLayout;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,7 +94,7 @@ final class KeyRunAllocator {
     String sql = SchemaObject.find(database, "table", table.name()).orElseThrow().sql();
     String newSql = TableRewriter.addAutoincrement(TableDefinition.parse(sql));
     if (!newSql.equals(sql)) {
-      SchemaObject.editSchemaTable(
+      SchemaTable.editRows(
           database,
           () ->
               database.execute(

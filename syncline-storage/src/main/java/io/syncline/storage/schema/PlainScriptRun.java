@@ -9,6 +9,7 @@ import io.syncline.core.sql.StatementKind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.FixedTimeFunctions;
+import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -45,7 +46,7 @@ final class PlainScriptRun {
   }
 
   private void restoreDeclaredSchema(Catalog catalog, MigrationPlan.DataScript script) {
-    SchemaObject.editSchemaTable(
+    SchemaTable.editRows(
         database,
         () ->
             database.execute(

@@ -94,7 +94,7 @@ final class SchemaDraft implements AutoCloseable {
         .filter(Objects::nonNull)
         .forEach(objects::removeLineage);
     List<TableSuccession.Successor> tables =
-        new TableSuccession(objects, findings).findSuccessors();
+        new TableSuccession(objects, evaluator, findings).findSuccessors();
     tables.stream()
         .filter(table -> table.previous() == null)
         .forEach(table -> recordNewTable(table.lineage()));

@@ -7,7 +7,6 @@ import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.Optional;
@@ -54,18 +53,6 @@ record SchemaObject(String type, String name, String tableName, String sql) {
       name = baseName + "_" + suffix;
     }
     return name;
-  }
-
-  /**
-   * Runs {@code edit}, which writes sqlite_schema, and makes every connection reload the schema.
-   */
-  static void editSchemaTable(Database database, Runnable edit) {
-    SchemaTable.editRows(database, edit);
-  }
-
-  /** Discards the parsed schema of this connection, and ends write access to sqlite_schema. */
-  static void reloadSchema(Database database) {
-    database.executeScript("PRAGMA writable_schema = RESET");
   }
 
   private static List<SchemaObject> readWhere(

@@ -12,6 +12,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,7 +90,7 @@ final class TableRedefinition {
     }
     if (target.canReadRecordsOf(stored)) {
       storeImplicitDefaults(stored, target);
-      SchemaObject.editSchemaTable(
+      SchemaTable.editRows(
           database,
           () ->
               database.execute(

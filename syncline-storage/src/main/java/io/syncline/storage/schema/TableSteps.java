@@ -95,7 +95,9 @@ final class TableSteps {
     Map<Column, String> previousColumns = target.mapPreviousColumns();
     List<Column> liveColumns = listLiveColumns(table);
     boolean movesValues =
-        liveColumns.stream().anyMatch(column -> movesValues(column, previous, previousColumns));
+        !table.hasKeyValuesOf(previous)
+            || liveColumns.stream()
+                .anyMatch(column -> movesValues(column, previous, previousColumns));
     boolean hasSameIds =
         liveColumns.stream()
             .map(Column::id)

@@ -3,12 +3,12 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.isSameName;
 
 import io.syncline.core.Text;
+import io.syncline.core.row.Value;
 import io.syncline.core.row.Value.StorageClass;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
-import io.syncline.core.sql.SqlText;
 import io.syncline.storage.schema.TableInfo.IndexColumn;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the key of each final table of a draft, and which of them continues each table of the
- * previous version. A successor has its origin's rows under the same key values.
+ * previous version. A successor has its origin's rows under keys that the old ones determine.
  */
 final class TableSuccession {
   private final DraftObjects draft;
+  private final ExpressionEvaluator evaluator;
   private final Findings findings;
 
   /**
@@ -37,7 +38,8 @@ final class TableSuccession {
    */
   record Successor(TableLineage lineage, TableInfo info, @Nullable Table previous) {}
 
-  TableSuccession(DraftObjects draft, Findings findings) {
+  TableSuccession(DraftObjects draft, ExpressionEvaluator evaluator, Findings findings) {
+    this.evaluator = evaluator;
     this.draft = draft;
     this.findings = findings;
   }
@@ -92,9 +94,12 @@ final class TableSuccession {
         .or(() -> choices.stream().findFirst().map(info -> new Successor(lineage, info, null)));
   }
 
-  private static boolean hasOriginKey(TableLineage lineage, TableInfo info) {
+  private boolean hasOriginKey(TableLineage lineage, TableInfo info) {
     Set<Column> keyColumns = new HashSet<>();
     for (IndexColumn keyColumn : info.key()) {
+      if (isAddedKeyColumn(lineage, info, keyColumn)) {
+        continue;
+      }
       Column stored = findOriginalKey(lineage, info, keyColumn.name());
       if (stored == null
           || !keyColumns.add(stored)
@@ -104,6 +109,26 @@ final class TableSuccession {
     }
     Table origin = lineage.getOrigin();
     return origin != null && keyColumns.equals(Set.copyOf(origin.getKeyColumns()));
+  }
+
+  /** Returns whether every row gets one value in {@code keyColumn}, which has only one spelling. */
+  private boolean isAddedKeyColumn(TableLineage lineage, TableInfo info, IndexColumn keyColumn) {
+    Table origin = lineage.getOrigin();
+    TableLineage.ColumnState state = lineage.getState(keyColumn.name());
+    if (origin == null
+        || origin.hasAmbiguousKey()
+        || info.hasRowidAlias()
+        || state.isResidual()
+        || !state.value().isConstant()
+        || !keyColumn.collation().equals("BINARY")) {
+      return false;
+    }
+    Value value = evaluator.evaluateConstant(state.value());
+    return switch (state.value().getAffinity()) {
+      case TEXT -> value instanceof Value.TextValue;
+      case INTEGER, NUMERIC -> value instanceof Value.IntegerValue;
+      case REAL, BLOB -> false;
+    };
   }
 
   /**
@@ -116,7 +141,8 @@ final class TableSuccession {
     if (stored != null
         && stored.strictType() == info.findStrictType(info.findColumn(columnName).orElseThrow())) {
       return stored;
-    } else if (value.getAffinity() == Affinity.TEXT && isTextConversion(value.getExpression())) {
+    } else if (value.getAffinity() == Affinity.TEXT
+        && KeyExpressions.findFormat(value.getExpression()).isPresent()) {
       stored = value.getExpression().inputs().get(0).source().getStoredColumn();
     }
     Table origin = lineage.getOrigin();
@@ -128,17 +154,6 @@ final class TableSuccession {
     return canWiden ? stored : null;
   }
 
-  private static boolean isTextConversion(ValueLineage.Expression expression) {
-    return expression.isCopy()
-        || (expression.inputs().size() == 1
-            && isSameName(
-                expression.sql(),
-                "CAST ( "
-                    + SqlText.quoteIdentifier(expression.inputs().get(0).name())
-                    + " AS TEXT )"));
-  }
-
-  /** A table that has the name of a replicated one cannot stop replicating. */
   private void refuseKeylessTable(TableLineage table) {
     String name = table.getName();
     Table origin = table.getOrigin();
