@@ -83,6 +83,7 @@ final class SnapshotCrossCheck {
     return result;
   }
 
+  /** Also lists the row as unresolved, so that the next comparison has a depot check its log. */
   private void listReplacedRow(RowRepair undo) {
     new Differences(database)
         .addDifference(
@@ -93,6 +94,7 @@ final class SnapshotCrossCheck {
                 SNAPSHOT_NAME),
             true,
             clock.getEpochMillis());
+    new Differences(database).addDifference(undo, false, clock.getEpochMillis());
   }
 
   private void findDisputes(Path snapshotFile, ScanPosition start, long byteLimit) {

@@ -49,7 +49,7 @@ record History(long seed, int siteCount, List<Step> steps) {
     return new History(seed, siteCount, List.copyOf(newSteps));
   }
 
-  boolean hasClones() {
-    return steps.stream().anyMatch(step -> step.kind() == Step.Kind.CLONE);
+  boolean hasStep(Step.Kind kind) {
+    return steps.stream().anyMatch(step -> step.kind() == kind);
   }
 }

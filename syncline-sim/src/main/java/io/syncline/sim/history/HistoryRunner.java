@@ -33,7 +33,7 @@ final class HistoryRunner {
   private final AtomicLong elapsedMillis = new AtomicLong();
   private final ConflictChecker conflictChecker;
   private final HistorySources historySources;
-  private final boolean hasClones;
+  private final boolean canForgetBatches;
   private int fileCount;
 
   private HistoryRunner(PublishedSchema schema, Path directory, HistoryLog log, History history) {
@@ -42,7 +42,8 @@ final class HistoryRunner {
     this.log = log;
     conflictChecker = new ConflictChecker(schema);
     historySources = new HistorySources(schema, sites, allBatches, this::allocateFile, history);
-    hasClones = history.hasClones();
+    // A forgotten fork can apply out of order, and a pinned site can hold a forgotten duplicate.
+    canForgetBatches = !history.hasStep(Step.Kind.CLONE) && !history.hasStep(Step.Kind.PIN);
   }
 
   /** Throws if a replica fails or differs from the model. Replaces all files in the directory. */
@@ -118,7 +119,7 @@ final class HistoryRunner {
       traceAction(site, "collect toward " + target);
       site.collectClocks(target);
     }
-    if (!hasClones && random.nextBoolean(40)) { // A forgotten fork can apply out of order.
+    if (canForgetBatches && random.nextBoolean(40)) {
       traceAction(site, "forget all but the latest applied batch of each other site");
       site.getReplica()
           .getDatabase()

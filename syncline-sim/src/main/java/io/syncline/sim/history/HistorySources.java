@@ -30,7 +30,7 @@ final class HistorySources {
     this.allBatches = allBatches;
     this.fileAllocator = fileAllocator;
     random = new RandomSource(-history.seed());
-    hasClones = history.hasClones();
+    hasClones = history.hasStep(Step.Kind.CLONE);
   }
 
   /** Returns a description of the source that it used. */

@@ -97,7 +97,7 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void rebuildListsValueThatItReplacesWithoutNewerWrite() {
+  void rebuildMakesLastDepotCheckFlippedValueAgainstItsLog() {
     SimulatedSite stolen = fleet.addSite("stolen", Role.DEPOT);
     syncDevice(laptop, stolen);
     fleet.stopSite(stolen);
@@ -111,7 +111,8 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         .asString()
         .contains("syncline_differences");
 
-    assertThat(readDifferences(laptop)).containsExactly("job ['a'] 1 \"state\" = 'value-0'");
+    assertThat(readDifferences(laptop)).contains("job ['a'] 1 \"state\" = 'value-0'");
+    assertThat(readJobs(laptop)).isEqualTo(readJobs(headquarters)).contains("a=value-0");
   }
 
   @Test

@@ -107,6 +107,22 @@ public record RowVersion(
     return writes.withCells(cells);
   }
 
+  /** Returns this version with the values of those {@code writes} that its clock says it shows. */
+  public RowVersion withWrittenValues(RowState writes) {
+    if (values == null) {
+      return this;
+    }
+    List<Value> written = new ArrayList<>(values);
+    writes.cells().stream()
+        .filter(this::isShown)
+        .forEach(
+            cell ->
+                written.set(
+                    table.getCellColumns().indexOf(table.getColumn(cell.columnId())),
+                    cell.requireValue()));
+    return new RowVersion(table, key, clock, written);
+  }
+
   private boolean isShown(Cell write) {
     if (clock == null) {
       return false;

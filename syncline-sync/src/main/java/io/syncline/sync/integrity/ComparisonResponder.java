@@ -2,7 +2,6 @@ package io.syncline.sync.integrity;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Catalog;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.RowContents;
@@ -22,7 +21,6 @@ import io.syncline.sync.protocol.wire.ComparisonRequest;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -131,42 +128,46 @@ final class ComparisonResponder {
 
   private void answerRows(List<ComparedRow> rows) {
     UnsettledRows unsettled = readUnsettledRows(tableId -> true);
-    Catalog catalog = replica.getSchema().getCatalog();
-    Map<Integer, RowVersion> differingVersions = new TreeMap<>();
+    Map<RowReference, RowState> loggedWrites =
+        readLoggedWrites(rows.stream().map(ComparisonMessages::decodeReference).toList());
     for (int index = 0; index < rows.size() && !isListFull(); index++) {
       RowReference row = ComparisonMessages.decodeReference(rows.get(index));
       if (unsettled.containsRow(row)) {
         reply.addRows(ComparedRow.newBuilder().setIsExcluded(true));
-        continue;
-      }
-      RowVersion version =
-          RowVersion.readVersion(replica.getDatabase(), catalog.getTable(row.tableId()), row.key());
-      ComparedRow.Builder answer =
-          ComparisonMessages.encodeVersion(version, request.getCollectedClock());
-      if (canPeerVote()) {
-        votes.recordVote(row, answer.getContentHash(), peer, rows.get(index).getContentHash());
-      }
-      if (answer.getContentHash() == rows.get(index).getContentHash()) {
-        listRow(answer.clearVersion(), reply::addRows);
       } else {
-        differingVersions.put(index, version);
-        listRow(answer, reply::addRows);
-        listedByteCount += answer.getVersion().isEmpty() ? ComparisonMessages.TARGET_LIST_BYTES : 0;
+        answerRow(row, rows.get(index), Objects.requireNonNull(loggedWrites.get(row)));
       }
     }
-    Map<RowReference, RowState> loggedWrites = readLoggedWrites(differingVersions.values());
-    differingVersions.forEach(
-        (index, version) -> {
-          ComparedRow.Builder answer = reply.getRows(index).toBuilder();
-          decideRow(
-              version,
-              rows.get(index),
-              version.zeroShownWrites(
-                  Objects.requireNonNull(loggedWrites.get(version.getReference())),
-                  request.getCollectedClock()),
-              answer);
-          reply.setRows(index, answer);
-        });
+  }
+
+  private void answerRow(RowReference row, ComparedRow peerRow, RowState loggedWrites) {
+    RowVersion stored =
+        RowVersion.readVersion(
+            replica.getDatabase(),
+            replica.getSchema().getCatalog().getTable(row.tableId()),
+            row.key());
+    // The log also refutes a damaged value that a snapshot has copied to the peer.
+    RowVersion version = stored.withWrittenValues(loggedWrites);
+    if (!Objects.equals(version.values(), stored.values())) {
+      repairs.add(new RowRepair(RowRepair.Action.REPLACE, stored, version, "the log"));
+    }
+    ComparedRow.Builder answer =
+        ComparisonMessages.encodeVersion(version, request.getCollectedClock());
+    if (canPeerVote()) {
+      votes.recordVote(row, answer.getContentHash(), peer, peerRow.getContentHash());
+    }
+    if (answer.getContentHash() == peerRow.getContentHash()) {
+      listRow(answer.clearVersion(), reply::addRows);
+      return;
+    }
+    boolean exceedsFrame = answer.getVersion().isEmpty();
+    decideRow(
+        version,
+        peerRow,
+        version.zeroShownWrites(loggedWrites, request.getCollectedClock()),
+        answer);
+    listRow(answer, reply::addRows);
+    listedByteCount += exceedsFrame ? ComparisonMessages.TARGET_LIST_BYTES : 0;
   }
 
   /**
@@ -211,10 +212,9 @@ final class ComparisonResponder {
   }
 
   /** Returns for each row the join of its applied writes in the newest part of the log. */
-  private Map<RowReference, RowState> readLoggedWrites(Collection<RowVersion> versions) {
+  private Map<RowReference, RowState> readLoggedWrites(List<RowReference> rows) {
     Map<RowReference, RowState> writes = new HashMap<>();
-    versions.forEach(
-        version -> writes.put(version.getReference(), RowState.ofUpdate(version.key(), List.of())));
+    rows.forEach(row -> writes.put(row, RowState.ofUpdate(row.key(), List.of())));
     if (!writes.isEmpty()) {
       VersionVector start = log.getReader().findRecentStart(MAX_SEARCHED_LOG_BYTES, log.getHeads());
       start.advanceTo(log.getFloors());
