@@ -2,9 +2,11 @@ package io.syncline.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.syncline.core.Clock;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.MalformedDataException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +95,24 @@ class LogPackerTest {
                   PackedEntries.decodeFrames(joined.getFrames(), joined.getDecompressedSize())))
           .isEqualTo(Entry.encodeEntries(new byte[0], entries));
     }
+  }
+
+  @Test
+  void rejectsMalformedBlocksWithADataError() {
+    int rejectedCount = 0;
+    for (int index = 0; index < 2_000; index++) {
+      PackedEntries packed =
+          PackedEntries.packEntries(List.of(createEntry(60)), PackedEntries.FAST_LEVEL);
+      byte[] block = Zstd.decompress(packed.getFrames(), packed.getDecompressedSize());
+      block[random.nextInt(block.length)] = (byte) random.nextInt(256);
+      try {
+        PackedEntries.decodeFrames(Zstd.compress(block), block.length + random.nextInt(3) - 1);
+      } catch (MalformedDataException e) {
+        rejectedCount++;
+      }
+    }
+
+    assertThat(rejectedCount).isGreaterThan(700);
   }
 
   private Optional<LogPacker.Step> prepareStep() {

@@ -48,7 +48,7 @@ final class DeviceSession implements Link.Listener {
   private final PushReceiver pushReceiver;
   private final Set<Long> relayedStreamIds = new HashSet<>();
 
-  /** The heads when the pull began. Delayed advances can lie before them. */
+  /** The heads when the pull began. The first advances after that can lie before them. */
   private VersionVector initialHeads = new VersionVector();
 
   private boolean acceptsPushes;
@@ -148,6 +148,7 @@ final class DeviceSession implements Link.Listener {
               .map(advance -> advance.skipTo(initialHeads.getOffset(advance.streamId())))
               .filter(advance -> !advance.isEmpty())
               .toList());
+      initialHeads = new VersionVector();
     }
   }
 
