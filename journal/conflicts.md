@@ -50,3 +50,58 @@ the two count as one within a minute. It also takes two concurrent DELETEs of on
 They accept either result for a write that one site replaced knowingly and another concurrently, and for one that its author
 may have overwritten before sealing. The simulator and the process checker accept `undetermined` for any replaced write; the histories only after a snapshot.
 Rows edited by cloned sites are not compared.
+
+## One seen state per merge
+
+A shadowed row kept one state for all its unsealed edits, and a clock limit guessed which of them preceded a merge. Four
+patches later it still hid conflicts and invented others. The row now keeps what its table showed after each merge, keyed by
+its last unsealed edit, and the seal replays the edits against those versions. A folded write names the latest value that
+any of its edits replaced.
+
+| Tried | Result |
+|---|---|
+| A dense test of one row against the causality model | Passed 30 of 30 seeds on the faulty code. Under contention nearly every write has both an informed and a concurrent successor, for which the model accepts either result |
+| The same workload, checking each sealed `replacedTime` against what its author read (`ReplacedTimeTest`) | Fails on the faulty code at once. Kept |
+| Keying a version by the end of the outbox | The page writer and the SQL writer stored different records, and a staged snapshot load has no outbox |
+
+## What a snapshot hides
+
+An INSERT of a missing row said only "no row". After a snapshot, the author of an UPDATE that had lost to the DELETE could not tell
+that from a duplicate key. The INSERT now names the latest invisible write that its author had received. If that is the site's own
+write, the kind is `deleted`; if it is later, `undetermined`. A flag for "this change is a snapshot" was rejected: it
+would have made every such conflict undetermined.
+
+## Two copies of one site
+
+Copies that follow one fast clock write equal timestamps, and the greater value wins. That loss is now listed on both copies.
+
+One case cannot be listed from timestamps. Copies write `x` and `y` at time `t`, a third site replaces `y`, and the copy with `x`
+receives that third write first. It names `t`, exactly as if it had replaced `x`, and the table then loses `x`. Giving copies different
+timestamps would make a restored outbox count twice. Both copies still report that their credentials are shared.
+
+## Values whose clock was collected
+
+A laptop that overwrites a value older than its horizon has no timestamp to name, so the old author would list a false conflict.
+
+| Option | Result |
+|---|---|
+| The loser assumes that old writes were seen | Misses every conflict with a laptop that was away for weeks |
+| Name the horizon | About six bytes in most cells of batches and row clocks (computed from the encoding) |
+| Name the horizon's age, on a scale of four steps per doubling | Two bytes. Chosen |
+
+The loser then needs to know when its own write reached the fleet, so it records its offline periods. A write that was delivered
+before the winner's author collected is not listed; one that was sealed after the winner is a conflict; the rest are `undetermined`.
+This holds only because a site collects only while it is in contact with the fleet.
+
+## Wide rows
+
+With 5,000 colliding INSERTs of 1,024 columns, detection scanned all cells for each cell: over 160 s of CPU, and 18 s once it was linear.
+The loser's 5.1 million conflicts then exhausted the page writer's heap in every sync. Such a merge now goes to the SQL writer.
+
+## Violations for plain SQLite clients
+
+| Option | Result |
+|---|---|
+| A view over the application's tables | SQLite resolves every view in ALTER TABLE, so the usual rebuild (`DROP TABLE t; ALTER TABLE new RENAME TO t`) fails with "error in view", after the drop |
+| A table that sync refreshes | Scans every constrained table after each round, or is stale |
+| The query's text in a view | Chosen. Always current and free for merges. Generating it for 40 tables adds 4 ms to a migration in a warm JVM, and 23 to 67 ms in a cold one on an overloaded machine |

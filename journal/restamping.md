@@ -82,3 +82,29 @@ copy reuses the sequences after the backup for new edits.
 - Assuming that a slow clock is corrected in one step. The simulator corrected 88 minutes to 8, and the next edit was moved
   80 minutes past its true time. A gap of half the error or more now counts as a possible correction.
 - Letting the larger of two measurements count for a slow clock too. A pause before the correction then became an advantage.
+
+## Several errors between two checks
+
+Five simulator seeds had a second error or a pause that the solver attributed to the wrong gap. To see the whole kind, 200,000
+generated histories of 3 to 13 steps ran against `ClockHistory` alone, with the simulator's bounds and far more errors than its seeds have.
+
+| Change, cumulative | Histories outside the bounds |
+|---|---|
+| None | 489 |
+| A slow period that one gap can end contains no smaller step; a surplus of another magnitude is a second step; a rough correction leaves doubt | 350 |
+| A hidden backward step belongs to a regression of the largest magnitude; doubt lasts until the last step | 288 |
+| No edit moves forward unless a reading shows that the slow period had begun | 256 |
+
+Of the 256, 206 are advantages (246 before), and 50 are edits moved too far back (243 before). The examined ones all had two or more errors.
+A search over all error levels was sketched and dropped: pauses make the levels subset sums, and it could not decide these cases either.
+
+**Why no solver gets all.** Take the readings "check at 9:00, edit at 10:00, refusal at 15:00 as two hours fast", with four hours of uptime.
+In one history the edit was made at 10:00 under a right clock. In another it was made at 9:00, after the first of two steps of one hour.
+The stored evidence is identical. Moving the edit back is wrong in the first, and leaving it is an advantage in the second.
+The solver takes the history with fewer steps. Whichever write loses by that is in its author's conflict list.
+
+**Depots that boot with one wrong time.** Two of four depots that start two hours fast have no uptime that shows a step. They are
+symmetric to two right depots that meet two wrong ones, so they verify each other. The outcome is that of an error which every witness shares.
+
+**A repair is no reading.** An edit that the triggers missed is appended later with the last edit's time. After a check that looked like
+a backward step, and moved the edit forward to the check. Generated history 5004409 found it.

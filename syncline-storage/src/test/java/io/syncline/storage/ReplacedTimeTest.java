@@ -55,6 +55,7 @@ class ReplacedTimeTest {
         }
       }
       assertReplacedTimes(replicas);
+      assertDeletedTimes(replicas);
     }
   }
 
@@ -106,6 +107,27 @@ class ReplacedTimeTest {
                   .contains(cell.replacedTime());
             }
           });
+    }
+  }
+
+  private void assertDeletedTimes(List<Replica> replicas) {
+    Map<String, Cell> cellsByValue = new HashMap<>();
+    replicas.forEach(replica -> forEachCell(replica, cellsByValue::put));
+    for (Replica replica : replicas) {
+      Set<String> namedValues = new HashSet<>();
+      for (Batch batch : listBatches(replica)) {
+        batch.forEachRow(
+            (tableId, row) ->
+                cellsByValue.forEach(
+                    (value, cell) -> {
+                      if (row.deletedRow()
+                          .getReplacedTime(cell.columnId())
+                          .equals(cell.timestamp())) {
+                        namedValues.add(value);
+                      }
+                    }));
+      }
+      assertThat(namedValues).isNotEmpty().isSubsetOf(replacedValues.get(replica));
     }
   }
 
