@@ -6,6 +6,7 @@ import io.syncline.core.Text;
 import io.syncline.sim.bench.NodeWorker.Action;
 import io.syncline.sim.bench.NodeWorker.Request;
 import io.syncline.sim.bench.NodeWorker.SyncSample;
+import io.syncline.sim.bench.workload.SqlClient;
 import io.syncline.storage.Replica;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.runtime.Address;
@@ -122,10 +123,11 @@ final class CatchUpBenchmark extends BenchmarkCommand {
         Timer.sleepUntil(
             startNanos + (long) (options.scale * ARRIVAL_PERIOD.toNanos() * index / laptopCount));
         String name = Objects.requireNonNullElse(idleDirectoryNames.poll(), Fixture.LAPTOP + index);
+        long firstSaveId = (long) index << Integer.SIZE;
         runs.add(
             threads.submit(
                 () -> {
-                  double seconds = runLaptop(testbed, name, address, source);
+                  double seconds = runLaptop(testbed, name, address, source, firstSaveId);
                   idleDirectoryNames.add(name);
                   return seconds;
                 }));
@@ -142,7 +144,8 @@ final class CatchUpBenchmark extends BenchmarkCommand {
   }
 
   /** A plain client saves from before the sync until after the checkpoint. */
-  private double runLaptop(Testbed testbed, String name, Address depot, CatchUp source)
+  private double runLaptop(
+      Testbed testbed, String name, Address depot, CatchUp source, long firstSaveId)
       throws Exception {
     Path directory = testbed.getDirectory(name);
     Path file = testbed.getDatabaseFile(name);
@@ -151,7 +154,7 @@ final class CatchUpBenchmark extends BenchmarkCommand {
     SyncSample sample;
     List<Double> saveSeconds;
     try (WorkerProcess laptop = new WorkerProcess("device", LAPTOP_HEAP_MEGABYTES)) {
-      ProbeWriter client = ProbeWriter.startOnPlainConnection(file);
+      ProbeWriter client = new ProbeWriter(SqlClient.open(file), firstSaveId, id -> {});
       sample =
           laptop.sendRequest(
               new Request(Action.SYNC, directory.toString(), depot, source, false),
@@ -175,7 +178,15 @@ final class CatchUpBenchmark extends BenchmarkCommand {
     sample.secondsByEvent().forEach(line::addField);
     printLine(line);
     testbed.checkContents(name);
-    ProbeWriter.checkRowCount(file, saveSeconds.size());
+    try (SqlClient reader = SqlClient.open(file)) {
+      long rowCount =
+          reader.queryLong(
+              "SELECT count(*) FROM latency_probe WHERE id >> 32 = ? >> 32", firstSaveId);
+      if (rowCount != saveSeconds.size()) {
+        throw new SynclineException(
+            Text.format("%s has %d of %d saves", file, rowCount, saveSeconds.size()));
+      }
+    }
     return sample.seconds();
   }
 
