@@ -457,6 +457,26 @@ class ConflictTest {
   }
 
   @Test
+  void followsAKeyChange() {
+    runConcurrently("UPDATE job SET note = 'a' WHERE id = 1", "UPDATE job SET note = 'b'");
+    fleet.publishMigration(
+        """
+        CREATE TABLE new_job(id TEXT NOT NULL PRIMARY KEY, state TEXT, note TEXT);
+        INSERT INTO new_job SELECT 'J' || id, state, note FROM job;
+        DROP TABLE job; ALTER TABLE new_job RENAME TO job""");
+
+    fleet.applyMigrations(ana);
+
+    assertThat(listConflicts(ana)).containsExactly("'J1','note','a','overwritten',3");
+    assertThat(
+            new Conflicts(ana.getDatabase())
+                .listConflicts(ana.getSchema().getCatalog(), 2, 1)
+                .get(0)
+                .key())
+        .hasToString("['J1']");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",

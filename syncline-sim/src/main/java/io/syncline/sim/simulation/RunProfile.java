@@ -74,13 +74,18 @@ record RunProfile(
     }
     // Small ranges come with small parts, so that pulls pause and resume under every fault.
     settings.setFirstPartEditCount(settings.build().maxRangeBytes() / 100);
+    // Once the log has deleted them, only an operator recovers the edits of a restored data.db.
+    boolean losesOnlyCopy =
+        depotCount == 1
+            && faults.contains(Fault.SINGLE_FILE_RESTORE)
+            && settings.build().retentionMillis() < SyncSettings.DEFAULT.retentionMillis();
     return new RunProfile(
         depotCount,
         random.nextInt(2, 5),
         random.nextInt(40, 120),
         settings.build(),
         faults,
-        !losesOnlyDepot);
+        !losesOnlyDepot && !losesOnlyCopy);
   }
 
   /**
