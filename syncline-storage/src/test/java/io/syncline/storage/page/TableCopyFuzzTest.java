@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ class TableCopyFuzzTest {
           RandomClients clients = new RandomClients(file.path, List.of(table), random, false);
           PageWriter writer = createWriter(file, clients, random, pageSize)) {
         table.createTable(file.database);
+        writeEdgeValues(table, file.database);
         clients.runAction();
         copyAndClearTable(file, writer);
       } catch (PageWriteAbortedException e) {
@@ -41,6 +43,16 @@ class TableCopyFuzzTest {
         throw new AssertionError("seed=" + seed, e);
       }
     }
+  }
+
+  private static void writeEdgeValues(RandomTable table, Database database) {
+    RowOperations changes = table.createEmptyOperations();
+    database.runInTransaction(
+        () ->
+            table
+                .createOperations(database)
+                .values()
+                .forEach(operation -> changes.applyWithSql(database, operation, Map.of())));
   }
 
   private void copyAndClearTable(LiveFile file, PageWriter writer) {

@@ -55,6 +55,12 @@ public final class EntrySorter implements AutoCloseable {
     boolean isExhausted;
     private final Iterator<Block> blocks;
 
+    /** The key's first bytes, which decide most comparisons without a call. */
+    private long firstWord;
+
+    private long secondWord;
+    private long thirdWord;
+
     RunReader(List<Block> run) {
       blocks = run.iterator();
       readNextEntry();
@@ -74,15 +80,23 @@ public final class EntrySorter implements AutoCloseable {
       offset = Varints.skipValue(bytes, offset);
       key.size = 0;
       key.appendKey(bytes, offset, size);
+      firstWord = key.readWord(0);
+      secondWord = key.readWord(1);
+      thirdWord = key.readWord(2);
     }
 
-    /** An exhausted reader follows every key. */
-    int compareKey(byte[] other, int otherSize) {
-      return isExhausted ? 1 : Arrays.compareUnsigned(key.bytes, 0, key.size, other, 0, otherSize);
-    }
-
-    boolean isBefore(@Nullable Block bound) {
-      return bound == null ? !isExhausted : compareKey(bound.firstKey, bound.firstKey.length) < 0;
+    /** An exhausted reader follows every other. */
+    boolean isBefore(RunReader other) {
+      if (isExhausted || other.isExhausted) {
+        return !isExhausted;
+      } else if (firstWord != other.firstWord) {
+        return firstWord < other.firstWord;
+      } else if (secondWord != other.secondWord) {
+        return secondWord < other.secondWord;
+      } else if (thirdWord != other.thirdWord) {
+        return thirdWord < other.thirdWord;
+      }
+      return Arrays.compareUnsigned(key.bytes, 0, key.size, other.key.bytes, 0, other.key.size) < 0;
     }
   }
 
@@ -145,41 +159,43 @@ public final class EntrySorter implements AutoCloseable {
         Math.max(2, tasks.getRangeSize() / 2),
         (start, end) -> {
           LeafSegment segment = builder.startSegment(start);
-          Block upperBound = end == count ? null : bounds.get(end);
-          mergeRange(
-              openReaders(start == 0 ? null : bounds.get(start), upperBound), upperBound, segment);
-          if (upperBound == null) {
+          RunReader lowerBound = start == 0 ? null : new RunReader(List.of(bounds.get(start)));
+          RunReader upperBound = new RunReader(end == count ? List.of() : List.of(bounds.get(end)));
+          List<RunReader> readers = new ArrayList<>();
+          for (List<Block> run : runs) {
+            RunReader reader = openReader(run, bounds.get(start), lowerBound);
+            if (reader.isBefore(upperBound)) {
+              readers.add(reader);
+            }
+          }
+          mergeRange(readers, upperBound, segment);
+          if (upperBound.isExhausted) {
             segment.finishSegment(start == 0);
           } else {
-            RunReader reader = new RunReader(List.of(upperBound));
             segment.finishAtSeparator(
-                Arrays.copyOfRange(reader.bytes, reader.offset, reader.offset + reader.size));
+                Arrays.copyOfRange(
+                    upperBound.bytes, upperBound.offset, upperBound.offset + upperBound.size));
           }
         });
     builder.finishTree();
   }
 
-  /** Returns a reader of each run that has an entry between the bounds, exclusive. */
-  private List<RunReader> openReaders(@Nullable Block lowerBound, @Nullable Block upperBound) {
-    List<RunReader> readers = new ArrayList<>();
-    for (List<Block> run : runs) {
-      int match = lowerBound == null ? 0 : Collections.binarySearch(run, lowerBound, Block.ORDER);
-      RunReader reader =
-          new RunReader(run.subList(match >= 0 ? match : Math.max(0, -match - 2), run.size()));
-      while (lowerBound != null
-          && reader.compareKey(lowerBound.firstKey, lowerBound.firstKey.length) <= 0) {
-        reader.readNextEntry();
-      }
-      if (reader.isBefore(upperBound)) {
-        readers.add(reader);
-      }
+  /**
+   * Returns a reader at the first entry after {@code lowerBound}, which starts {@code boundBlock}.
+   */
+  private RunReader openReader(List<Block> run, Block boundBlock, @Nullable RunReader lowerBound) {
+    int match = Collections.binarySearch(run, boundBlock, Block.ORDER);
+    RunReader reader =
+        new RunReader(run.subList(match >= 0 ? match : Math.max(0, -match - 2), run.size()));
+    while (lowerBound != null && !lowerBound.isBefore(reader)) {
+      reader.readNextEntry();
     }
-    return readers;
+    return reader;
   }
 
   /** Node i of the tournament tree holds the lesser of nodes 2i and 2i + 1; the readers follow. */
   private static void mergeRange(
-      List<RunReader> readerList, @Nullable Block upperBound, LeafSegment segment) {
+      List<RunReader> readerList, RunReader upperBound, LeafSegment segment) {
     RunReader[] readers = readerList.toArray(RunReader[]::new);
     int[] winners = new int[2 * readers.length];
     for (int node = winners.length - 1; node > 0; node--) {
@@ -198,11 +214,9 @@ public final class EntrySorter implements AutoCloseable {
   }
 
   private static int selectWinner(RunReader[] readers, int[] winners, int node) {
-    RunReader right = readers[winners[2 * node + 1]];
-    boolean isLeft =
-        right.isExhausted
-            || readers[winners[2 * node]].compareKey(right.key.bytes, right.key.size) < 0;
-    return winners[isLeft ? 2 * node : 2 * node + 1];
+    int left = winners[2 * node];
+    int right = winners[2 * node + 1];
+    return readers[left].isBefore(readers[right]) ? left : right;
   }
 
   private Block writeBlock(byte[] firstKey, byte[] bytes, int size) {

@@ -96,17 +96,18 @@ public final class SortBuffer {
 
   /** The sort is stable, so entries that differ only in their ascending rowids end here. */
   private boolean isSorted(int start, int end, int prefixSize) {
+    byte[] keyBytes = keys.bytes;
     for (int position = start + 1; position < end; position++) {
       int left = (int) words[position - 1] & INDEX_MASK;
       int right = (int) words[position] & INDEX_MASK;
-      if (Arrays.compareUnsigned(
-              keys.bytes,
-              keyOffsets[left] + prefixSize,
-              keyOffsets[left + 1],
-              keys.bytes,
-              keyOffsets[right] + prefixSize,
-              keyOffsets[right + 1])
-          > 0) {
+      int leftOffset = keyOffsets[left] + prefixSize;
+      int rightOffset = keyOffsets[right] + prefixSize;
+      int lastOffset = keyOffsets[left + 1] - 1;
+      while (leftOffset < lastOffset && keyBytes[leftOffset] == keyBytes[rightOffset]) {
+        leftOffset++;
+        rightOffset++;
+      }
+      if ((keyBytes[leftOffset] & 0xFF) > (keyBytes[rightOffset] & 0xFF)) {
         return false;
       }
     }

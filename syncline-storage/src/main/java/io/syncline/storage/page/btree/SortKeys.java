@@ -56,6 +56,19 @@ final class SortKeys {
     }
   }
 
+  /** Returns 8 bytes of the buffer, padded with zeros, as a signed number with the same order. */
+  long readWord(int wordIndex) {
+    int offset = wordIndex * Long.BYTES;
+    if (offset >= size) {
+      return Long.MIN_VALUE;
+    }
+    long word =
+        ((long) BigEndian.readInt(bytes, offset) << 32)
+            | Integer.toUnsignedLong(BigEndian.readInt(bytes, offset + Integer.BYTES));
+    int paddingBitCount = Byte.SIZE * Math.max(0, offset + Long.BYTES - size);
+    return (word & (-1L << paddingBitCount)) ^ Long.MIN_VALUE;
+  }
+
   private void appendNumber(boolean isReal, long number) {
     double real = isReal ? Double.longBitsToDouble(number) : (double) number;
     long bits = KeyOrder.encodeReal(real);

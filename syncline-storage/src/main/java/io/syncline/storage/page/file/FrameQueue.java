@@ -1,5 +1,6 @@
 package io.syncline.storage.page.file;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +12,34 @@ import org.jspecify.annotations.Nullable;
 final class FrameQueue {
   static final int MAX_CHUNK_COUNT = 48;
 
+  /** Only a full garbage collection frees a released queue's native memory. */
+  private static WeakReference<FrameQueue> releasedQueue = new WeakReference<>(null);
+
   private final int pageSize;
   private final int chunkFrameCount;
   private final Deque<FrameChunk> chunks = new ArrayDeque<>();
   private final Deque<FrameChunk> emptyChunks = new ArrayDeque<>();
 
-  FrameQueue(int pageSize, int bufferSize) {
+  private FrameQueue(int pageSize, int bufferSize) {
     this.pageSize = pageSize;
     chunkFrameCount = Math.max(1, bufferSize / MAX_CHUNK_COUNT / pageSize);
+  }
+
+  /** Returns the queue of the last closed writer if it has the same sizes, or a new one. */
+  static synchronized FrameQueue acquireQueue(int pageSize, int bufferSize) {
+    FrameQueue created = new FrameQueue(pageSize, bufferSize);
+    FrameQueue released = releasedQueue.get();
+    releasedQueue.clear();
+    return released != null
+            && released.pageSize == pageSize
+            && released.chunkFrameCount == created.chunkFrameCount
+        ? released
+        : created;
+  }
+
+  /** No thread may use {@code queue} afterwards. */
+  static synchronized void releaseQueue(FrameQueue queue) {
+    releasedQueue = new WeakReference<>(queue);
   }
 
   /** Returns the number of queued chunks if {@code page} completed one, and otherwise 0. */

@@ -105,7 +105,7 @@ public final class LiveDatabase implements AutoCloseable {
   /** The page size cannot change while a connection has the database open in WAL mode. */
   FrameQueue getFrameQueue(int pageSize) {
     if (frameQueue == null) {
-      frameQueue = new FrameQueue(pageSize, settings.bufferSize());
+      frameQueue = FrameQueue.acquireQueue(pageSize, settings.bufferSize());
     }
     return frameQueue;
   }
@@ -171,6 +171,10 @@ public final class LiveDatabase implements AutoCloseable {
 
   @Override
   public void close() {
+    if (frameQueue != null) {
+      FrameQueue.releaseQueue(frameQueue);
+      frameQueue = null;
+    }
     resources.addLast(LockPreservingFile::closeUnlinkedFiles);
     Exception failure = null;
     while (!resources.isEmpty()) {
