@@ -57,7 +57,7 @@ class CollectedConflictTest {
   void listsNoWriteThatWasDeliveredBeforeTheCollection(String sql) {
     recordContactAfter(7);
     mergeBatches(ben, sealBatch(ana));
-    collectClocksAfter(4);
+    collectClocksAfter(ben, 4);
     Table table = ben.getSchema().getCatalog().findLiveTable("job").orElseThrow();
     assertThat(
             ben.readRowState(table.getId(), RowKey.of(table, List.of(Value.ofInteger(1))))
@@ -72,7 +72,7 @@ class CollectedConflictTest {
   @ParameterizedTest
   @ValueSource(strings = {UPDATE_SQL, DELETE_SQL})
   void listsWriteThatWasSealedAfterTheWinner(String sql) {
-    collectClocksAfter(20);
+    collectClocksAfter(ben, 20);
     Batch batch = fleet.commitBatch(ben, sql);
     fleet.advanceClock(DAY_MILLIS);
     sealBatch(ana);
@@ -85,7 +85,7 @@ class CollectedConflictTest {
   @Test
   void listsWriteAsUndeterminedThatOnlyAnIsolatedDepotHadDuringTheCollection() {
     sealBatch(ana);
-    collectClocksAfter(20);
+    collectClocksAfter(ben, 20);
     Batch batch = fleet.commitBatch(ben, UPDATE_SQL);
     recordContactAfter(1);
 
@@ -98,9 +98,23 @@ class CollectedConflictTest {
   void listsWriteThatIsNewerThanTheHorizon() {
     recordContactAfter(5);
     sealBatch(ana);
-    collectClocksAfter(4);
+    collectClocksAfter(ben, 4);
 
     mergeBatches(ana, fleet.commitBatch(ben, UPDATE_SQL));
+
+    assertThat(listKinds()).containsExactly("'overwritten'");
+  }
+
+  @Test
+  void keepsListedWriteAfterItsAuthorHasCollectedTheWinner() {
+    sealBatch(ana);
+    mergeBatches(ana, fleet.commitBatch(ben, REPLACE_SQL));
+    collectClocksAfter(ana, 11);
+    fleet.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
+    List.of(ana, ben).forEach(fleet::applyMigrations);
+    fleet.executeSql(ana, "UPDATE job SET note = 'unsealed'");
+
+    mergeBatches(ana, fleet.commitBatch(ben, "UPDATE job SET note = 'late'"));
 
     assertThat(listKinds()).containsExactly("'overwritten'");
   }
@@ -110,11 +124,11 @@ class CollectedConflictTest {
     new DeliveryTimes(ana.getDatabase()).recordContact(fleet.getEpochMillis(), HISTORY_MILLIS);
   }
 
-  private void collectClocksAfter(int dayCount) {
+  private void collectClocksAfter(Replica replica, int dayCount) {
     fleet.advanceClock(dayCount * DAY_MILLIS);
     new Horizon(Timestamp.toClock(fleet.getEpochMillis() - HISTORY_MILLIS), 1)
-        .storeHorizon(ben.getDatabase());
-    while (ben.compactRowClocks()) {
+        .storeHorizon(replica.getDatabase());
+    while (replica.compactRowClocks()) {
       // Each call is one bounded step.
     }
   }

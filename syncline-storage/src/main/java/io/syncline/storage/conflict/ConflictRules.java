@@ -176,10 +176,12 @@ final class ConflictRules {
     if (!merged.isVisible()) {
       return listed != null ? listed : new Loss(Kind.DELETED, merged.deleteTime());
     }
-    // A dropped column has no cell, and its conflict stays.
-    return cell.columnId() == INSERT_COLUMN_ID || merged.findCell(cell.columnId()) != null
-        ? null
-        : listed;
+    // The winner is also absent if its column was dropped or its clock collected.
+    boolean isShown =
+        cell.columnId() == INSERT_COLUMN_ID
+            ? cell.timestamp().equals(merged.insertTime())
+            : SeenRows.hasTimestamp(merged, cell);
+    return isShown ? null : listed;
   }
 
   private Kind chooseKind(Cell cell, LaterWrite winner) {
