@@ -73,5 +73,19 @@ In the second run the slowest of 516 commits on the site took 151 ms. The time u
 Seed 714732 listed a false difference. A device had deleted an own batch that enough depots had logged and that its depot had
 not applied yet. A batch now also stays until the device's applied vector covers it.
 
-Seed 714808 is not solved. A bit flips at headquarters, both other depots are revoked, and every device then loads its
-snapshot. All sites agree on the wrong value. Detecting that needs a checksum per row, or a check of the tables against the log.
+## A flipped bit that spreads by snapshot
+
+In seed 714808 a bit flipped at headquarters, both other depots were revoked, and every device then loaded its snapshot. All
+sites agreed on the wrong value. A checksum per row would find it, but plain SQLite clients cannot maintain one.
+
+The last intact copy is the one that the load overwrites, so the load now looks for two values with one timestamp.
+
+- A join keeps the site's value, and the comparison decides. It checks 4 MiB, starting at a table that the site id selects.
+- A rebuild checks everything. It must take the snapshot's value, because a revoked depot can have forged the site's. It lists
+  the replaced value, and asks the depot to check the row against its signed log. Listing alone left seeds 804006 and 805619 failing.
+
+If the log no longer has the write, a rebuild leaves the flipped value everywhere, with a warning and the old value in
+`syncline_differences`. A flip outside a join's sample is still lost if every other site loads that snapshot before it compares.
+
+Collection first broke the log's evidence: timestamps before the horizon count as zero, so logged writes were ignored. The depot now
+keeps those that its own clock shows.

@@ -46,8 +46,8 @@ final class GrowthBenchmark extends BenchmarkCommand implements Clock {
 
   @Option(
       names = "--days",
-      description = "Simulated days, rounded up to three weeks (default: 378).")
-  int dayCount = 378;
+      description = "Simulated days, rounded up to three weeks (default: 462).")
+  int dayCount = 462;
 
   @Option(names = "--chart", paramLabel = "FILE", description = "Writes the sizes as an SVG chart.")
   @Nullable Path chartFile;

@@ -210,15 +210,7 @@ public final class HeldBatches {
   /** Returns the batches that only collected clocks keep from applying, predecessors first. */
   public List<Batch> listBatchesAwaitingHistory(int schemaVersion, int limit) {
     return database.queryList(
-        Text.format(
-            """
-            WITH RECURSIVE chain(id, head, author) AS (
-              SELECT rowid, hash, site_id FROM _syncline_held WHERE NOT is_blocked AND %s = 'history'
-              UNION ALL SELECT _syncline_held.rowid, hash, site_id FROM chain JOIN _syncline_held
-                ON predecessor = head AND site_id = author WHERE is_blocked AND required_version <= ?1
-              LIMIT ?3)
-            SELECT header, hash FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id WHERE %s""",
-            REASON_SQL, NEEDS_HISTORY_SQL),
+        formatChainQuery("'history'", "header, hash") + " WHERE " + NEEDS_HISTORY_SQL,
         bodies::mapBatch,
         schemaVersion,
         database.readSchemaCookie(),
@@ -253,16 +245,32 @@ public final class HeldBatches {
   }
 
   /**
-   * Returns, for each site whose held batches can all apply at {@code schemaVersion}, their
-   * greatest clock.
+   * Returns, per site id, the greatest clock of the batches that lack at most collected row clocks.
    */
-  public Map<Integer, Long> getMaxClocks(int schemaVersion) {
+  public Map<Integer, Long> getMaxReplayableClocks(int schemaVersion) {
     Map<Integer, Long> clocks = new HashMap<>();
     database.forEachRow(
-        "SELECT site_id, max(max_clock) FROM _syncline_held WHERE required_version <= ?1 AND site_id NOT IN (SELECT site_id FROM _syncline_held WHERE required_version > ?1 OR error NOT NULL OR (is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held))) GROUP BY 1",
+        formatChainQuery("'history', 'ready'", "site_id, max(max_clock)") + " GROUP BY 1",
         row -> clocks.put(row.getInt(0), row.getLong(1)),
-        schemaVersion);
+        schemaVersion,
+        database.readSchemaCookie(),
+        Integer.MAX_VALUE);
     return clocks;
+  }
+
+  /**
+   * Selects the first ?3 of the batches that have one of {@code reasons}, and of their successors.
+   */
+  private static String formatChainQuery(String reasons, String columns) {
+    return Text.format(
+        """
+        WITH RECURSIVE chain(id, head, author) AS (
+          SELECT rowid, hash, site_id FROM _syncline_held WHERE NOT is_blocked AND %s IN (%s)
+          UNION ALL SELECT _syncline_held.rowid, hash, site_id FROM chain JOIN _syncline_held
+            ON predecessor = head AND site_id = author WHERE is_blocked AND required_version <= ?1
+          LIMIT ?3)
+        SELECT %s FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id""",
+        REASON_SQL, reasons, columns);
   }
 
   public boolean hasBatchesAfterVersion(int schemaVersion) {

@@ -32,7 +32,7 @@ import java.util.Map;
  * varint {@code tableId << 1 | isStored} and the sized key.
  */
 public final class HistoryQuery {
-  static final int MAX_ROW_COUNT = 20_000;
+  static final int MAX_ROW_COUNT = 10_000;
 
   /** A query or a reply ends with the row that reaches this size. */
   static final int TARGET_BYTE_COUNT = 1 << 20;

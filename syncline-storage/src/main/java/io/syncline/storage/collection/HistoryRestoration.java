@@ -343,12 +343,11 @@ public final class HistoryRestoration {
    */
   private Predicate<Timestamp> createMissingTest(
       Selection selected, Map<Integer, Long> appliedClocks) {
-    Map<Integer, Long> maxClocks = held.getMaxClocks(selected.schemaVersion);
-    appliedClocks.forEach((siteId, clock) -> maxClocks.merge(siteId, clock, Math::max));
-    selected.batchesBySiteId.forEach(
-        (siteId, batches) ->
-            batches.forEach(
-                batch -> maxClocks.merge(siteId, batch.header().maxClock(), Math::max)));
+    Map<Integer, Long> maxClocks = held.getMaxReplayableClocks(selected.schemaVersion);
+    // An applied write inside the horizon would still be in the row's clock.
+    long maxCollectedClock = Horizon.readHorizon(database).clock() - 1;
+    appliedClocks.forEach(
+        (siteId, clock) -> maxClocks.merge(siteId, Math.min(clock, maxCollectedClock), Math::max));
     return time -> time.siteId() != 0 && time.clock() > maxClocks.getOrDefault(time.siteId(), 0L);
   }
 

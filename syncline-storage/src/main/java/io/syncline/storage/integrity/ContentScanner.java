@@ -15,6 +15,7 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -96,26 +97,27 @@ public final class ContentScanner {
     List<Column> keyColumns = table.getKeyColumns();
     List<Column> columns =
         Stream.concat(keyColumns.stream(), table.getCellColumns().stream()).toList();
-    String keyNames = joinColumns(keyColumns, ContentScanner::quoteName);
-    String keyParameters = joinColumns(keyColumns, column -> "? COLLATE " + column.keyCollation());
+    List<Column> sortColumns = listInIndexOrder(table);
+    String keyNames = joinColumns(sortColumns, ContentScanner::quoteName);
+    String keyParameters = joinColumns(sortColumns, column -> "? COLLATE " + column.keyCollation());
     StringBuilder sql =
         new StringBuilder(
             Text.format(
                 "SELECT %s FROM main.%s AS t WHERE 1",
                 joinColumns(columns, ContentScanner::quoteName),
                 SqlText.quoteIdentifier(table.getName())));
-    List<Value> parameters = new ArrayList<>(KeyVersions.toStoredValues(table, afterKey));
+    List<Value> parameters = new ArrayList<>(listKeyValues(table, afterKey, sortColumns));
     if (!parameters.isEmpty()) {
       sql.append(Text.format(" AND (%s) > (%s)", keyNames, keyParameters));
     }
     if (endKey != null) {
       sql.append(Text.format(" AND (%s) <= (%s)", keyNames, keyParameters));
-      parameters.addAll(KeyVersions.toStoredValues(table, endKey));
+      parameters.addAll(listKeyValues(table, endKey, sortColumns));
     }
     sql.append(" ORDER BY ")
         .append(
             joinColumns(
-                keyColumns, column -> quoteName(column) + " COLLATE " + column.keyCollation()));
+                sortColumns, column -> quoteName(column) + " COLLATE " + column.keyCollation()));
     try (Statement rows = database.prepare(sql.toString())) {
       rows.bindAll(parameters.toArray());
       List<Value> keyValues = new ArrayList<>();
@@ -132,6 +134,27 @@ public final class ContentScanner {
         addEntry(table, RowKey.of(table, keyValues), writer.toByteArray());
       }
     }
+  }
+
+  /** A migration can reorder the primary key, and the catalog keeps the original order. */
+  private List<Column> listInIndexOrder(Table table) {
+    List<String> names =
+        database.queryList(
+            "SELECT name FROM pragma_table_info(?, 'main') WHERE pk ORDER BY pk",
+            row -> row.getString(0),
+            table.getName());
+    return table.getKeyColumns().stream()
+        .sorted(Comparator.comparingInt(column -> names.indexOf(column.name())))
+        .toList();
+  }
+
+  private static List<Value> listKeyValues(Table table, RowKey key, List<Column> columns) {
+    List<Value> values = KeyVersions.toStoredValues(table, key);
+    return values.isEmpty()
+        ? values
+        : columns.stream()
+            .map(column -> values.get(table.getKeyColumns().indexOf(column)))
+            .toList();
   }
 
   private void scanClocks(Table table, RowKey afterKey, @Nullable RowKey endKey) {

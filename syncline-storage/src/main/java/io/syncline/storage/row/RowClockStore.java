@@ -16,8 +16,11 @@ import java.util.function.BiConsumer;
  * which every {@link RowClocks} is flushed.
  */
 public final class RowClockStore {
-  /** A step that reads this much holds the write lock for about 20 ms. */
+  /** A step that reads this much holds the write lock for about 10 ms. */
   private static final long STEP_BYTES = 1 << 20;
+
+  /** Collection decodes each record. */
+  private static final long COLLECTING_STEP_BYTES = STEP_BYTES / 3;
 
   /** Deleting a block costs a fraction of merging it. */
   private static final int DELETED_SUBTREES_PER_STEP = 8;
@@ -125,7 +128,8 @@ public final class RowClockStore {
    * before the horizon. Returns false if nothing was due.
    */
   public boolean runCompactionStep(Catalog catalog) {
-    return runCompactionStep(catalog, STEP_BYTES);
+    return runCompactionStep(
+        catalog, Horizon.readHorizon(database).clock() == 0 ? STEP_BYTES : COLLECTING_STEP_BYTES);
   }
 
   boolean runCompactionStep(Catalog catalog, long maxByteCount) {
