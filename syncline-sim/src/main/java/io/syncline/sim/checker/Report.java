@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** The verifier's counts and violations. */
 final class Report {
-  private static final int MAX_EXAMPLES_PER_RULE = 5;
+  private static final int MAX_EXAMPLES_PER_RULE = 50;
 
   /** What a violation breaks, with the promises of {@code docs/guarantees.md}. */
   enum Rule {
