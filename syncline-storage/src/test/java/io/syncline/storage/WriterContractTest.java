@@ -131,6 +131,26 @@ class WriterContractTest {
   }
 
   @Test
+  void lateInsertGetsTheDefaultThatItsColumnWasCreatedWith() {
+    fleet.publishMigration("CREATE TABLE meter(id INTEGER PRIMARY KEY, name TEXT)");
+    fleet.applyMigrations(authors.get(0));
+    Batch batch = fleet.commitBatch(authors.get(0), "INSERT INTO meter VALUES (1, 'late')");
+    fleet.publishMigration("ALTER TABLE meter ADD factor INT DEFAULT 7");
+    fleet.publishMigration(
+        """
+        CREATE TABLE rebuilt(id INTEGER PRIMARY KEY, name TEXT, factor INT DEFAULT 8);
+        INSERT INTO rebuilt SELECT id, name, factor FROM meter;
+        DROP TABLE meter;
+        ALTER TABLE rebuilt RENAME TO meter""");
+
+    for (Replica site : List.of(sqlSite, pageSite)) {
+      fleet.applyMigrations(site);
+      site.mergeBatches(List.of(batch), Map.of());
+      assertThat(site.getDatabase().queryLong("SELECT factor FROM meter")).isEqualTo(7);
+    }
+  }
+
+  @Test
   void onlyTableWithLocalTriggerNeedsSqlWriter() {
     application.executeScript(
         """

@@ -242,8 +242,17 @@ public final class PageTableWriter implements TableWriter, RowChanges {
     if (kindIndex == NO_OPERATION) {
       return;
     }
+    boolean isNewRow = KINDS[kindIndex] == RowOperation.Kind.UPSERT && !row.isStored();
+    int nextIndex = 0;
     for (int index = readColumnIndex(reader); index >= 0; index = readColumnIndex(reader)) {
+      if (isNewRow) {
+        setDefaults(nextIndex, index, row);
+      }
       copyValue(reader, index, row);
+      nextIndex = index + 1;
+    }
+    if (isNewRow) {
+      setDefaults(nextIndex, table.getCellColumns().size(), row);
     }
     switch (KINDS[kindIndex]) {
       case UPSERT -> row.insertRow();
@@ -253,6 +262,16 @@ public final class PageTableWriter implements TableWriter, RowChanges {
           recordMissingRow(rowIndex);
         }
       }
+    }
+  }
+
+  /**
+   * Sets the defaults that the columns were created with, which a rebuild may have changed in the
+   * table.
+   */
+  private void setDefaults(int startIndex, int endIndex, RowEditor row) {
+    for (int index = startIndex; index < endIndex; index++) {
+      row.setValue(index, table.getCellColumns().get(index).defaultValue());
     }
   }
 
