@@ -9,6 +9,7 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.page.PlanTooLargeException;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -285,7 +286,14 @@ public final class Merger implements AutoCloseable {
   }
 
   private void mergeWithSql(Request request, String reason, MergeResult result) {
-    request.forEachPart(sizer::countFittingBatches, part -> mergeOrSplit(part, reason, result));
+    // Below the horizon, a later held batch can hide the timestamp that an earlier one loses to.
+    boolean isIndivisible =
+        request.isReplay()
+            && request.batches().stream()
+                .anyMatch(Horizon.readHorizon(stores.database)::excludesBatch);
+    request.forEachPart(
+        isIndivisible ? List::size : sizer::countFittingBatches,
+        part -> mergeOrSplit(part, reason, result));
   }
 
   /** Takes each site's batches in chain order, and the sites by timestamp. */
