@@ -162,6 +162,7 @@ public final class Replica implements AutoCloseable {
   /** Replaces {@link StorageExecutors#PARALLEL}. Call it before any merge or seal. */
   public Replica setExecutors(StorageExecutors executors) {
     this.executors = executors;
+    walManager.setCheckpointDelay(executors.checkpointDelayMillis());
     return this;
   }
 

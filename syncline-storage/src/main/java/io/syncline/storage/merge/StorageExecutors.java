@@ -13,8 +13,11 @@ import java.util.concurrent.TimeUnit;
  * @param compute runs the parallel parts of a merge, for which the caller waits
  * @param parallelism the number of tasks that {@code compute} can run at once
  * @param checkpoint runs checkpoints, at any later time
+ * @param checkpointDelayMillis how long a checkpoint blocks its thread until the replica has been
+ *     idle
  */
-public record StorageExecutors(Executor compute, int parallelism, Executor checkpoint) {
+public record StorageExecutors(
+    Executor compute, int parallelism, Executor checkpoint, long checkpointDelayMillis) {
   /** Runs everything on the calling thread. */
   public static final StorageExecutors DIRECT =
       new StorageExecutors(Runnable::run, 1, Runnable::run);
@@ -25,10 +28,20 @@ public record StorageExecutors(Executor compute, int parallelism, Executor check
   /** Each worker of a merge has its own connection and buffers. */
   private static final int MAX_THREAD_COUNT = 8;
 
+  private static final long CHECKPOINT_DELAY_MILLIS = 500;
   private static final long IDLE_THREAD_SECONDS = 10;
 
+  public StorageExecutors(Executor compute, int parallelism, Executor checkpoint) {
+    this(compute, parallelism, checkpoint, 0);
+  }
+
+  /**
+   * With {@link #PARALLEL}, {@code executor} must not use the replica's thread, because its
+   * checkpoints are delayed.
+   */
   public StorageExecutors withCheckpointExecutor(Executor executor) {
-    return new StorageExecutors(compute, parallelism, executor);
+    return new StorageExecutors(
+        compute, parallelism, executor, equals(PARALLEL) ? CHECKPOINT_DELAY_MILLIS : 0);
   }
 
   /** Waits for {@code future}, and throws the exception of its task. */

@@ -10,10 +10,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ public final class WalManager implements AutoCloseable {
 
   private static final long MIN_READER_POLL_NANOS = 2_000_000;
 
+  private static final long IDLE_POLL_MILLIS = 50;
+  private static final long MAX_DELAY_MILLIS = 10_000;
+
   private final Path file;
   private final WalGuard guard;
   private final WalInspector inspector;
@@ -60,6 +65,12 @@ public final class WalManager implements AutoCloseable {
   private final Executor executor;
   private @Nullable FutureTask<Boolean> checkpoint;
   private volatile boolean isCopying;
+  private long checkpointDelayMillis;
+
+  /** Ends the delay of the pending checkpoint. */
+  private CountDownLatch delayEnd = new CountDownLatch(0);
+
+  private volatile boolean hasWritten;
 
   /** The open transactions and unfinished checkpoints. Guarded by {@link #barrier}. */
   private int barrierUserCount;
@@ -73,6 +84,14 @@ public final class WalManager implements AutoCloseable {
     guard = new WalGuard(file);
     inspector = guard.getInspector();
     barrier = new CheckpointBarrier(file);
+  }
+
+  /**
+   * Makes each checkpoint wait until the replica has not written for {@code delayMillis}, so that
+   * it slows no following merge and copies their shared pages once.
+   */
+  public void setCheckpointDelay(long delayMillis) {
+    checkpointDelayMillis = delayMillis;
   }
 
   public WalInspector getInspector() {
@@ -151,9 +170,10 @@ public final class WalManager implements AutoCloseable {
   }
 
   private void finishWrites() {
+    hasWritten = true;
     try {
       if (!isCheckpointPending() && isCheckpointDue()) {
-        executor.execute(createCheckpoint());
+        executor.execute(createCheckpoint(checkpointDelayMillis));
       }
     } catch (SynclineException | RejectedExecutionException e) {
       LOGGER.debug("cannot start a checkpoint of {}", file, e);
@@ -219,7 +239,7 @@ public final class WalManager implements AutoCloseable {
   private void completeCheckpoint() {
     awaitCheckpoint();
     if (inspector.readPosition().getPendingFrameCount() > 0) {
-      createCheckpoint().run();
+      createCheckpoint(0).run();
     }
   }
 
@@ -231,15 +251,18 @@ public final class WalManager implements AutoCloseable {
     return inspector.readPosition().getPendingFrameCount() >= MIN_CHECKPOINT_FRAME_COUNT;
   }
 
-  private Runnable createCheckpoint() {
+  private Runnable createCheckpoint(long delayMillis) {
+    CountDownLatch latch = new CountDownLatch(delayMillis > 0 ? 1 : 0);
+    delayEnd = latch;
     retainBarrier();
-    checkpoint = new FutureTask<>(this::runCheckpoints, true);
+    checkpoint = new FutureTask<>(() -> runCheckpoints(latch, delayMillis), true);
     return checkpoint;
   }
 
   /** Runs the checkpoint on this thread if the executor has not started it. */
   private void awaitCheckpoint() {
     if (checkpoint != null) {
+      delayEnd.countDown();
       checkpoint.run();
       try {
         checkpoint.get();
@@ -252,9 +275,10 @@ public final class WalManager implements AutoCloseable {
   }
 
   /** A failed checkpoint loses nothing: the WAL keeps the pages. */
-  private void runCheckpoints() {
+  private void runCheckpoints(CountDownLatch latch, long delayMillis) {
     try (CheckpointConnection connection = new CheckpointConnection(file);
         Database lockHolder = Database.openWithoutSchema(file, Clock.SYSTEM)) {
+      awaitIdleReplica(latch, delayMillis);
       boolean hasProgress;
       do {
         hasProgress = copyFrames(connection, lockHolder);
@@ -263,6 +287,28 @@ public final class WalManager implements AutoCloseable {
       LOGGER.warn("checkpoint failed: {}", e.getMessage());
     } finally {
       releaseBarrier();
+    }
+  }
+
+  private void awaitIdleReplica(CountDownLatch latch, long delayMillis) {
+    long idleMillis = 0;
+    try {
+      for (long waitedMillis = 0;
+          idleMillis < delayMillis
+              && waitedMillis < MAX_DELAY_MILLIS
+              && !latch.await(IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+          waitedMillis += IDLE_POLL_MILLIS) {
+        boolean isActive = hasWritten;
+        hasWritten = false;
+        if (isActive && inspector.readPosition().getPendingFrameCount() >= MIN_LARGE_FRAME_COUNT) {
+          syncWal(); // An application's commit would otherwise flush these frames.
+        }
+        synchronized (barrier) {
+          idleMillis = isActive || barrierUserCount > 1 ? 0 : idleMillis + IDLE_POLL_MILLIS;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

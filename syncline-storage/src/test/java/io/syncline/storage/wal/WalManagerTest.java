@@ -63,6 +63,21 @@ class WalManagerTest {
   }
 
   @Test
+  void closingEndsTheDelayOfACheckpoint() {
+    manager.setCheckpointDelay(Long.MAX_VALUE);
+    replica.execute(INSERT_LARGE_ROW);
+    CompletableFuture<Void> checkpoint = CompletableFuture.runAsync(checkpoints.get(0));
+    replica.execute(INSERT_LARGE_ROW);
+    assertThat(readPosition().getPendingFrameCount()).isGreaterThan(8_000);
+
+    manager.close();
+    checkpoint.join();
+    manager = new WalManager(replica.getFile(), checkpoints::add);
+
+    assertThat(readPosition().getPendingFrameCount()).isZero();
+  }
+
+  @Test
   void walIsNotRestartedWhileAnotherConnectionHoldsCheckpointLock() throws IOException {
     application.checkpointWal();
     int salt = readSalt();

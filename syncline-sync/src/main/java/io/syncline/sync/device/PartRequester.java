@@ -41,6 +41,7 @@ final class PartRequester {
     nextPartEditCount =
         Math.max(1, services.getSettings().firstPartEditCount() / SECOND_PART_DIVISOR);
     startPart(services.getSettings().firstPartEditCount());
+    link.continueWith(services.getApplier().readState(), unused -> {});
     services.getApplier().startPrefetch(() -> new BatchPrefetch(services));
   }
 
@@ -73,9 +74,20 @@ final class PartRequester {
     progress = null;
     CompletableFuture<Boolean> merge =
         services.getApplier().awaitApplied(services.getLog().getHeads().createCopy());
+    boolean isFirstPart = lastPartMerge == null;
     CompletableFuture<Boolean> awaited = lastPartMerge == null ? merge : lastPartMerge;
     lastPartMerge = merge;
-    link.continueWith(awaited, unused -> requestNextPart());
+    // While a migration delays the first merge, the small second part can still join it.
+    if (isFirstPart && isMigrationPending()) {
+      requestNextPart();
+    } else {
+      link.continueWith(awaited, unused -> requestNextPart());
+    }
+  }
+
+  private boolean isMigrationPending() {
+    int schemaVersion = services.getApplier().getSchemaVersion();
+    return schemaVersion > 0 && schemaVersion < services.getControl().getView().getSchemaVersion();
   }
 
   private void requestNextPart() {
