@@ -89,6 +89,7 @@ next write waited for its own lock. The process checker found it.
 
 An older client can also commit an invalid WAL checksum, after which recovery drops the driver's commits. Verifying before a
 write would need the write lock, so the driver verifies the new frames after each commit, and empties an invalid WAL before it returns.
+The CPU time of an auto-commit insert rose from 190 to 255 µs, with the new UNIQUE triggers included (best of three).
 
 ## Compiled programs
 

@@ -48,9 +48,9 @@ without the listed edits, outside their rows. No file differed silently.
 | stonith404/pingvin-share (Prisma) | 24 | 0 | 22 | 2 | |
 | dani-garcia/vaultwarden (Diesel) | 71 | 0 | 67 | 4 | |
 | Mintplex-Labs/anything-llm (Prisma) | 47 | 0 | 47 | 0 | |
-| cmintey/wishlist (Prisma) | 49 | 0 | 41 | 8 | |
+| cmintey/wishlist (Prisma) | 49 | 0 | 42 | 7 | |
 | Wagtail, allauth and Django's own applications (`sqlmigrate`) | 191 | 0 | 191 | 0 | |
-| MLflow (Alembic, traced) | 49 | 0 | 41 | 8 | |
+| MLflow (Alembic, traced) | 49 | 0 | 43 | 6 | |
 | pocket-id/pocket-id | 86 | 0 | 75 | 11 | An index on `json_extract` |
 | sysadminsmedia/homebox | 25 | 0 | 22 | 3 | |
 | karakeep-app/karakeep (Drizzle) | 107 | 1, foreign key | 97 | 9 | |
@@ -60,13 +60,13 @@ without the listed edits, outside their rows. No file differed silently.
 | mtlynch/picoshare | 16 | 2, no key | 14 | 0 | Rebuilding an unreplicated table |
 | gotson/komga (Flyway) | 90 | 12, no key | 70 | 8 | FTS5; a view of an unreplicated table |
 | BloopAI/vibe-kanban | 76 | 1, no key | 62 | 13 | `'subsec'` in 18 files; JSON columns |
-| **Total** | 1,011 | 27 | 903 (89.3%) | 81 | |
+| **Total** | 1,011 | 27 | 906 (89.6%) | 78 | |
 
 After a refusal the run went on with the printed fix, or with the refused foreign key left in place. Eight more files declare
 such a key again, and two call an application's function, which was removed beforehand. Counting those, 96.3% of the files are
-accepted unchanged, and at least 88.3% are exact. The figures depend on the sample:
+accepted unchanged, and at least 88.6% are exact. The figures depend on the sample:
 
-- `sqlmigrate` omits Python data steps, so Django's history is easy. Without it, 86.8% are exact.
+- `sqlmigrate` omits Python data steps, so Django's history is easy. Without it, 87.2% are exact.
 - With another seed memos had 54 exact files and pingvin-share 21. vibe-kanban needed that seed: with the first, plain SQLite
   rejected the remaining edits once the listed ones were left out.
 - Six of MLflow's files are listed only for `alembic_version`, which the generated laptop also edits.
