@@ -10,6 +10,8 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.collection.HistoryQuery;
+import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.row.Horizon;
 import java.nio.file.Path;
@@ -58,11 +60,7 @@ class CollectedConflictTest {
     recordContactAfter(7);
     mergeBatches(ben, sealBatch(ana));
     collectClocksAfter(ben, 4);
-    Table table = ben.getSchema().getCatalog().findLiveTable("job").orElseThrow();
-    assertThat(
-            ben.readRowState(table.getId(), RowKey.of(table, List.of(Value.ofInteger(1))))
-                .getMaxClock())
-        .isZero();
+    assertClockIsCollected(ben);
 
     mergeBatches(ana, fleet.commitBatch(ben, sql));
 
@@ -106,16 +104,32 @@ class CollectedConflictTest {
   }
 
   @Test
-  void keepsListedWriteAfterItsAuthorHasCollectedTheWinner() {
-    sealBatch(ana);
-    mergeBatches(ana, fleet.commitBatch(ben, REPLACE_SQL));
-    collectClocksAfter(ana, 11);
+  void listsWriteThatLosesToAnEditWhoseClocksWereRestored() {
     fleet.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
-    List.of(ana, ben).forEach(fleet::applyMigrations);
-    fleet.executeSql(ana, "UPDATE job SET note = 'unsealed'");
+    Replica carl = fleet.joinFrom(ben);
+    fleet.applyMigrations(carl);
+    fleet.publishMigration("UPDATE job SET note = upper(note)");
+    fleet.applyMigrations(ana);
+    sealBatch(ana);
+    fleet.commitBatch(ana, "UPDATE job SET note = 'LOST' WHERE id = 2");
+    mergeBatches(ana, fleet.commitBatch(ben, "REPLACE INTO job VALUES (2, 'old')"));
+    Replica depot = fleet.joinFrom(ana);
+    new Horizon(1, 3).storeHorizon(ana.getDatabase());
+    Batch late = fleet.commitBatch(carl, "UPDATE job SET note = 'late' WHERE id = 2");
+    List.of(depot, ana).forEach(replica -> mergeBatches(replica, late));
+    HistoryRestoration restoration =
+        new HistoryRestoration(ana.getDatabase(), ana.getSchema(), ana.getOutbox());
+    assertThat(restoration.isNeeded()).isTrue();
 
-    mergeBatches(ana, fleet.commitBatch(ben, "UPDATE job SET note = 'late'"));
+    byte[] reply;
+    do {
+      reply =
+          HistoryQuery.answerQuery(
+              restoration.createQuery(), depot.getDatabase(), depot.getSchema(), depot.getOutbox());
+    } while (restoration.acceptReply(reply) == HistoryRestoration.Outcome.INCOMPLETE);
+    ana.replayBatches();
 
+    assertThat(queryRows(ana, "SELECT note FROM job WHERE id = 2")).containsExactly("'LATE'");
     assertThat(listKinds()).containsExactly("'overwritten'");
   }
 
@@ -131,6 +145,12 @@ class CollectedConflictTest {
     while (replica.compactRowClocks()) {
       // Each call is one bounded step.
     }
+  }
+
+  private static void assertClockIsCollected(Replica replica) {
+    Table table = replica.getSchema().getCatalog().findLiveTable("job").orElseThrow();
+    RowKey key = RowKey.of(table, List.of(Value.ofInteger(1)));
+    assertThat(replica.readRowState(table.getId(), key).getMaxClock()).isZero();
   }
 
   private List<String> listKinds() {

@@ -91,7 +91,7 @@ final class ConflictRules {
   static boolean isSuperseded(Table table, Cell cell, RowState row) {
     return isTransformed(table, cell.columnId())
         && listColumnCells(table, row, cell.columnId()).stream()
-            .anyMatch(other -> other.timestamp().isAfter(cell.timestamp()));
+            .anyMatch(other -> isLaterWrite(other, cell));
   }
 
   /**
@@ -106,6 +106,11 @@ final class ConflictRules {
     }
     Cell cell = row.findCell(columnId);
     return cell == null ? List.of() : List.of(cell);
+  }
+
+  /** A cell with site id 0 is no write, but a lower bound for a collected clock. */
+  private static boolean isLaterWrite(Cell other, Cell cell) {
+    return other.timestamp().siteId() != 0 && other.timestamp().isAfter(cell.timestamp());
   }
 
   private static boolean isTransformed(Table table, int columnId) {
@@ -316,7 +321,7 @@ final class ConflictRules {
       Timestamp insertTime = state.insertTime();
       if (cell.columnId() != INSERT_COLUMN_ID) {
         for (Cell other : listColumnCells(table, state, cell.columnId())) {
-          if (other.timestamp().isAfter(cell.timestamp())) {
+          if (isLaterWrite(other, cell)) {
             writes.add(new LaterWrite(state, other.timestamp(), other.replacedTime(), false));
           }
         }
