@@ -27,6 +27,8 @@ class HistoryRestorationTest {
   private Replica laptop;
   private Batch insert;
   private Batch update;
+  private Batch delete;
+  private Batch secondLateBatch;
   private HistoryRestoration restoration;
 
   @BeforeEach
@@ -36,11 +38,15 @@ class HistoryRestorationTest {
     depot = fixture.createReplica();
     laptop = fixture.createReplica();
     Replica author = fixture.createReplica();
-    insert = fixture.commitBatch(depot, "INSERT INTO job VALUES (1, 'new'), (2, 'new')");
+    insert =
+        fixture.commitBatch(depot, "INSERT INTO job VALUES (1, 'new'), (2, 'new'), (3, 'new')");
     deliverBatch(insert, depot, laptop, author);
     Batch lateBatch = fixture.commitBatch(author, "UPDATE job SET state = 'late'");
     update = fixture.commitBatch(depot, "UPDATE job SET state = 'done' WHERE id = 1");
     deliverBatch(update, depot, laptop);
+    secondLateBatch = fixture.commitBatch(author, "UPDATE job SET state = 'paid' WHERE id = 1");
+    delete = fixture.commitBatch(depot, "DELETE FROM job WHERE id = 3");
+    deliverBatch(delete, depot, laptop);
     fixture.advanceClock(1_000);
     new Collector(laptop.getDatabase(), laptop.getSchema(), laptop.getOutbox(), fixture)
         .advanceIfDue(fixture.getEpochMillis(), 0, true);
@@ -63,6 +69,7 @@ class HistoryRestorationTest {
     assertThat(restoreAndReplay(source)).isEqualTo(Outcome.NOT_SYNCHRONIZED);
 
     deliverBatch(update, source);
+    deliverBatch(delete, source);
 
     assertThat(restoreAndReplay(source)).isEqualTo(Outcome.COMPLETE);
     assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'done'", "'late'");
@@ -87,6 +94,17 @@ class HistoryRestorationTest {
     assertThat(queryRows(laptop, STATE_SQL))
         .isEqualTo(queryRows(depot, STATE_SQL))
         .endsWith("'late'");
+  }
+
+  @Test
+  void appliesLateBatchTogetherWithLateOneThatHidesCollectedTimestamp() {
+    deliverBatch(secondLateBatch, depot);
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.AWAITING_EDITS);
+
+    deliverBatch(secondLateBatch, laptop);
+
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'paid'", "'late'");
   }
 
   private Outcome restoreAndReplay(Replica source) {

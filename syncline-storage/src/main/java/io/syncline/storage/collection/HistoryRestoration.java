@@ -85,6 +85,7 @@ public final class HistoryRestoration {
   /** The batches being restored, which stay valid while the other components do not change. */
   private record Selection(
       Map<Integer, List<Batch>> batchesBySiteId,
+      Map<Integer, Long> replayableClocks,
       long generation,
       int schemaVersion,
       int sourceVersion,
@@ -188,6 +189,11 @@ public final class HistoryRestoration {
                       () -> held.setRequiredVersion(batch.hash(), current.sourceVersion)));
       clearSelection();
       return Outcome.INCOMPLETE;
+    } else if (!current.replayableClocks.equals(
+        held.getMaxReplayableClocks(current.schemaVersion))) {
+      clearSelection(); // The missing edits can be late too, and must then apply together with
+      // these.
+      return Outcome.INCOMPLETE;
     }
     remainingRows.putAll(undecidedRows);
     undecidedRows.clear();
@@ -198,6 +204,7 @@ public final class HistoryRestoration {
     clearSelection();
     long generation = cuts.readGeneration();
     int schemaVersion = schema.getVersion();
+    Map<Integer, Long> replayableClocks = held.getMaxReplayableClocks(schemaVersion);
     List<Batch> awaiting = held.listBatchesAwaitingHistory(schemaVersion, MAX_BATCH_COUNT);
     Set<Integer> incompleteTableIds = findIncompleteTables(source.schemaVersion());
     Map<Integer, List<Batch>> batchesBySiteId = new TreeMap<>();
@@ -221,7 +228,12 @@ public final class HistoryRestoration {
     }
     Selection created =
         new Selection(
-            batchesBySiteId, generation, schemaVersion, source.schemaVersion(), source.horizon());
+            batchesBySiteId,
+            replayableClocks,
+            generation,
+            schemaVersion,
+            source.schemaVersion(),
+            source.horizon());
     selection = created;
     runInTransaction(() -> recordRestoration(created, false));
     return Outcome.INCOMPLETE;
@@ -343,7 +355,7 @@ public final class HistoryRestoration {
    */
   private Predicate<Timestamp> createMissingTest(
       Selection selected, Map<Integer, Long> appliedClocks) {
-    Map<Integer, Long> maxClocks = held.getMaxReplayableClocks(selected.schemaVersion);
+    Map<Integer, Long> maxClocks = new HashMap<>(selected.replayableClocks);
     // An applied write inside the horizon would still be in the row's clock.
     long maxCollectedClock = Horizon.readHorizon(database).clock() - 1;
     appliedClocks.forEach(
