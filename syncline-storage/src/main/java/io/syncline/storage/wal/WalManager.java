@@ -40,7 +40,8 @@ public final class WalManager implements AutoCloseable {
 
   /**
    * Between these bounds, the WAL may grow to twice the size of the database, so that a merge of a
-   * long backlog can overlap the checkpoint of the previous one.
+   * long backlog can overlap the checkpoint of the previous one. It takes at most a third of the
+   * available disk space.
    */
   private static final long MIN_LIMIT_FRAME_COUNT = 65_536;
 
@@ -76,6 +77,7 @@ public final class WalManager implements AutoCloseable {
   private int barrierUserCount;
 
   private long dataVersion;
+  private long pageSize;
 
   /** Runs checkpoints on {@code executor}, or on the thread that must wait for one. */
   public WalManager(Path file, Executor executor) {
@@ -108,6 +110,7 @@ public final class WalManager implements AutoCloseable {
     }
     try {
       barrier.setBarrier();
+      pageSize = pageSize > 0 ? pageSize : database.queryLong("PRAGMA page_size");
       dataVersion = database.queryLong("PRAGMA data_version");
     } catch (RuntimeException | Error e) {
       database.executeScript("ROLLBACK");
@@ -191,7 +194,7 @@ public final class WalManager implements AutoCloseable {
     WalPosition position = inspector.readPosition();
     if (position.frameCount() > MIN_LIMIT_FRAME_COUNT
         && position.frameCount() + Math.min(expectedFrameCount, position.pageCount())
-            > Math.min(MAX_LIMIT_FRAME_COUNT, 2L * position.pageCount())) {
+            > computeMaxFrameCount(position)) {
       long remainingNanos = expectedFrameCount * READER_TIMEOUT_NANOS_PER_FRAME;
       for (long pauseNanos = MIN_READER_POLL_NANOS;
           !tryPrepareRestart() && pauseNanos <= remainingNanos;
@@ -221,6 +224,13 @@ public final class WalManager implements AutoCloseable {
         database.executeScript("PRAGMA journal_size_limit = -1");
       }
     }
+  }
+
+  private long computeMaxFrameCount(WalPosition position) {
+    long availableBytes = new File(file + "-wal").length() + file.toFile().getUsableSpace();
+    return Math.min(
+        Math.min(MAX_LIMIT_FRAME_COUNT, 2L * position.pageCount()),
+        availableBytes / 3 / Math.max(1, pageSize));
   }
 
   /** Returns whether every frame is copied and no reader uses the WAL. */
