@@ -90,15 +90,21 @@ final class CommitWatcher {
     long idleMillis = getIdleMillis();
     boolean hasCommit = sequence != lastSequence && lastSequence != UNKNOWN_SEQUENCE;
     if (hasCommit) {
-      areCommitsAnnounced = watch.isPresent() && idleMillis < IDLE_POLL_MILLIS;
+      areCommitsAnnounced = watch.isPresent() && idleMillis < 2 * IDLE_POLL_MILLIS;
     }
     lastSequence = sequence;
-    long delayMillis =
-        areCommitsAnnounced ? Math.min(IDLE_POLL_MILLIS, 1 + idleMillis / 4) : pollMillis;
+    long delayMillis = areCommitsAnnounced ? computeBackoffMillis(idleMillis) : pollMillis;
     timer = environment.getEventLoop().schedule(delayMillis, this::pollOutbox);
     if (hasCommit) {
       commitListener.run();
     }
+  }
+
+  /** Polls at least as often as the fixed period for the duration of a usual fsync. */
+  private long computeBackoffMillis(long idleMillis) {
+    return idleMillis < 4 * pollMillis
+        ? 1 + idleMillis / 4
+        : Math.min(IDLE_POLL_MILLIS, idleMillis);
   }
 
   private long getIdleMillis() {

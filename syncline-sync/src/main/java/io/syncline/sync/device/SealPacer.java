@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * #MAX_DELAY_MILLIS}.
  */
 final class SealPacer {
-  private static final long MAX_DELAY_MILLIS = 1_500;
+  private static final long MAX_DELAY_MILLIS = 1_800;
   private static final int SEALS_PER_BOOKKEEPING = 10;
 
   /** Each commit raises the bucket's level by 1, and it falls at this rate. */

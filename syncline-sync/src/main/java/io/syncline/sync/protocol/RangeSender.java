@@ -190,6 +190,7 @@ public final class RangeSender {
           unavailableFloors.put(streamId, streamLog.getFloorOffset(streamId));
           return;
         }
+        order.recordBytes(interval, records.stream().mapToLong(Range::countBytes).sum());
         addRange(records);
         offset = records.get(records.size() - 1).getEndOffset();
       }

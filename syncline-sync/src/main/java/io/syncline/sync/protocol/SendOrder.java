@@ -10,7 +10,8 @@ import java.util.Map;
 
 /**
  * The order in which one peer gets the streams: oldest first until the sender's own streams have
- * their turn, and from then on those ahead of the others. Used by one read at a time.
+ * their turn, and from then on those and the oldest stream with equal shares of the bytes. Used by
+ * one read at a time.
  */
 final class SendOrder {
   private final int siteId;
@@ -18,7 +19,11 @@ final class SendOrder {
   /** For each stream, when the first unsent record arrived. */
   private final Map<Long, Long> arrivalIndexes = new HashMap<>();
 
-  private boolean isOwnFirst;
+  private boolean hasOwnTurn;
+  private boolean isOwnPreempting;
+
+  /** The own bytes that went ahead of older entries, minus the bytes sent in order since. */
+  private long ownLeadByteCount;
 
   SendOrder(int siteId) {
     this.siteId = siteId;
@@ -34,10 +39,18 @@ final class SendOrder {
       arrivalIndexes.computeIfAbsent(interval.streamId(), id -> reader.getArrivalIndex(interval));
     }
     intervals.sort(Comparator.comparing(item -> arrivalIndexes.getOrDefault(item.streamId(), 0L)));
-    isOwnFirst |= isOwnDue || isOwn(intervals.get(0));
-    if (isOwnFirst) {
+    hasOwnTurn |= isOwnDue || isOwn(intervals.get(0));
+    isOwnPreempting = hasOwnTurn && ownLeadByteCount == 0 && !isOwn(intervals.get(0));
+    if (isOwnPreempting) {
       intervals.sort(Comparator.comparing(item -> !isOwn(item)));
     }
+  }
+
+  /** Counts {@code byteCount} bytes that were sent from {@code interval} since the last sort. */
+  void recordBytes(Interval interval, long byteCount) {
+    ownLeadByteCount =
+        Math.max(
+            0, ownLeadByteCount + (isOwnPreempting && isOwn(interval) ? byteCount : -byteCount));
   }
 
   /** Call when the start of a stream's unsent interval moves. */
