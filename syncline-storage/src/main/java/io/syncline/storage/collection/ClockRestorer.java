@@ -9,15 +9,12 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.Horizon;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,13 +179,9 @@ final class ClockRestorer {
   }
 
   private static Timestamp chooseLowerBound(RowState times, Timestamp pendingTime) {
-    Timestamp insertTime = Objects.requireNonNull(times.insertTime());
-    return Stream.concat(
-            Stream.of(new Timestamp(insertTime.clock(), 0)),
-            Stream.ofNullable(times.deleteTime()).map(ClockRestorer::getSuccessor))
-        .filter(pendingTime::isAfter)
-        .max(Comparator.naturalOrder())
-        .orElse(Timestamp.ZERO);
+    Timestamp bound =
+        times.deleteTime() == null ? Timestamp.ZERO : getSuccessor(times.deleteTime());
+    return pendingTime.isAfter(bound) ? bound : Timestamp.ZERO;
   }
 
   private static Timestamp getSuccessor(Timestamp time) {

@@ -338,6 +338,7 @@ public final class HistoryRestoration {
             if (ClockRestorer.isUndecided(
                 local, source, id -> columnIds.get(0) || columnIds.get(id), isMissing)) {
               undecidedRows.computeIfAbsent(row, unused -> new BitSet()).or(columnIds);
+              return;
             }
             RowState restored =
                 isDeletedSinceQuery ? local : restorer.restoreClock(table, local, source);
