@@ -33,6 +33,7 @@ final class HistoryRunner {
   private final AtomicLong elapsedMillis = new AtomicLong();
   private final ConflictChecker conflictChecker;
   private final HistorySources historySources;
+  private final boolean collects;
   private final boolean canForgetBatches;
   private int fileCount;
 
@@ -41,6 +42,7 @@ final class HistoryRunner {
     this.directory = directory;
     this.log = log;
     conflictChecker = new ConflictChecker(schema);
+    collects = history.hasStep(Step.Kind.COLLECT);
     historySources = new HistorySources(schema, sites, allBatches, this::allocateFile, history);
     // A forgotten fork can apply out of order, and a pinned site can hold a forgotten duplicate.
     canForgetBatches = !history.hasStep(Step.Kind.CLONE) && !history.hasStep(Step.Kind.PIN);
@@ -271,6 +273,9 @@ final class HistoryRunner {
   private Path writeSnapshot(ModeledSite source, RandomSource random) {
     deliverBatches(source, random.chooseSubset(allBatches.getBatches(), 50), random);
     sealEdits(source);
+    if (collects) { // A cut needs the snapshot's vector to name its edits, as a depot's does.
+      source.mergeBatches(source.getOwnBatches());
+    }
     traceAction(source, "write a snapshot");
     log.addCount(Counter.SNAPSHOTS, 1);
     Path snapshotFile = allocateFile();

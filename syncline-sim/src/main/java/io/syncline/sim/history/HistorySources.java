@@ -36,7 +36,8 @@ final class HistorySources {
   /** Returns a description of the source that it used. */
   String restoreHistory(ModeledSite site) {
     for (ModeledSite source : random.shuffleElements(sites)) {
-      if (!source.equals(site)) {
+      // A clone's unsealed edit has no batch under which its row could be provisional.
+      if (!source.equals(site) && (!hasClones || source.getReplica().getOutbox().isEmpty())) {
         source.auditStatements();
         if (site.restoreHistory(source.getReplica(), source.getReceivedBatches(), hasClones)) {
           site.getProvisionalRows().addRows(source.getProvisionalRows());

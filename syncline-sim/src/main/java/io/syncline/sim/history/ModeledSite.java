@@ -176,6 +176,10 @@ final class ModeledSite implements AutoCloseable {
     recordSnapshot(source);
   }
 
+  List<SealedBatch> getOwnBatches() {
+    return ownBatches;
+  }
+
   ProvisionalRows getProvisionalRows() {
     return provisionalRows;
   }
