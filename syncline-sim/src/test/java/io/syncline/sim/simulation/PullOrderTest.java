@@ -50,12 +50,12 @@ class PullOrderTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void sendsTheRegionAheadOfEverythingAfterItsOldestEntry() {
+  void givesTheRegionHalfOfThePullAfterItsOldestEntry() {
     commitBatches(homeDepot, "region", 1);
     commitBatches(remoteDepot, "remote", 5);
     commitBatches(homeDepot, "region", 2);
 
-    assertThat(syncAndListVisibleStates()).first().isEqualTo(List.of("region=300"));
+    assertThat(syncAndListVisibleStates()).first().isEqualTo(List.of("region=200", "remote=100"));
   }
 
   @Test
@@ -66,7 +66,8 @@ class PullOrderTest extends SimulatedFleetTestBase {
     List<List<String>> states = syncAndListVisibleStates();
 
     assertThat(states.get(0)).containsExactly("old=300");
-    assertThat(states.get(1)).contains("region=200").doesNotContain("old=4000");
+    assertThat(states.get(1)).containsExactly("old=400", "region=100");
+    assertThat(states.get(2)).contains("region=200").doesNotContain("old=4000");
     assertThat(states).last().isEqualTo(List.of("old=4000", "region=200"));
   }
 
