@@ -23,7 +23,6 @@ import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.WriteHistory;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.FileWarnings;
-import io.syncline.storage.merge.DecodedBatches;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.merge.RowRepairer;
@@ -277,13 +276,7 @@ public final class Replica implements AutoCloseable {
    * batches that this call unblocks wait for {@link #replayBatches}.
    */
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    return mergeBatches(batches, streamOffsets, null);
-  }
-
-  /** Like {@link #mergeBatches(List, Map)}, with some of the batches already {@code decoded}. */
-  public MergeResult mergeBatches(
-      List<Batch> batches, Map<Long, Long> streamOffsets, @Nullable DecodedBatches decoded) {
-    return getMerger().mergeBatches(batches, streamOffsets, decoded);
+    return getMerger().mergeBatches(batches, streamOffsets);
   }
 
   /**

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * The rows of some batches, decompressed and grouped by table, in bounded memory. The result does
  * not depend on the timing of the executor. Used by one thread at a time.
  */
-public final class DecodedBatches implements AutoCloseable {
+final class DecodedBatches implements AutoCloseable {
   private static final long MAX_HEAP_BYTES =
       Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 10);
   private static final long TASK_BYTES = 1 << 20;
@@ -50,7 +50,7 @@ public final class DecodedBatches implements AutoCloseable {
   /**
    * Decompresses on {@code executor}, and may create a temporary file in {@code spillDirectory}.
    */
-  public DecodedBatches(Executor executor, Path spillDirectory) {
+  DecodedBatches(Executor executor, Path spillDirectory) {
     this(executor, spillDirectory, MAX_HEAP_BYTES);
   }
 
@@ -61,7 +61,7 @@ public final class DecodedBatches implements AutoCloseable {
   }
 
   /** Reads {@code batch} and starts decompressing it, unless it was added before. */
-  public void addBatch(Batch batch) {
+  void addBatch(Batch batch) {
     getOrAddIndex(batch);
   }
 

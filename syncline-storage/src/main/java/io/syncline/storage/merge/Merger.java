@@ -30,7 +30,6 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
 public final class Merger implements AutoCloseable {
@@ -52,9 +51,6 @@ public final class Merger implements AutoCloseable {
   private final Set<Integer> liveSiteIds = new HashSet<>();
 
   private int liveSchemaVersion;
-
-  /** What the caller of the running merge has decoded, until a page merge takes it. */
-  private @Nullable DecodedBatches prefetched;
 
   /**
    * Batches to merge, each site's in chain order.
@@ -137,14 +133,8 @@ public final class Merger implements AutoCloseable {
     return new Sealer(stores, clockCheck).sealEdits(preparer);
   }
 
-  public MergeResult mergeBatches(
-      List<Batch> batches, Map<Long, Long> streamOffsets, @Nullable DecodedBatches decoded) {
-    prefetched = decoded;
-    try {
-      return mergeInOrder(new Request(sortChains(batches), streamOffsets, false));
-    } finally {
-      prefetched = null;
-    }
+  public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
+    return mergeInOrder(new Request(sortChains(batches), streamOffsets, false));
   }
 
   public MergeResult replayBatches() {
@@ -222,9 +212,8 @@ public final class Merger implements AutoCloseable {
         mergeWithSql(
             new Request(inapplicable, Map.of(), false), "the edits cannot apply yet", result);
       }
-      try (DecodedBatches decoded =
-          prefetched != null ? prefetched : stores.createDecodedBatches()) {
-        prefetched = null;
+      try (DecodedBatches decoded = stores.createDecodedBatches()) {
+
         applicable.forEach(decoded::addBatch); // Overlaps the previous merge's checkpoint.
         updateUnsealedIndex();
         WalManager walManager = scheduler.getWalManager();

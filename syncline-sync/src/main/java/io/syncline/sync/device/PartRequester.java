@@ -1,6 +1,5 @@
 package io.syncline.sync.device;
 
-import io.syncline.sync.protocol.BatchPrefetch;
 import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StoredRange;
@@ -42,7 +41,6 @@ final class PartRequester {
         Math.max(1, services.getSettings().firstPartEditCount() / SECOND_PART_DIVISOR);
     startPart(services.getSettings().firstPartEditCount());
     link.continueWith(services.getApplier().readState(), unused -> {});
-    services.getApplier().startPrefetch(() -> new BatchPrefetch(services));
   }
 
   long getReceivedByteCount() {
@@ -61,7 +59,7 @@ final class PartRequester {
 
   void recordRange(StoredRange range, boolean isPartEnd) {
     receivedByteCount += range.byteCount();
-    services.getApplier().recordPulledEdits(range.editCount());
+
     if (progress != null) {
       progress.recordRange(range);
       if (isPartEnd) {

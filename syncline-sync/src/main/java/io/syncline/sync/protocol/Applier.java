@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,24 +113,6 @@ public final class Applier {
             });
   }
 
-  /**
-   * Lets the next merge take the batches of a prefetch, unless an earlier one is still waiting for
-   * it.
-   */
-  public void startPrefetch(Supplier<BatchPrefetch> factory) {
-    if (stepper.getPrefetch().get() == null && !isClosed) {
-      stepper.getPrefetch().set(factory.get());
-    }
-  }
-
-  /** Call it after the log has stored {@code editCount} more edits of a pull. */
-  public void recordPulledEdits(long editCount) {
-    BatchPrefetch prefetch = stepper.getPrefetch().get();
-    if (prefetch != null) {
-      prefetch.recordEdits(editCount);
-    }
-  }
-
   /** Starts steps, which continue until one finds nothing to do. */
   public void requestStep() {
     isRequested = true;
@@ -170,6 +151,7 @@ public final class Applier {
   }
 
   private void finishStep(MergeStepper.Step step, List<Waiter> earlierWaiters) {
+
     applied = step.applied();
     schemaVersion = step.schemaVersion();
     problem = step.problem();

@@ -22,7 +22,7 @@ import java.util.TreeMap;
  */
 final class BatchSelection implements AutoCloseable {
   /** The log itself reads the body of a larger batch on demand. */
-  static final long MAX_COPIED_BATCH_BYTES = 16 << 20;
+  private static final long MAX_COPIED_BATCH_BYTES = 16 << 20;
 
   private static final long MAX_HEAP_BYTES = 12 << 20;
   private static final int MAX_BATCH_COUNT = 250_000;
@@ -54,19 +54,10 @@ final class BatchSelection implements AutoCloseable {
     }
   }
 
-  /** Returns a cursor over the batches in {@code intervals} that follow the selected ones. */
+  /** Returns a cursor over the batches in {@code intervals}. Call it once. */
   BatchCursor openCursor(LogReader reader, List<Interval> intervals) {
-    List<Interval> remaining = new ArrayList<>();
-    for (Interval interval : intervals) {
-      remaining.add(
-          interval.skipTo(endOffsets.getOrDefault(interval.streamId(), interval.startOffset())));
-    }
-    remaining.forEach(interval -> startOffsets.put(interval.streamId(), interval.startOffset()));
-    return reader.openBatchCursor(remaining);
-  }
-
-  long getEditCount() {
-    return editCount;
+    intervals.forEach(interval -> startOffsets.put(interval.streamId(), interval.startOffset()));
+    return reader.openBatchCursor(intervals);
   }
 
   List<Batch> getBatches() {

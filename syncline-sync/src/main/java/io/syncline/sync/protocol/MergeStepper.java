@@ -12,7 +12,6 @@ import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.merge.DecodedBatches;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.sync.control.FleetView;
@@ -20,7 +19,6 @@ import io.syncline.sync.site.Site;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,6 @@ final class MergeStepper implements AutoCloseable {
   /** Streams whose next batch this release cannot read, and why. The other streams go on. */
   private final Map<Long, UnreadableBatch> blockedStreams = new TreeMap<>();
 
-  private final AtomicReference<@Nullable BatchPrefetch> prefetch = new AtomicReference<>();
   private @Nullable StreamLog log;
   private @Nullable FleetView installedView;
   private boolean isReplayTurn;
@@ -76,11 +73,6 @@ final class MergeStepper implements AutoCloseable {
     this.logOpener = logOpener;
   }
 
-  /** Returns the prefetch that the next merge takes. Thread-safe. */
-  AtomicReference<@Nullable BatchPrefetch> getPrefetch() {
-    return prefetch;
-  }
-
   /** Runs the pending migrations and one transaction; a merge only if {@code canMerge}. */
   Step runStep(Replica replica, boolean canMerge) {
     installControlRecords(replica);
@@ -100,24 +92,14 @@ final class MergeStepper implements AutoCloseable {
 
   private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
     List<Interval> remaining = isReplayDone ? unapplied : null;
-    long maxEditCount = replica.getMaxMergeEditCount();
-    try (BatchPrefetch taken = prefetch.getAndSet(null)) {
-      if (taken != null && taken.stopReading(unapplied, maxEditCount)) {
-        selectBatches(taken.getSelection(), unapplied, maxEditCount);
-        return mergeSelection(replica, taken.getSelection(), taken.getDecodedBatches(), remaining);
-      }
-    }
     try (BatchSelection selection = new BatchSelection(site.getDirectory())) {
-      selectBatches(selection, unapplied, maxEditCount);
-      return mergeSelection(replica, selection, null, remaining);
+      selectBatches(selection, unapplied, replica.getMaxMergeEditCount());
+      return mergeSelection(replica, selection, remaining);
     }
   }
 
   private Step mergeSelection(
-      Replica replica,
-      BatchSelection selection,
-      @Nullable DecodedBatches decoded,
-      @Nullable List<Interval> remaining) {
+      Replica replica, BatchSelection selection, @Nullable List<Interval> remaining) {
     FileWarnings.checkForOtherCopy(
         replica.getDatabase(),
         replica.getSiteId(),
@@ -126,17 +108,14 @@ final class MergeStepper implements AutoCloseable {
     if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
       return createStep(replica, new MergeResult(), 0, remaining != null ? List.of() : null);
     }
-    MergeResult merged =
-        replica.mergeBatches(selection.getBatches(), selection.getEndOffsets(), decoded);
+    MergeResult merged = replica.mergeBatches(selection.getBatches(), selection.getEndOffsets());
     return createStep(replica, merged, selection.getByteCount(), remaining);
   }
 
   @Override
   public void close() {
-    try (BatchPrefetch unused = prefetch.getAndSet(null)) {
-      if (log != null) {
-        log.close();
-      }
+    if (log != null) {
+      log.close();
     }
   }
 
