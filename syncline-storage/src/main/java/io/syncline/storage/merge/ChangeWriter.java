@@ -7,6 +7,7 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.GroupingTableWriter;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.InternalRowWriter;
@@ -97,17 +98,13 @@ final class ChangeWriter implements AutoCloseable {
 
   /** Shows each shadowed row under the current timestamps of its edits. */
   private void refreshShadowedRows() {
-    stores.database.forEachRow(
-        "SELECT table_id, row_key FROM _syncline_shadowed ORDER BY table_id, row_key",
-        row -> {
-          Table table = catalog.getTable(row.getInt(0));
-          RowKey key = RowKey.fromBytes(row.getBytes(1));
+    ShadowedRows shadowedRows = new ShadowedRows(stores.database);
+    shadowedRows.forEachRow(
+        (tableId, key) -> {
+          Table table = catalog.getTable(tableId);
           if (table.isDropped()
               || !getMerger(table, key).refreshShadowedRow(key, getUnsealedRows())) {
-            stores.database.execute(
-                "DELETE FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?",
-                table.getId(),
-                key.getBytes());
+            shadowedRows.removeRow(tableId, key);
           }
         });
     flushWrites();

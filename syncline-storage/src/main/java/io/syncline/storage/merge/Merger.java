@@ -11,6 +11,7 @@ import io.syncline.storage.page.PlanTooLargeException;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
+import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
@@ -103,7 +104,7 @@ public final class Merger implements AutoCloseable {
 
   public static void createTables(Database database) {
     TriggerFilter.createProbe(database);
-    TableMerger.createTables(database);
+    ShadowedRows.createTables(database);
     RowClockStore.createTables(database);
   }
 

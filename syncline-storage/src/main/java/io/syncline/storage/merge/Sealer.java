@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.row.ShadowedRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -106,7 +107,7 @@ final class Sealer {
   private EncodedEdits sealAndRefreshRows(
       @Nullable EncodedEdits prepared, @Nullable ResolvedRows resolved) {
     EncodedEdits sealed = sealOldestEdits(prepared, resolved);
-    if (stores.database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_shadowed)") != 0) {
+    if (!new ShadowedRows(stores.database).isEmpty()) {
       try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
         writer.prepareMerge();
       }

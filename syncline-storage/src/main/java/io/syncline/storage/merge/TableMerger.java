@@ -9,6 +9,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
@@ -24,9 +25,8 @@ import org.jspecify.annotations.Nullable;
  * passes the result to a {@link TableWriter}. Keys must ascend.
  */
 final class TableMerger implements AutoCloseable {
-  private static final String SHADOWED_TABLE = "_syncline_shadowed";
 
-  private final Database database;
+  private final ShadowedRows shadowedRows;
   private final Table table;
   private final TableWriter writer;
   private final InternalRowWriter internalWriter;
@@ -46,7 +46,7 @@ final class TableMerger implements AutoCloseable {
       InternalRowWriter internalWriter,
       BiConsumer<Column, RowState> failureListener,
       ConflictDetector.Context conflictContext) {
-    this.database = database;
+    shadowedRows = new ShadowedRows(database);
     this.table = table;
     this.clocks = clocks;
     this.writer = writer;
@@ -55,15 +55,7 @@ final class TableMerger implements AutoCloseable {
     resolver = new RowResolver(table, writer, new RowDeriver(table, evaluator, failureListener));
     pendingUpdates = new PendingUpdates(database, internalWriter);
     conflicts = new ConflictDetector(database, table, writer, internalWriter, conflictContext);
-    hadShadowedRows =
-        database.queryLong(
-                "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? LIMIT 1", table.getId())
-            != 0;
-  }
-
-  static void createTables(Database database) {
-    database.executeScript(
-        "CREATE TABLE _syncline_shadowed(table_id INTEGER, row_key BLOB, PRIMARY KEY(table_id, row_key)) WITHOUT ROWID");
+    hadShadowedRows = shadowedRows.containsTable(table.getId());
   }
 
   boolean canContinueWith(Table nextTable, RowKey nextKey) {
@@ -94,7 +86,7 @@ final class TableMerger implements AutoCloseable {
     RowResolver.Resolution resolution = resolver.resolveReceivedRow(change, clock, unsealedEdits);
     pendingUpdates.recordRow(table, clock, resolution.clock());
     if (resolution.isShadowed()) {
-      internalWriter.putRow(SHADOWED_TABLE, table.getId(), change.key().getBytes());
+      ShadowedRows.addRow(table.getId(), change.key(), internalWriter);
       conflicts.examineShadowedRow(clock, resolution.clock(), unsealedEdits);
     }
     return resolution;
@@ -104,7 +96,10 @@ final class TableMerger implements AutoCloseable {
   void mergeSealedRow(RowState change, List<RowState> unfoldedChanges) {
     RowState clock = clocks.findClock(change.key());
     RowResolver.Resolution resolution =
-        resolver.resolveSealedRow(change, clock, hadShadowedRows && isShadowed(change.key()));
+        resolver.resolveSealedRow(
+            change,
+            clock,
+            hadShadowedRows && shadowedRows.containsRow(table.getId(), change.key()));
     conflicts.examineSealedRow(
         change, unfoldedChanges, clock, resolution.clock(), resolution.isShadowed());
     writeResolution(change, resolution);
@@ -141,14 +136,6 @@ final class TableMerger implements AutoCloseable {
             "cannot write %s of table %s: a local_* trigger or unique index rejected the write,"
                 + " or the row was removed while capture was disabled; remove the cause and retry the quarantine",
             rowDescription, table.getName()));
-  }
-
-  private boolean isShadowed(RowKey key) {
-    return database.queryLong(
-            "SELECT 1 FROM _syncline_shadowed WHERE table_id = ? AND row_key = ?",
-            table.getId(),
-            key.getBytes())
-        != 0;
   }
 
   @Override
