@@ -12,12 +12,14 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.SnapshotFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,21 @@ class CollectionTest extends SimulatedFleetTestBase {
     fleet.getScheduler().runFor(5_000);
 
     assertThat(readJobs(laptop)).containsExactly("a=done", "c=stale");
+  }
+
+  @Test
+  void roundPullsAgainForWriteThatHidesCollectedTimestamp() {
+    commitConflictingEdits();
+    skipDays(21);
+    syncDevice(absentLaptop);
+    CompletableFuture<SyncResult> round = laptop.sync();
+    fleet.waitUntil(
+        "the late batch is held", () -> laptop.getReplica().getStatus().quarantinedEditCount() > 0);
+
+    commitSql(headquarters, "UPDATE job SET state = 'paid' WHERE id = 'a'");
+
+    assertThat(fleet.awaitResult(round).pullProblem()).isNull();
+    assertThat(readJobs(laptop)).containsExactly("a=paid", "c=stale");
   }
 
   @Test

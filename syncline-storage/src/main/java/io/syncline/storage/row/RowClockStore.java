@@ -93,7 +93,7 @@ public final class RowClockStore {
    */
   public void copyClocks(List<Table> tables, Database source) {
     for (Table table : tables) {
-      database.execute("DELETE FROM main._syncline_shadowed WHERE table_id = ?", table.getId());
+      new ShadowedRows(database).removeTable(table.getId());
       replaceRuns(table.getId(), (runs, writer) -> {}); // The copies then reuse their pages.
     }
     for (Table table : tables) {
