@@ -24,6 +24,9 @@ public final class ReplicaAging {
   private static final int EDITS_PER_SITE = 20_000;
   private static final int SITES_PER_MERGE = 25;
 
+  /** Earlier sites are merged four times as many at once: compaction joins their runs anyway. */
+  private static final int RECENT_SITE_COUNT = 300;
+
   private ReplicaAging() {}
 
   /** Merges {@code editCount} edits, rounded up to whole sites, into the replica {@code file}. */
@@ -41,9 +44,13 @@ public final class ReplicaAging {
       long schemaHash = schema.getSchemaHash(version);
       BatchEncoder encoder =
           new BatchEncoder(earlierWeek, schema.getCatalog(), unused -> schemaHash);
-      for (int start = 0; start < siteCount; start += SITES_PER_MERGE) {
+      for (int start = 0, end; start < siteCount; start = end) {
+        end =
+            Math.min(
+                siteCount,
+                start + SITES_PER_MERGE * (siteCount - start > RECENT_SITE_COUNT ? 4 : 1));
         List<Batch> batches =
-            IntStream.range(start, Math.min(siteCount, start + SITES_PER_MERGE))
+            IntStream.range(start, end)
                 .parallel()
                 .mapToObj(
                     index ->
