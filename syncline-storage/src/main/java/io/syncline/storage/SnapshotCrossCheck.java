@@ -8,6 +8,7 @@ import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.CommonHistory;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.Differences;
@@ -47,7 +48,10 @@ final class SnapshotCrossCheck {
   private final Catalog catalog;
   private final Clock clock;
 
-  /** This site's cells of which the snapshot has another value. */
+  /**
+   * The rows that a depot should check against its log, with those of this site's cells whose
+   * difference no clone or restored site can explain.
+   */
   private final Map<RowReference, List<Cell>> disputedCells = new TreeMap<>();
 
   /** Use an instance for one load. */
@@ -85,15 +89,14 @@ final class SnapshotCrossCheck {
 
   /** Also lists the row as unresolved, so that the next comparison has a depot check its log. */
   private void listReplacedRow(RowRepair undo) {
-    new Differences(database)
-        .addDifference(
-            new RowRepair(
-                RowRepair.Action.REPLACE,
-                Objects.requireNonNull(undo.other()),
-                undo.compared(),
-                SNAPSHOT_NAME),
-            true,
-            clock.getEpochMillis());
+    RowVersion replaced = Objects.requireNonNull(undo.other());
+    if (!Objects.equals(replaced.values(), undo.compared().values())) {
+      new Differences(database)
+          .addDifference(
+              new RowRepair(RowRepair.Action.REPLACE, replaced, undo.compared(), SNAPSHOT_NAME),
+              true,
+              clock.getEpochMillis());
+    }
     new Differences(database).addDifference(undo, false, clock.getEpochMillis());
   }
 
@@ -117,13 +120,14 @@ final class SnapshotCrossCheck {
                 != Collector.SnapshotMode.REPLACE) {
               snapshot.callInSnapshot(
                   () -> {
+                    CommonHistory history = new CommonHistory(database, snapshot);
                     ContentScanner.forEachDifferingPart(
                         database,
                         snapshot,
                         catalog,
                         start,
                         byteLimit,
-                        rows -> compareRows(snapshot, rows));
+                        rows -> compareRows(snapshot, history, rows));
                     return true;
                   });
             }
@@ -132,28 +136,42 @@ final class SnapshotCrossCheck {
     }
   }
 
-  private void compareRows(Database snapshot, Set<RowReference> rows) {
+  private void compareRows(Database snapshot, CommonHistory history, Set<RowReference> rows) {
     try (RowStateReader states = new RowStateReader(database, replica.getOutbox(), catalog, rows);
         RowStateReader snapshotStates = new RowStateReader(snapshot)) {
       for (RowReference row : rows) {
         if (disputedCells.size() < MAX_ROW_COUNT && states.findUnsealedEdits(row) == null) {
           Table table = catalog.getTable(row.tableId());
+          RowState state = states.readState(table, row.key());
           RowState other = snapshotStates.readState(table, row.key());
-          List<Cell> cells =
-              states.readState(table, row.key()).cells().stream()
-                  .filter(
-                      cell ->
-                          isDisputed(
-                              table.getColumn(cell.columnId()),
-                              cell,
-                              other.findCell(cell.columnId())))
-                  .toList();
-          if (!cells.isEmpty()) {
-            disputedCells.put(row, cells);
+          if (!listDisputedCells(
+                  table, history.zeroCommonWrites(state), history.zeroCommonWrites(other))
+              .isEmpty()) {
+            disputedCells.put(
+                row,
+                listDisputedCells(table, state, other).stream()
+                    .filter(cell -> !canLoseTie(cell, other))
+                    .toList());
           }
         }
       }
     }
+  }
+
+  /** A clone can write another value with the same timestamp, and the greater one wins. */
+  private static boolean canLoseTie(Cell cell, RowState other) {
+    return cell.timestamp().clock() != 0
+        && cell.requireValue()
+                .compareTo(Objects.requireNonNull(other.findCell(cell.columnId())).requireValue())
+            < 0;
+  }
+
+  private static List<Cell> listDisputedCells(Table table, RowState state, RowState other) {
+    return state.cells().stream()
+        .filter(
+            cell ->
+                isDisputed(table.getColumn(cell.columnId()), cell, other.findCell(cell.columnId())))
+        .toList();
   }
 
   /** A timestamp with site id 0, other than time zero, is only a bound. */
@@ -181,14 +199,12 @@ final class SnapshotCrossCheck {
                     values.set(
                         table.getCellColumns().indexOf(table.getColumn(cell.columnId())),
                         cell.requireValue()));
-            if (!values.equals(loaded.values())) {
-              repairs.add(
-                  new RowRepair(
-                      RowRepair.Action.RESTORE,
-                      loaded,
-                      new RowVersion(table, row.key(), loaded.clock(), values),
-                      SNAPSHOT_NAME));
-            }
+            repairs.add(
+                new RowRepair(
+                    RowRepair.Action.RESTORE,
+                    loaded,
+                    new RowVersion(table, row.key(), loaded.clock(), values),
+                    SNAPSHOT_NAME));
           }
         });
     for (int start = 0; start < repairs.size(); start += ROWS_PER_TRANSACTION) {

@@ -112,6 +112,10 @@ final class ConflictChecker {
 
   void recordReplacement(ModeledSite site) {
     replacedSites.add(site);
+    // The snapshot can have collected the clocks of the site's own writes.
+    sealedEdits.values().stream()
+        .filter(tracked -> tracked.site.equals(site))
+        .forEach(tracked -> provisionalRowIds.add(tracked.edit.rowId()));
   }
 
   /** Call once every site has applied every edit. */

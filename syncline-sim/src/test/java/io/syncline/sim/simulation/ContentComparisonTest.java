@@ -82,18 +82,20 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     repairsFlippedValueOnEitherSideFromLog(isDepotDamaged);
   }
 
-  @Test
-  void snapshotDoesNotSpreadFlippedValue() {
-    flipBit(headquarters, "value-0".getBytes(StandardCharsets.UTF_8));
+  /** The first flip makes a value greater, and the second makes it smaller. */
+  @ParameterizedTest
+  @ValueSource(strings = {"value-0", "value-"})
+  void snapshotDoesNotSpreadFlippedValue(String pattern) {
+    flipBit(headquarters, pattern.getBytes(StandardCharsets.UTF_8));
     Path file = directory.resolve("headquarters.snapshot");
     SnapshotFile.exportSnapshot(headquarters.findSite().orElseThrow(), file);
 
     SnapshotFile.importSnapshot(laptop.findSite().orElseThrow(), file);
 
-    assertThat(readJobs(laptop)).contains("a=value-0");
     assertThat(syncAndCompare(laptop).problem()).isNull();
-    assertThat(readJobs(headquarters)).contains("a=value-0");
-    assertThat(readDifferences(laptop)).isEmpty();
+    assertThat(readJobs(laptop))
+        .isEqualTo(readJobs(headquarters))
+        .containsExactly("a=value-0", "b=other");
   }
 
   @Test
