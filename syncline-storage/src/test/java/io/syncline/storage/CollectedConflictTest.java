@@ -133,6 +133,22 @@ class CollectedConflictTest {
     assertThat(listKinds()).containsExactly("'overwritten'");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {UPDATE_SQL, DELETE_SQL})
+  void listsWriteThatASnapshotReplacesWithoutAClock(String sql) {
+    fleet.commitBatch(ben, sql);
+    mergeBatches(ben, fleet.commitBatch(ana, "UPDATE job SET state = 'kept' WHERE id = 2"));
+    Replica depot = fleet.joinFrom(ben);
+    collectClocksAfter(depot, 11);
+    Path snapshotFile = directory.resolve("snapshot.db");
+    depot.writeSnapshot(snapshotFile);
+
+    ana.rebuildFromSnapshot(snapshotFile, () -> {});
+
+    assertThat(queryRows(ana, "SELECT lost_value, kind FROM syncline_conflicts"))
+        .containsExactly("'done','undetermined'");
+  }
+
   private void recordContactAfter(int dayCount) {
     fleet.advanceClock(dayCount * DAY_MILLIS);
     new DeliveryTimes(ana.getDatabase()).recordContact(fleet.getEpochMillis(), HISTORY_MILLIS);

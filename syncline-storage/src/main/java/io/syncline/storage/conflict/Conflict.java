@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A row of {@code syncline_conflicts}.
  *
  * @param columnName null if the write is the INSERT or DELETE of the row
- * @param winnerTime null if the row is missing although no known edit deleted it
+ * @param winnerTime null if the row is missing although no known edit deleted it, or if the
+ *     winner's clock was collected
  */
 public record Conflict(
     String tableName,

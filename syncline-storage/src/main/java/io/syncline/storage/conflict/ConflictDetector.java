@@ -139,6 +139,35 @@ public final class ConflictDetector {
     SeenRows.putVersions(writer, table, key, listSeenVersions(key, clock));
   }
 
+  /**
+   * Lists this site's writes before a snapshot's {@code horizonClock} whose values the snapshot
+   * lacks, although it has no clock of a later write.
+   *
+   * @param snapshotRow has its values if it is visible
+   */
+  void examineCollectedRow(
+      RowState clock, RowState snapshotRow, long horizonClock, @Nullable RowState unsealedEdits) {
+    RowState joined = SeenRows.joinTimestamps(clock, snapshotRow);
+    RowState shown =
+        unsealedEdits == null ? joined : SeenRows.joinTimestamps(joined, unsealedEdits);
+    List<SiteWrite> writes = new ArrayList<>();
+    addSiteWrites(
+        clock,
+        writes,
+        cell ->
+            cell.columnId() > SiteWrite.INSERT_COLUMN_ID
+                && cell.timestamp().clock() < horizonClock
+                && !table.getColumn(cell.columnId()).isDropped()
+                && isShown(cell, shown));
+    for (SiteWrite write : writes) {
+      Cell other = snapshotRow.findCell(write.cell().columnId());
+      if (other == null
+          || !findValue(clock.key(), other.columnId(), write.cell()).equals(other.value())) {
+        storeLoss(clock, write, new Loss(Conflict.Kind.UNDETERMINED, null));
+      }
+    }
+  }
+
   private List<SeenRows.Version> listSeenVersions(RowKey key, @Nullable RowState clock) {
     List<SeenRows.Version> versions = seenRows.listVersions(table, key);
     if (versions.isEmpty()) {

@@ -3,6 +3,7 @@ package io.syncline.storage.conflict;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableRows;
@@ -25,6 +26,7 @@ public final class SnapshotConflicts {
       UnsealedRows unsealedRows,
       ConflictDetector.Context context,
       InternalRowWriter writer) {
+    long horizonClock = Horizon.readHorizon(snapshot).clock();
     RowClocks clocks = new RowClocks(database);
     RowClocks.Cursor snapshotClocks = new RowClocks(snapshot).openCursor(table);
     try (SqlTableWriter rows = new SqlTableWriter(database, table);
@@ -37,6 +39,13 @@ public final class SnapshotConflicts {
           context.siteId(),
           clock -> {
             RowState change = snapshotClocks.findClock(clock.key());
+            if (clock.isVisible() && clock.getMinClock() < horizonClock && !clock.equals(change)) {
+              detector.examineCollectedRow(
+                  clock,
+                  snapshotRows.loadValues(clock.key(), change),
+                  horizonClock,
+                  unsealedRows.findEdits(table, clock.key()));
+            }
             if (change != null && !change.equals(clock)) {
               if (change.isVisible() && change.hasAuthor(context.siteId())) {
                 // A restored site can lack the values of its own writes.
