@@ -8,6 +8,7 @@ import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.workload.ItemEdit;
 import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
+import java.util.List;
 
 /**
  * P5: a fast peer is refused, an observed clock error gives its edits no advantage, and no edit is
@@ -68,16 +69,30 @@ final class ClockSkewChecker implements PromiseChecker {
     long offsetMillis = transaction.clockOffsetMillis();
     // A wall time before the run is certainly slow, so a measured error moves it forward.
     boolean isMovedForward = offsetMillis < -runMillis && isErrorMeasured(history, transaction);
+    // A clone that has the edits unsent seals them with the evidence of its own clock.
+    int editId = transaction.edits().get(0).id();
+    List<String> faultyHosts =
+        history.observations().stream()
+            .filter(
+                item ->
+                    item.hostName().equals(transaction.getAuthor())
+                        || (history.copiedEditIds().get(editId) && item.ownEditIds().get(editId)))
+            .map(Observation::hostName)
+            .distinct()
+            .filter(history.clockFaultHosts()::contains)
+            .toList();
     long allowedMillis =
-        !history.clockFaultHosts().contains(transaction.getAuthor())
+        faultyHosts.isEmpty()
             ? 0
             : isMovedForward
                 ? MEASUREMENT_ERROR_MILLIS
                 : MEASUREMENT_ERROR_MILLIS
                     + Math.max(0, -offsetMillis)
-                    + history
-                        .clockErrors()
-                        .computeMaxDoubtMillis(transaction.getAuthor(), runMillis);
+                    + faultyHosts.stream()
+                        .mapToLong(
+                            host -> history.clockErrors().computeMaxDoubtMillis(host, runMillis))
+                        .max()
+                        .orElseThrow();
     if (stampMillis < transaction.getCommitMillis() - allowedMillis) {
       throw new ViolationException(
           Text.format(
