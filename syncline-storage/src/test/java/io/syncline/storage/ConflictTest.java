@@ -477,6 +477,17 @@ class ConflictTest {
   }
 
   @Test
+  void sealsARowWhoseSeenRecordHasNoVersions() {
+    fleet.executeSql(ana, "UPDATE topic SET reply_count = 5");
+    mergeBatches(ana, fleet.commitBatch(ben, "UPDATE topic SET reply_count = 6"));
+    ana.getDatabase().execute("UPDATE _syncline_seen SET record = x'80'");
+
+    sealBatch(ana);
+
+    assertThat(listConflicts(ana)).containsExactly("1,'reply_count',5,'overwritten',3");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",
