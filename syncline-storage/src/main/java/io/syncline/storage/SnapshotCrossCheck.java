@@ -47,10 +47,11 @@ final class SnapshotCrossCheck {
   private final Database database;
   private final Catalog catalog;
   private final Clock clock;
+  private boolean isRebuild;
 
   /**
-   * The rows that a depot should check against its log, with those of this site's cells whose
-   * difference no clone or restored site can explain.
+   * The rows that a depot should check against its log, with those of this site's cells that a join
+   * restores or a rebuild lists.
    */
   private final Map<RowReference, List<Cell>> disputedCells = new TreeMap<>();
 
@@ -80,6 +81,7 @@ final class SnapshotCrossCheck {
    * forged them.
    */
   MergeResult checkRebuild(Path snapshotFile, Supplier<MergeResult> rebuild) {
+    isRebuild = true;
     findDisputes(snapshotFile, ScanPosition.START, Long.MAX_VALUE);
     MergeResult result = rebuild.get();
     forEachRepairGroup(
@@ -150,7 +152,7 @@ final class SnapshotCrossCheck {
             disputedCells.put(
                 row,
                 listDisputedCells(table, state, other).stream()
-                    .filter(cell -> !canLoseTie(cell, other))
+                    .filter(cell -> isRebuild || !canLoseTie(cell, other))
                     .toList());
           }
         }

@@ -71,6 +71,7 @@ final class ClockRestorer {
    * local} may have collected, of the row or of one of the columns.
    */
   static boolean isUndecided(
+      Table table,
       RowState local,
       RowState source,
       IntPredicate isColumnNeeded,
@@ -81,7 +82,10 @@ final class ClockRestorer {
     for (Cell cell : source.cells()) {
       if (isColumnNeeded.test(cell.columnId()) && isMissing.test(cell.timestamp())) {
         Cell localCell = local.findCell(cell.columnId());
-        if (localCell == null || !isWrite(localCell.timestamp())) {
+        // A write of a hidden column also hides the values of the columns that replace it.
+        if (localCell == null
+            || !isWrite(localCell.timestamp())
+            || table.getLineage().isSource(cell.columnId())) {
           return true;
         }
       }

@@ -336,7 +336,7 @@ public final class HistoryRestoration {
                 queriedRows.getOrDefault(row, false) && !local.isVisible();
             BitSet columnIds = Objects.requireNonNull(remainingRows.get(row));
             if (ClockRestorer.isUndecided(
-                local, source, id -> columnIds.get(0) || columnIds.get(id), isMissing)) {
+                table, local, source, id -> columnIds.get(0) || columnIds.get(id), isMissing)) {
               undecidedRows.computeIfAbsent(row, unused -> new BitSet()).or(columnIds);
               return;
             }
