@@ -10,6 +10,7 @@ import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.SchemaTable;
@@ -117,10 +118,7 @@ final class StagedReplica implements AutoCloseable {
             }
             mirroredTables.removeAll(OUTBOX_TABLES);
             mirroredTables.forEach(name -> mirrorRows(database, name));
-            copiedTables.forEach(
-                table ->
-                    database.execute(
-                        "DELETE FROM main._syncline_shadowed WHERE table_id = ?", table.getId()));
+            copiedTables.forEach(table -> new ShadowedRows(database).removeTable(table.getId()));
             createDependentObjects(database, definitions);
           });
     } catch (StorageException e) {
