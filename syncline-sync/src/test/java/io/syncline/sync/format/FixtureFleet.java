@@ -82,6 +82,11 @@ final class FixtureFleet implements AutoCloseable {
     }
   }
 
+  boolean areDepotsConnected() {
+    return depots.stream()
+        .allMatch(depot -> depot.getStats().isReady() && !depot.getStats().isIsolated());
+  }
+
   SyncResult syncDevice(String name) {
     try (DeviceNode device =
         new DeviceNode(

@@ -109,6 +109,8 @@ class RecordedProtocolTest extends FixtureTestBase {
 
   private void connectAsLaptop() {
     fleet.startDepots("hq", "depot");
+    // Until then a Welcome can refuse pushes, which a recording cannot react to.
+    waitUntil("the depots have compared their clocks", fleet::areDepotsConnected);
     environment = fleet.createEnvironment();
     var credentials = fleet.getSite("laptop").getCredentials();
     environment
