@@ -105,3 +105,20 @@ The loser's 5.1 million conflicts then exhausted the page writer's heap in every
 | A view over the application's tables | SQLite resolves every view in ALTER TABLE, so the usual rebuild (`DROP TABLE t; ALTER TABLE new RENAME TO t`) fails with "error in view", after the drop |
 | A table that sync refreshes | Scans every constrained table after each round, or is stale |
 | The query's text in a view | Chosen. Always current and free for merges. Generating it for 40 tables adds 4 ms to a migration in a warm JVM, and 23 to 67 ms in a cold one on an overloaded machine |
+
+## Measured cost
+
+A scratch build switched annotation and detection on or off for each sync, in the order off, on, on, off. It ran `bench reconnect` at full size on
+four cores of an idle machine: five processes, each with six timed syncs of either kind after two for warming up. Each tracked sync listed 3,662 conflicts.
+Both kinds decoded and stored the replaced times that they received, and shared one JIT profile, so the figures omit those costs.
+
+| 30 syncs each | Off | On | Change |
+|---|---|---|---|
+| Wall time, median | 1,429 ms | 1,434 ms | 0.3% |
+| Wall time, mean | 1,422 ms | 1,464 ms | 2.9%, with two standard errors of 4.5% |
+| Wall time, range | 1,194 to 1,641 ms | 1,270 to 1,906 ms | |
+| The laptop's CPU time, median | 3,680 ms | 3,800 ms | 3.3% |
+| The laptop's CPU time, mean | 3,664 ms | 3,823 ms | 4.3%, with two standard errors of 4.4% |
+
+Both wall figures are below the limit of 3%, but the noise exceeds that limit, so this does not prove it. At 18% of the size, on a busy machine,
+11 of 307 Java CPU samples were in the conflict package. The earlier estimate of 1% assumed a sync of 4 CPU seconds and only 40 ms of work.
