@@ -64,6 +64,7 @@ final class ReplicaUpgrade {
     ReplicaFormat.recordFormat(database);
     HeldBatches.extendTable(database);
     StateViews.createViews(database);
+    Differences.createView(database);
     int siteId = (int) new Metadata(database).getLong(Replica.SITE_ID);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {

@@ -99,7 +99,7 @@ final class SnapshotCrossCheck {
               true,
               clock.getEpochMillis());
     }
-    new Differences(database).addDifference(undo, false, clock.getEpochMillis());
+    new Differences(database).addSuspect(undo, clock.getEpochMillis());
   }
 
   private void findDisputes(Path snapshotFile, ScanPosition start, long byteLimit) {

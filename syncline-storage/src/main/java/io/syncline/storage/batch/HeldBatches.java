@@ -210,7 +210,7 @@ public final class HeldBatches {
   /** Returns the batches that only collected clocks keep from applying, predecessors first. */
   public List<Batch> listBatchesAwaitingHistory(int schemaVersion, int limit) {
     return database.queryList(
-        formatChainQuery("'history'", "header, hash") + " WHERE " + NEEDS_HISTORY_SQL,
+        formatChainQuery("header, hash") + " WHERE " + NEEDS_HISTORY_SQL,
         bodies::mapBatch,
         schemaVersion,
         database.readSchemaCookie(),
@@ -250,7 +250,7 @@ public final class HeldBatches {
   public Map<Integer, Long> getMaxReplayableClocks(int schemaVersion) {
     Map<Integer, Long> clocks = new HashMap<>();
     database.forEachRow(
-        formatChainQuery("'history', 'ready'", "site_id, max(max_clock)") + " GROUP BY 1",
+        formatChainQuery("site_id, max(max_clock)") + " GROUP BY 1",
         row -> clocks.put(row.getInt(0), row.getLong(1)),
         schemaVersion,
         database.readSchemaCookie(),
@@ -258,19 +258,17 @@ public final class HeldBatches {
     return clocks;
   }
 
-  /**
-   * Selects the first ?3 of the batches that have one of {@code reasons}, and of their successors.
-   */
-  private static String formatChainQuery(String reasons, String columns) {
+  /** Selects the first ?3 of the batches that lack at most collected row clocks. */
+  private static String formatChainQuery(String columns) {
     return Text.format(
         """
         WITH RECURSIVE chain(id, head, author) AS (
-          SELECT rowid, hash, site_id FROM _syncline_held WHERE NOT is_blocked AND %s IN (%s)
+          SELECT rowid, hash, site_id FROM _syncline_held WHERE NOT is_blocked AND %s IN ('history', 'ready')
           UNION ALL SELECT _syncline_held.rowid, hash, site_id FROM chain JOIN _syncline_held
             ON predecessor = head AND site_id = author WHERE is_blocked AND required_version <= ?1
           LIMIT ?3)
         SELECT %s FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id""",
-        REASON_SQL, reasons, columns);
+        REASON_SQL, columns);
   }
 
   public boolean hasBatchesAfterVersion(int schemaVersion) {

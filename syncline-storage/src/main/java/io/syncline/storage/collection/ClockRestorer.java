@@ -85,7 +85,8 @@ final class ClockRestorer {
         // A write of a hidden column also hides the values of the columns that replace it.
         if (localCell == null
             || !isWrite(localCell.timestamp())
-            || table.getLineage().isSource(cell.columnId())) {
+            || (table.getLineage().isSource(cell.columnId())
+                && cell.timestamp().isAfter(localCell.timestamp()))) {
           return true;
         }
       }

@@ -85,6 +85,7 @@ public final class HistoryRestoration {
   /** The batches being restored, which stay valid while the other components do not change. */
   private record Selection(
       Map<Integer, List<Batch>> batchesBySiteId,
+      Map<Integer, Long> heldClocks,
       Map<Integer, Long> replayableClocks,
       long generation,
       int schemaVersion,
@@ -189,8 +190,7 @@ public final class HistoryRestoration {
                       () -> held.setRequiredVersion(batch.hash(), current.sourceVersion)));
       clearSelection();
       return Outcome.INCOMPLETE;
-    } else if (!current.replayableClocks.equals(
-        held.getMaxReplayableClocks(current.schemaVersion))) {
+    } else if (!current.heldClocks.equals(held.getMaxReplayableClocks(current.schemaVersion))) {
       clearSelection(); // The missing edits can be late too, and must then apply together with
       // these.
       return Outcome.INCOMPLETE;
@@ -204,7 +204,8 @@ public final class HistoryRestoration {
     clearSelection();
     long generation = cuts.readGeneration();
     int schemaVersion = schema.getVersion();
-    Map<Integer, Long> replayableClocks = held.getMaxReplayableClocks(schemaVersion);
+    Map<Integer, Long> heldClocks = held.getMaxReplayableClocks(schemaVersion);
+    Map<Integer, Long> replayableClocks = new HashMap<>(heldClocks);
     List<Batch> awaiting = held.listBatchesAwaitingHistory(schemaVersion, MAX_BATCH_COUNT);
     Set<Integer> incompleteTableIds = findIncompleteTables(source.schemaVersion());
     Map<Integer, List<Batch>> batchesBySiteId = new TreeMap<>();
@@ -213,9 +214,11 @@ public final class HistoryRestoration {
       if (source.horizon().excludesBatch(batch)
           || excludedHashes.contains(batch.header().predecessor())) {
         excludedHashes.add(batch.hash());
+        replayableClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
       } else if (!incompleteTableIds.isEmpty()
           && writesAnyRow(batch, row -> incompleteTableIds.contains(row.tableId()))) {
         runInTransaction(() -> held.setRequiredVersion(batch.hash(), source.schemaVersion()));
+        replayableClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
       } else {
         batchesBySiteId
             .computeIfAbsent(batch.header().siteId(), siteId -> new ArrayList<>())
@@ -229,6 +232,7 @@ public final class HistoryRestoration {
     Selection created =
         new Selection(
             batchesBySiteId,
+            heldClocks,
             replayableClocks,
             generation,
             schemaVersion,

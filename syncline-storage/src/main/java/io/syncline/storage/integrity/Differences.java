@@ -24,7 +24,9 @@ public final class Differences {
     this.database = database;
   }
 
-  /** {@code repaired_millis} is 0 while a difference is unresolved. */
+  /**
+   * {@code repaired_millis} is 0 while a difference is unresolved, and -1 if it is only suspected.
+   */
   public static void createTables(Database database) {
     database.executeScript(
         SqlText.joinLines(
@@ -32,19 +34,37 @@ public final class Differences {
         CREATE TABLE _syncline_difference(repaired_millis INTEGER NOT NULL, table_id INTEGER NOT NULL, row_key BLOB NOT NULL,
           found_millis INTEGER NOT NULL, table_name TEXT NOT NULL, key_text TEXT NOT NULL,
           other_site TEXT NOT NULL, site_row TEXT, other_row TEXT);
-        CREATE INDEX _syncline_difference_row ON _syncline_difference(repaired_millis, table_id, row_key);
-        CREATE VIEW syncline_differences AS SELECT datetime(found_millis / 1000, 'unixepoch') AS found_time,
+        CREATE INDEX _syncline_difference_row ON _syncline_difference(repaired_millis, table_id, row_key)"""));
+    createView(database);
+  }
+
+  /** Idempotent. */
+  public static void createView(Database database) {
+    database.executeScript(
+        SqlText.joinLines(
+            """
+            DROP VIEW IF EXISTS syncline_differences;
+            CREATE VIEW syncline_differences AS SELECT datetime(found_millis / 1000, 'unixepoch') AS found_time,
           table_name, key_text AS row_key, repaired_millis > 0 AS is_repaired, other_site, site_row, other_row
-        FROM _syncline_difference"""));
+        FROM _syncline_difference WHERE repaired_millis >= 0"""));
   }
 
   /** Lists the row of {@code repair}, in the caller's transaction. */
   public void addDifference(RowRepair repair, boolean isRepaired, long nowMillis) {
+    putDifference(repair, isRepaired ? nowMillis : 0, nowMillis);
+  }
+
+  /** Makes the next comparison take the row of {@code repair} first, without listing it. */
+  public void addSuspect(RowRepair repair, long nowMillis) {
+    putDifference(repair, -1, nowMillis);
+  }
+
+  private void putDifference(RowRepair repair, long repairedMillis, long nowMillis) {
     RowVersion row = repair.compared();
     removeUnresolved(row.getReference());
     database.execute(
         "INSERT INTO _syncline_difference VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-        isRepaired ? nowMillis : 0,
+        repairedMillis,
         row.table().getId(),
         row.key().getBytes(),
         nowMillis,
@@ -57,19 +77,24 @@ public final class Differences {
 
   public void removeUnresolved(RowReference row) {
     database.execute(
-        "DELETE FROM _syncline_difference WHERE repaired_millis = 0 AND table_id = ? AND row_key = ?",
+        "DELETE FROM _syncline_difference WHERE repaired_millis IN (-1, 0) AND table_id = ? AND row_key = ?",
         row.tableId(),
         row.key().getBytes());
   }
 
-  /** Returns the unresolved rows of the live tables. */
+  /** Returns the unresolved and the suspected rows of the live tables. */
   public List<RowReference> listUnresolved(Catalog catalog) {
+    return listRows(catalog, -1);
+  }
+
+  private List<RowReference> listRows(Catalog catalog, long minRepairedMillis) {
     Set<Integer> liveTableIds =
         catalog.getLiveTables().stream().map(Table::getId).collect(Collectors.toSet());
     return database
         .queryList(
-            "SELECT table_id, row_key FROM _syncline_difference WHERE repaired_millis = 0",
-            row -> new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))))
+            "SELECT table_id, row_key FROM _syncline_difference WHERE repaired_millis BETWEEN ? AND 0",
+            row -> new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))),
+            minRepairedMillis)
         .stream()
         .filter(row -> liveTableIds.contains(row.tableId()))
         .toList();
@@ -77,7 +102,7 @@ public final class Differences {
 
   /** Describes the unresolved differences, with the remedy. */
   public Optional<String> findProblem(Catalog catalog) {
-    List<RowReference> rows = listUnresolved(catalog);
+    List<RowReference> rows = listRows(catalog, 0);
     return rows.stream()
         .findFirst()
         .map(

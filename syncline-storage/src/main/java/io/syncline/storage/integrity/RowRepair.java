@@ -16,10 +16,7 @@ public record RowRepair(
     REPLACE,
     /** Records this site's version as a new edit. */
     REPLICATE,
-    /**
-     * Undoes what a snapshot did to the row by storing {@code other}, and lists the row as
-     * unresolved.
-     */
+    /** Undoes what a snapshot did to the row by storing {@code other}, and has it compared. */
     RESTORE,
     /** Lists the row as unresolved. */
     LIST,

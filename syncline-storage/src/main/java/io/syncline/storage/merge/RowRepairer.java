@@ -106,10 +106,7 @@ public final class RowRepairer {
       case RESTORE -> {
         RowVersion restored = Objects.requireNonNull(repair.other());
         replaceRow(compared, restored);
-        differences.addDifference(
-            new RowRepair(RowRepair.Action.LIST, restored, compared, repair.otherSiteName()),
-            false,
-            stores.clock.getEpochMillis());
+        differences.addSuspect(repair, stores.clock.getEpochMillis());
       }
       case LIST -> differences.addDifference(repair, false, stores.clock.getEpochMillis());
       case UNLIST -> differences.removeUnresolved(compared.getReference());
