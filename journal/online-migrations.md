@@ -74,3 +74,12 @@ Not kept:
 
 The fuzzer showed that a late INSERT got a column's present default from the page writer, and its original one from the SQL
 writer. Generated histories found a fault of this change: an expression read a NOCASE key in lower case.
+
+## Gates
+
+| Gate | Result |
+|---|---|
+| Fuzzed migrations against the SQL path, each followed by late edits | 2,000 without a difference, beside 11,871 client actions |
+| Fuzzed table copies | 1,500 without a difference |
+| `kill -9`, an I/O error and a really full disk, each at all 320 of the page writer's I/O steps | The old or the new version, with every save; the next attempt completed it |
+| Simulated power loss, without a checkpoint | 2,000 images, likewise |

@@ -47,7 +47,7 @@ Untried: patching pages in the frame buffer, which would save two of their four 
 A finished table's plan is reduced to its sets of pages once 330,000 rows are retained. A client's commit on one of those
 pages makes the whole table be planned again, once. Spilling plans was rejected without building it: a rebase follows
 references between edits and rewrites. Clients get 4 MB of pages of their own, because their first allocation would
-otherwise hit the first table. Two million rows commit in 1.6 to 2.3 s with at most 114 MB live, but a full collection then pauses for up to 200 ms.
+otherwise hit the first table. Two million rows commit in 1.6 to 2.3 s and need one full collection, which takes 200 ms and leaves 114 MB.
 
 ## The first save
 
@@ -75,3 +75,14 @@ Forty successive merges of 243,000 rows into one 2 GB file, beside a Python clie
 
 The first of each was cold. After six STAGED merges the checkpoint call returned at once, and they are left out of the two
 checkpoint columns. STAGED stays.
+
+## Gates
+
+| Gate | Result |
+|---|---|
+| Fuzzed merges, beside clients on 3.40.1 and 3.54.1 | 104,000 without a difference from SQL; 55,961 were rebased and 3,961 aborted cleanly |
+| `kill -9` at 256 steps; an I/O error, and an interrupt, at 458 | Whole merges |
+| A 48 MB ext4 file system filled at each of 458 steps | Whole merges |
+| Simulated power loss | 10,000 images without a fault |
+
+Power loss on real machines and the run under Wine were not repeated.

@@ -7,6 +7,8 @@ rowids and refused ordinary schemas.
 All times are for the engine alone, on four cores with the serial collector and a warm page cache. The machine was shared,
 with load averages of 20 to 80, and so was its disk: the same checkpoint took from 2 to 105 s.
 
+Later changes are in [CPU, memory and pacing](page-writer-cpu.md) and [migrations outside the write lock](online-migrations.md).
+
 ## Design
 
 **The rebase is memoized planning.** A plan is a set of rewrites, each replacing adjacent pages of one level and reading
