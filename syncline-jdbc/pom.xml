@@ -129,12 +129,13 @@
                   <directory>../syncline-core/src/main/java</directory>
                   <includes>
                     <include>io/syncline/core/SynclineException.java</include>
+                    <include>io/syncline/core/value/Value.java</include>
                   </includes>
                 </resource>
                 <resource>
                   <directory>../syncline-storage/src/main/java</directory>
                   <includes>
-                    <include>io/syncline/storage/capture/Violation.java</include>
+                    <include>io/syncline/storage/inspect/Violation.java</include>
                     <include>io/syncline/storage/inspect/ReplicaStatus.java</include>
                   </includes>
                 </resource>

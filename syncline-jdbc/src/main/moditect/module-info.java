@@ -10,10 +10,9 @@ module io.syncline.jdbc {
 
   exports io.syncline.jdbc;
 
-  // For the types in the signatures of io.syncline.jdbc. Their other types are internal.
+  // These hold only the types in the signatures of io.syncline.jdbc.
   exports io.syncline.core;
-  exports io.syncline.core.row;
-  exports io.syncline.storage.capture;
+  exports io.syncline.core.value;
   exports io.syncline.storage.inspect;
   exports io.syncline.sync.device;
 

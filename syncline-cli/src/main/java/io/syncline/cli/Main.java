@@ -1,7 +1,6 @@
 package io.syncline.cli;
 
 import io.syncline.cli.command.CommandRunner;
-import io.syncline.cli.process.Preloading;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.cli.process.WindowsArguments;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +16,5 @@ public final class Main {
     CommandRunner runner = new CommandRunner(ProcessContext.createForSystem());
     logging.join();
     System.exit(runner.runCommand(arguments));
-  }
-
-  /** Runs one command and returns its exit code. */
-  public static int runCommand(ProcessContext context, String... arguments) {
-    return new CommandRunner(context).runCommand(arguments);
   }
 }

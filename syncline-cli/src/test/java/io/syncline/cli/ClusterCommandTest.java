@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.cluster.LocalCluster;
-import io.syncline.core.Clock;
+import io.syncline.cli.command.InProcessCommand;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

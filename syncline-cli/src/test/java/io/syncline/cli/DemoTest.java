@@ -2,6 +2,7 @@ package io.syncline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.CommandResult;
 import org.junit.jupiter.api.Test;
 

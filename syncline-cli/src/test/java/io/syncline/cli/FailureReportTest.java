@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.cli.admin.AdminToken;
 import io.syncline.cli.process.SynclineLauncher;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.io.InputStream;

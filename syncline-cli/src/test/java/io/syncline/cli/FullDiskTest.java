@@ -4,9 +4,9 @@ import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.syncline.cli.command.ExitCode;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.SynclineLauncher;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.syncline.cli.command.ExitCode;
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
+import io.syncline.cli.process.ExitCode;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.StreamLog;
 import java.io.IOException;
 import java.nio.file.Path;

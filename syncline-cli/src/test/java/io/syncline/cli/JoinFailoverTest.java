@@ -3,7 +3,7 @@ package io.syncline.cli;
 import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,10 +3,10 @@ package io.syncline.cli;
 import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.cli.command.ExitCode;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.SynclineLauncher;
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.io.IOException;

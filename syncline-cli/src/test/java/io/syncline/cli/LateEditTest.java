@@ -3,6 +3,7 @@ package io.syncline.cli;
 import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.cli.command.InProcessCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

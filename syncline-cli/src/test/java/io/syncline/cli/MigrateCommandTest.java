@@ -3,8 +3,10 @@ package io.syncline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.syncline.cli.command.CommandRunner;
+import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.ProcessContext;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,7 +36,9 @@ class MigrateCommandTest {
     ProcessContext context =
         new ProcessContext(Clock.SYSTEM, typeLine(answer), writer, writer, true);
 
-    assertThat(Main.runCommand(context, "migrate", directory, migrationDirectory.toString()))
+    assertThat(
+            new CommandRunner(context)
+                .runCommand("migrate", directory, migrationDirectory.toString()))
         .isEqualTo(exitCode);
     assertThat(output.toString()).containsSubsequence("create table job", "[y/N]");
     JsonNode status = InProcessCommand.runCommand("status", directory, "--json").parseJson();

@@ -3,13 +3,13 @@ package io.syncline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.cli.process.CommandResult;
-import io.syncline.core.Clock;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
+import io.syncline.core.value.Value;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;

@@ -4,10 +4,10 @@ import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.syncline.cli.command.ExitCode;
 import io.syncline.cli.process.CommandResult;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.OffsetClock;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

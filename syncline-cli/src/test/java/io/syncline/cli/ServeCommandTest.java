@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.syncline.cli.admin.AdminToken;
+import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.SynclineLauncher;
 import java.io.IOException;
 import java.io.InputStream;

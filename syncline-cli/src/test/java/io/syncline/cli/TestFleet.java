@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.cluster.Polling;
+import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.CommandResult;
 import io.syncline.cli.process.SynclineLauncher;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +45,7 @@ final class TestFleet implements AutoCloseable {
     runCommand("migrate", HEADQUARTERS, directory.toString(), "--yes");
   }
 
-  /** Enrols a site and returns the option that passes its credentials to {@code join}. */
+  /** Enrolls a site and returns the option that passes its credentials to {@code join}. */
   String enrollSite(String name, String role) {
     Path file = root.resolve(name + ".credentials");
     String depot = "--depot=" + cluster.getAddress(HEADQUARTERS);

@@ -3,8 +3,9 @@ package io.syncline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.cli.command.CommandCatalog;
-import io.syncline.cli.command.ExitCode;
+import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.CommandResult;
+import io.syncline.cli.process.ExitCode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

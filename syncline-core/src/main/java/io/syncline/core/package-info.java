@@ -1,2 +1,5 @@
-/** The clock and the base exception. No package of this module does I/O. */
+/** API: the base exception. */
+@NullMarked
 package io.syncline.core;
+
+import org.jspecify.annotations.NullMarked;

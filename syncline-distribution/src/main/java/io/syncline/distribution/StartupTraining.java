@@ -1,9 +1,9 @@
 package io.syncline.distribution;
 
-import io.syncline.cli.InProcessCommand;
-import io.syncline.cli.Main;
+import io.syncline.cli.Preloading;
 import io.syncline.cli.cluster.LocalCluster;
-import io.syncline.cli.process.Preloading;
+import io.syncline.cli.command.CommandRunner;
+import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.sync.files.DurableFiles;
@@ -34,7 +34,7 @@ final class StartupTraining {
 
   public static void main(String[] arguments) throws IOException {
     Preloading.startPreloading("sync").join();
-    Main.runCommand(ProcessContext.createForSystem(), "--version");
+    new CommandRunner(ProcessContext.createForSystem()).runCommand("--version");
     StartupTraining training = new StartupTraining(Files.createTempDirectory("syncline-training-"));
     try {
       training.runCommands();

@@ -1,6 +1,6 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;

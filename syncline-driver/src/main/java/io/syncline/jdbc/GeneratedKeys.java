@@ -1,8 +1,8 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
+import io.syncline.core.util.Text;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;

@@ -1,10 +1,10 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.util.Text;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;

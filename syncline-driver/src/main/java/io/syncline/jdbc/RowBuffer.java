@@ -2,7 +2,7 @@ package io.syncline.jdbc;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.HashMap;

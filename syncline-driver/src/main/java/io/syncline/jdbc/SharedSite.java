@@ -1,7 +1,7 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;

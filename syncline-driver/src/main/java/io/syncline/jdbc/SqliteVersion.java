@@ -1,7 +1,7 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.lang.module.ModuleDescriptor.Version;
 

@@ -1,11 +1,11 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlSyntaxException;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
+import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.UserTriggers;

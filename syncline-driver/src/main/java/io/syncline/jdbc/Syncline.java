@@ -1,10 +1,10 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
-import io.syncline.storage.capture.Violation;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.inspect.Violation;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SqlClock;

@@ -1,6 +1,6 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Driver;

@@ -1,6 +1,6 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.lang.reflect.Field;
 import java.sql.SQLDataException;
 import java.sql.SQLException;

@@ -1,6 +1,6 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import java.sql.BatchUpdateException;
 import java.sql.PreparedStatement;

@@ -2,7 +2,7 @@ package io.syncline.jdbc;
 
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Capture;
-import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.outbox.Outbox;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import org.sqlite.SQLiteConnection;

@@ -4,7 +4,7 @@ import static io.syncline.jdbc.TestFleet.executeSql;
 import static io.syncline.jdbc.TestFleet.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.storage.capture.Violation;
+import io.syncline.storage.inspect.Violation;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

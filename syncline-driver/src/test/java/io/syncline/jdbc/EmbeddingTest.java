@@ -4,7 +4,7 @@ import static io.syncline.jdbc.TestFleet.executeSql;
 import static io.syncline.jdbc.TestFleet.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.sync.device.SyncProgress;
 import java.nio.file.Path;

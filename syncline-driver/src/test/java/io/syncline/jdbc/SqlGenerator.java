@@ -1,6 +1,6 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.util.Random;
 
 /** Generates a schema around the table {@code t}, and statements that often conflict in it. */

@@ -1,11 +1,11 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
@@ -77,7 +77,8 @@ final class TestFleet implements AutoCloseable {
         Futures.awaitResult(
             new Headquarters(createEnvironment(), site)
                 .enrollSites(
-                    List.of(new EnrolmentRequest(name, Role.DEVICE)), List.of(depot.getAddress())));
+                    List.of(new EnrollmentRequest(name, Role.DEVICE)),
+                    List.of(depot.getAddress())));
     Path directory = root.resolve(name);
     Futures.awaitResult(
             SiteJoiner.joinFleet(

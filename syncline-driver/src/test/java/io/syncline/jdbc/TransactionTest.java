@@ -5,9 +5,9 @@ import static io.syncline.jdbc.TestFleet.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
-import io.syncline.storage.capture.EditCursor;
+import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.sql.Connection;

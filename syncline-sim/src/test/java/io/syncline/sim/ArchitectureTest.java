@@ -1,13 +1,17 @@
 package io.syncline.sim;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.syncline.core.Clock;
 import io.syncline.core.row.RowState;
+import io.syncline.core.time.Clock;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +35,6 @@ class ArchitectureTest {
           .resideInAnyPackage(packages.subList(index + 1, packages.size()).toArray(String[]::new))
           .check(CLASSES);
     }
-    slices().matching("io.syncline.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
@@ -47,8 +50,48 @@ class ArchitectureTest {
   }
 
   @Test
-  void keepsSyncPackagesFreeOfCycles() {
-    slices().matching("io.syncline.sync.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void keepsEveryPackageFreeOfCycles() {
+    slices().matching("io.syncline.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void confinesInternalsOfSqliteJdbc() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("io.syncline.storage.sqlite", "io.syncline.jdbc")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.sqlite.core", "org.sqlite.jdbc3", "org.sqlite.jdbc4")
+        .check(CLASSES);
+  }
+
+  @Test
+  void exportsOnlyApiTypes() {
+    assertThat(
+            CLASSES
+                .that(
+                    resideInAnyPackage(
+                        "io.syncline.jdbc",
+                        "io.syncline.core",
+                        "io.syncline.core.value",
+                        "io.syncline.storage.inspect",
+                        "io.syncline.sync.device"))
+                .stream()
+                .filter(
+                    type ->
+                        type.isTopLevelClass() && type.getModifiers().contains(JavaModifier.PUBLIC))
+                .map(JavaClass::getSimpleName))
+        .containsExactlyInAnyOrder(
+            "ChangeSet",
+            "ReplicaStatus",
+            "SiteListener",
+            "Syncline",
+            "SynclineDriver",
+            "SynclineException",
+            "SyncProgress",
+            "SyncResult",
+            "Value",
+            "Violation");
   }
 
   /** Linux exposes the one clock that includes sleep as a file. */

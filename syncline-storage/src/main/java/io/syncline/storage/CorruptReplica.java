@@ -1,8 +1,8 @@
 package io.syncline.storage;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.BodyStore;
 import io.syncline.storage.integrity.TableCheck;
 import io.syncline.storage.merge.UnsentWork;

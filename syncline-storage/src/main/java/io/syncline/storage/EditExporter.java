@@ -1,20 +1,20 @@
 package io.syncline.storage;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Chunk;
 import io.syncline.core.batch.Section;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.capture.EditCursor;
+import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
 import java.io.PrintWriter;

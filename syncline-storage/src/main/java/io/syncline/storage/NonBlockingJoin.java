@@ -1,6 +1,6 @@
 package io.syncline.storage;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.SnapshotLoader;
 import java.nio.file.Path;

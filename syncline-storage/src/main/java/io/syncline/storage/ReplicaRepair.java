@@ -1,7 +1,7 @@
 package io.syncline.storage;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.util.Text;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.schema.RepairReport;
 import io.syncline.storage.schema.SchemaRepair;

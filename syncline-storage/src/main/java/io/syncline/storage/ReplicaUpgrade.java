@@ -1,13 +1,13 @@
 package io.syncline.storage;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
-import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.capture.StateViews;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.report.StateViews;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.StagedEdits;

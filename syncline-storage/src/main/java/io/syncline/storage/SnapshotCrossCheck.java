@@ -1,13 +1,13 @@
 package io.syncline.storage;
 
-import io.syncline.core.Clock;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
+import io.syncline.core.value.Value;
 import io.syncline.storage.batch.CommonHistory;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.integrity.ContentScanner;

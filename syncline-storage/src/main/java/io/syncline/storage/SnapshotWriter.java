@@ -1,14 +1,14 @@
 package io.syncline.storage;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.conflict.Conflicts;
-import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.report.SyncProblem;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.syncline.storage;
 
-import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.RealValue;
-import io.syncline.core.row.Value.TextValue;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.RealValue;
+import io.syncline.core.value.Value.TextValue;
 import io.syncline.storage.sqlite.Database;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

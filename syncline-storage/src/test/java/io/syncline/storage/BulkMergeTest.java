@@ -4,8 +4,8 @@ import static io.syncline.storage.ReplicaFixture.mergeBatches;
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.util.Text;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -2,9 +2,9 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.util.Text;
 import io.syncline.storage.changes.ChangedRowsMerger;
 import io.syncline.storage.changes.ChangedRowsWriter;
 import io.syncline.storage.changes.EditBounds;

@@ -2,7 +2,7 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;

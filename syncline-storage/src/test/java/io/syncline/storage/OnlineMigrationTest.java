@@ -3,11 +3,11 @@ package io.syncline.storage;
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.util.Text;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.StorageException;

@@ -3,8 +3,8 @@ package io.syncline.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;

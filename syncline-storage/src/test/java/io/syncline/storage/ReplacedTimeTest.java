@@ -3,11 +3,11 @@ package io.syncline.storage;
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.util.Text;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,12 +2,12 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchValidator;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

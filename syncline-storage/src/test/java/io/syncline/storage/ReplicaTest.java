@@ -5,12 +5,12 @@ import static io.syncline.storage.ReplicaFixture.queryRows;
 import static io.syncline.storage.ReplicaFixture.sealBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
-import io.syncline.core.row.Value;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.batch.Quarantine;
-import io.syncline.storage.inspect.WriteHistory.Outcome;
-import io.syncline.storage.inspect.WriteHistory.Write;
+import io.syncline.storage.report.WriteHistory.Outcome;
+import io.syncline.storage.report.WriteHistory.Write;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,12 +5,12 @@ import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.row.Timestamp;
-import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.capture.Restamping;
+import io.syncline.core.util.Text;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.Restamping;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowState;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.sqlite.Database;

@@ -3,7 +3,7 @@ package io.syncline.storage;
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

@@ -1,7 +1,7 @@
 package io.syncline.cli.admin;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -4,7 +4,7 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.cli.report.QuarantineReports;
 import io.syncline.cli.report.SiteNames;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.capture.Violations;

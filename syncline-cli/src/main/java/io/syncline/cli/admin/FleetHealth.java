@@ -109,7 +109,7 @@ final class FleetHealth {
                 .toList()));
   }
 
-  /** Most depots are not this one's neighbours, so their own neighbours report their loss. */
+  /** Most depots are not this one's neighbors, so their own neighbors report their loss. */
   private static List<String> listUnreachableDepots(DepotObservation observation) {
     long cutoffMillis = observation.time().minus(MAX_DEPOT_SILENCE).toEpochMilli();
     Set<Integer> reportingIds = new HashSet<>();

@@ -1,6 +1,6 @@
 package io.syncline.cli.admin;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.capture.Violations;
 import java.time.Duration;
 import java.time.Instant;

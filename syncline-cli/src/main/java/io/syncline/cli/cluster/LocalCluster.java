@@ -78,7 +78,7 @@ public final class LocalCluster {
     return tryCommand(List.of(), command, name, arguments).checkExitCode(0);
   }
 
-  /** Enrols a site at headquarters and joins it from the running depot {@code depotName}. */
+  /** Enrolls a site at headquarters and joins it from the running depot {@code depotName}. */
   public void createSite(String name, String role, String depotName) {
     Path credentialsFile = root.resolve(name + ".credentials");
     if (!Files.exists(credentialsFile)) {

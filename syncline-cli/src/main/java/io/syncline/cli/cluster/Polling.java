@@ -1,6 +1,6 @@
 package io.syncline.cli.cluster;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;

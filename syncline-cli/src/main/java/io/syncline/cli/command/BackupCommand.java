@@ -1,5 +1,6 @@
 package io.syncline.cli.command;
 
+import io.syncline.cli.process.ExitCode;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Site;
 import java.io.IOException;

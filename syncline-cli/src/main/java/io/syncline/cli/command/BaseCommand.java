@@ -6,7 +6,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** A command whose {@link #call} returns an {@link ExitCode}. picocli initializes the fields. */
+/** A command whose {@link #call} returns an {@code ExitCode}. picocli initializes the fields. */
 abstract class BaseCommand implements Callable<Integer> {
   @Spec CommandSpec specification;
 
@@ -25,7 +25,7 @@ abstract class BaseCommand implements Callable<Integer> {
     getContext().standardError().println("warning: " + warning);
   }
 
-  /** Fails with {@link ExitCode#USAGE} unless {@code isValid}. */
+  /** Fails with {@code ExitCode.USAGE} unless {@code isValid}. */
   final void checkUsage(boolean isValid, String message) {
     if (!isValid) {
       throw new ParameterException(specification.commandLine(), message);

@@ -1,7 +1,7 @@
 package io.syncline.cli.command;
 
-import io.syncline.cli.CommandProvider;
-import io.syncline.cli.input.EnrolmentRow;
+import io.syncline.cli.input.EnrollmentRow;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.runtime.Address;
@@ -33,7 +33,7 @@ public final class CommandRunner {
               .setOut(context.standardOutput())
               .setErr(context.standardError())
               .registerConverter(Address.class, convertWith(Address::parse))
-              .registerConverter(Role.class, convertWith(EnrolmentRow::parseRole))
+              .registerConverter(Role.class, convertWith(EnrollmentRow::parseRole))
               .setExpandAtFiles(false)
               .setCaseInsensitiveEnumValuesAllowed(true)
               .setParameterExceptionHandler(errorReporter)

@@ -2,9 +2,10 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
-import io.syncline.core.Text;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
+import io.syncline.cli.process.ExitCode;
+import io.syncline.core.util.Text;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.integrity.Resolution;
 import io.syncline.sync.runtime.Address;

@@ -1,5 +1,6 @@
 package io.syncline.cli.command;
 
+import io.syncline.cli.process.ExitCode;
 import picocli.AutoComplete;
 import picocli.CommandLine.Command;
 

@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.SiteNames;
 import io.syncline.cli.report.WriteReports;
 import io.syncline.core.row.Timestamp;

@@ -1,12 +1,12 @@
 package io.syncline.cli.command;
 
-import io.syncline.cli.InProcessCommand;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.demo.DemoScenario;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.SynclineLauncher;
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

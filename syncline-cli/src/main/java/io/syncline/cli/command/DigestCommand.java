@@ -1,11 +1,12 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.storage.Replica;
-import io.syncline.storage.inspect.Digest;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.DigestComparison;
-import io.syncline.sync.device.SyncListener;
+import io.syncline.storage.report.Digest;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.DigestComparison;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;

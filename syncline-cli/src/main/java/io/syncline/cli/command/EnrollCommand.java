@@ -1,13 +1,14 @@
 package io.syncline.cli.command;
 
-import io.syncline.cli.input.EnrolmentCsv;
-import io.syncline.cli.input.EnrolmentRow;
+import io.syncline.cli.input.EnrollmentCsv;
+import io.syncline.cli.input.EnrollmentRow;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
-    description = "Enrol sites, at headquarters, and write their credentials files.",
+    description = "Enroll sites, at headquarters, and write their credentials files.",
     footer = {
       "%nExamples:",
       "  syncline enroll hq --name laptop-17 --role device --depot depot1:7400 \\",
@@ -41,7 +42,8 @@ final class EnrollCommand extends SiteCommand {
   @Option(
       names = "--csv",
       paramLabel = "FILE",
-      description = "Enrol every row of a file with the columns name and, optionally, role, depot.")
+      description =
+          "Enroll every row of a file with the columns name and, optionally, role, depot.")
   @Nullable Path csvFile;
 
   @Option(names = "--role", paramLabel = "device|depot", description = "Default: device.")
@@ -71,17 +73,17 @@ final class EnrollCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) throws IOException {
-    List<EnrolmentRow> rows =
+    List<EnrollmentRow> rows =
         csvFile == null
-            ? List.of(new EnrolmentRow(Objects.requireNonNull(name), role, depots))
-            : new EnrolmentCsv(role, depots).readRows(csvFile);
+            ? List.of(new EnrollmentRow(Objects.requireNonNull(name), role, depots))
+            : new EnrollmentCsv(role, depots).readRows(csvFile);
     prepareOutput(rows);
     List<CredentialsFile> files = enrollSites(site, rows);
     // Each write waits for an fsync.
     IntStream.range(0, rows.size())
         .parallel()
         .forEach(index -> writeCredentials(files.get(index), rows.get(index)));
-    List<Report> reports = rows.stream().map(this::describeEnrolment).toList();
+    List<Report> reports = rows.stream().map(this::describeEnrollment).toList();
     List<String> lines = rows.stream().map(this::formatJoinCommand).toList();
     reportOption.printOutcome(
         getContext(),
@@ -93,8 +95,8 @@ final class EnrollCommand extends SiteCommand {
   }
 
   /** A name can be enrolled once, so every file must be writable before anything is enrolled. */
-  private void prepareOutput(List<EnrolmentRow> rows) throws IOException {
-    for (EnrolmentRow row : rows) {
+  private void prepareOutput(List<EnrollmentRow> rows) throws IOException {
+    for (EnrollmentRow row : rows) {
       if (Files.exists(getOutputFile(row))) {
         throw new SynclineException(getOutputFile(row) + " exists; choose another --output");
       }
@@ -106,26 +108,26 @@ final class EnrollCommand extends SiteCommand {
     Files.delete(Files.createTempFile(outputDirectory, "enroll", ".tmp"));
   }
 
-  private List<CredentialsFile> enrollSites(Site site, List<EnrolmentRow> rows) {
-    List<EnrolmentRequest> requests =
-        rows.stream().map(row -> new EnrolmentRequest(row.name(), row.role())).toList();
+  private List<CredentialsFile> enrollSites(Site site, List<EnrollmentRow> rows) {
+    List<EnrollmentRequest> requests =
+        rows.stream().map(row -> new EnrollmentRequest(row.name(), row.role())).toList();
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
       return Futures.awaitResult(headquarters.enrollSites(requests, rows.get(0).depots()));
     }
   }
 
-  private void writeCredentials(CredentialsFile file, EnrolmentRow row) {
+  private void writeCredentials(CredentialsFile file, EnrollmentRow row) {
     new CredentialsFile(
             file.credentials(),
-            file.enrolmentRecord(),
+            file.enrollmentRecord(),
             file.revocationRecords(),
             row.depots(),
             null)
         .write(getOutputFile(row));
   }
 
-  private Report describeEnrolment(EnrolmentRow row) {
+  private Report describeEnrollment(EnrollmentRow row) {
     return new Report()
         .addField("name", row.name())
         .addField("role", row.role())
@@ -134,7 +136,7 @@ final class EnrollCommand extends SiteCommand {
         .addField("join_command", formatJoinCommand(row));
   }
 
-  private String formatJoinCommand(EnrolmentRow row) {
+  private String formatJoinCommand(EnrollmentRow row) {
     String file = getOutputFile(row).toString();
     boolean needsQuotes = !file.matches("[\\p{L}\\p{N}_@./:\\\\-]+");
     return Text.format(
@@ -142,7 +144,7 @@ final class EnrollCommand extends SiteCommand {
         row.name(), needsQuotes ? "'" + file.replace("'", "'\\''") + "'" : file);
   }
 
-  private Path getOutputFile(EnrolmentRow row) {
+  private Path getOutputFile(EnrollmentRow row) {
     return csvFile == null ? output : output.resolve(row.name() + ".credentials");
   }
 }

@@ -2,10 +2,11 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Logging;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.core.SynclineException;
-import io.syncline.sync.device.DepotUnreachableException;
-import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.client.DepotUnreachableException;
 import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.wire.ClockSkewException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.EditExporter;
 import io.syncline.storage.Replica;

@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.input.TimeArgument;
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violations;

@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.input.KeyArgument;
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.WriteReports;
 import io.syncline.core.SynclineException;
 import io.syncline.core.row.KeyVersions;

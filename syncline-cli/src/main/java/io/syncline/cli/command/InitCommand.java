@@ -3,9 +3,10 @@ package io.syncline.cli.command;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.StatusReport;
 import io.syncline.core.schema.Obstacle;
-import io.syncline.storage.schema.Adoption;
+import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
@@ -76,7 +77,7 @@ final class InitCommand extends BaseCommand {
   }
 
   private int listObstacles(Adoption.Request request) {
-    Adoption.Diagnostics diagnostics = Adoption.checkDatabase(request);
+    Adoption.CheckResult diagnostics = Adoption.checkDatabase(request);
     List<Obstacle> obstacles = diagnostics.obstacles();
     StringBuilder text = new StringBuilder(request.sourceFile().toString());
     if (obstacles.isEmpty()) {

@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.ProgressBar;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;

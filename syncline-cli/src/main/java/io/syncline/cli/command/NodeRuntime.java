@@ -1,8 +1,8 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.process.ProcessContext;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.site.Site;

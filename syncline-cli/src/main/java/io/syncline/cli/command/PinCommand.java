@@ -1,7 +1,8 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
-import io.syncline.core.Text;
+import io.syncline.cli.process.ExitCode;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.sync.site.Site;
 import picocli.CommandLine.Command;

@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.QuarantineReports;
 import io.syncline.cli.report.SiteNames;
 import io.syncline.core.SynclineException;
@@ -8,7 +9,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.inspect.ReplicaStatus;
-import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;

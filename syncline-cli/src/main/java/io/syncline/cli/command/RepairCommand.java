@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.schema.ReferenceNeededException;

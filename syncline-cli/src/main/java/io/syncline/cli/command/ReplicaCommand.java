@@ -15,6 +15,6 @@ abstract class ReplicaCommand extends SiteCommand {
     }
   }
 
-  /** Returns an {@link ExitCode}. */
+  /** Returns an {@code ExitCode}. */
   abstract int runOnReplica(Site site, Replica replica);
 }

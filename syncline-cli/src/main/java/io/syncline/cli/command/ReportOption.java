@@ -5,7 +5,7 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.cli.report.StatusReport;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;

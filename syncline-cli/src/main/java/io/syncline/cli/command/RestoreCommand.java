@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
-import io.syncline.core.Text;
+import io.syncline.cli.process.ExitCode;
+import io.syncline.core.util.Text;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;

@@ -2,7 +2,8 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
-import io.syncline.core.Text;
+import io.syncline.cli.process.ExitCode;
+import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;

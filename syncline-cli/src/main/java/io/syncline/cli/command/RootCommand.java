@@ -1,7 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.process.ProcessContext;
-import io.syncline.core.Release;
+import io.syncline.core.util.Release;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;

@@ -4,6 +4,7 @@ import io.syncline.cli.admin.AdminServer;
 import io.syncline.cli.admin.AdminToken;
 import io.syncline.cli.admin.DepotAdminSource;
 import io.syncline.cli.output.Logging;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ShutdownSignal;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.depot.DepotNode;

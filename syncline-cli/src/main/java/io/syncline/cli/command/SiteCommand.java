@@ -1,7 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import picocli.CommandLine.Parameters;
@@ -32,6 +32,6 @@ abstract class SiteCommand extends BaseCommand {
     }
   }
 
-  /** Returns an {@link ExitCode}. */
+  /** Returns an {@code ExitCode}. */
   abstract int runOnSite(Site site) throws Exception;
 }

@@ -1,9 +1,10 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.SiteNames;
-import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;

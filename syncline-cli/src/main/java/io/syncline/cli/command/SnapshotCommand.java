@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.ProgressBar;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.sync.join.SnapshotFetcher;
 import io.syncline.sync.runtime.Futures;

@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.input.TextInput;
 import io.syncline.cli.output.RowFormat;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.cli.shell.SqlExecutor;
 import io.syncline.cli.shell.SqlShell;

@@ -1,5 +1,6 @@
 package io.syncline.cli.command;
 
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.StatusReport;
 import io.syncline.storage.Replica;
 import io.syncline.sync.site.Site;

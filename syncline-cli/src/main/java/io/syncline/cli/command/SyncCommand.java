@@ -6,13 +6,14 @@ import static io.syncline.cli.output.TextFormat.formatDuration;
 
 import io.syncline.cli.output.Logging;
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ShutdownSignal;
 import io.syncline.cli.report.MergeWriterReport;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.runtime.Address;

@@ -4,7 +4,7 @@ import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.device.SyncProgress;
 import java.util.Locale;
 import java.util.function.Consumer;

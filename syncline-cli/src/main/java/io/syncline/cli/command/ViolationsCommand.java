@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.ViolationReport;
 import io.syncline.storage.Replica;
 import io.syncline.sync.site.Site;

@@ -1,12 +1,12 @@
 package io.syncline.cli.input;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;

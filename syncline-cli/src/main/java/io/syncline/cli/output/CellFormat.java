@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats the values of reports and query results as single lines of text. */
 final class CellFormat {
-  private static final int PIECE_LENGTH = 8_192;
+  private static final int FRAGMENT_LENGTH = 8_192;
 
   private CellFormat() {}
 
@@ -44,10 +44,10 @@ final class CellFormat {
       writeCell(entry.getValue(), output);
     } else {
       String text = value instanceof byte[] bytes ? formatBlob(bytes) : value.toString();
-      for (int start = 0; start < text.length(); start += PIECE_LENGTH) {
+      for (int start = 0; start < text.length(); start += FRAGMENT_LENGTH) {
         output.accept(
             TextFormat.escapeControlCharacters(
-                text.substring(start, Math.min(text.length(), start + PIECE_LENGTH))));
+                text.substring(start, Math.min(text.length(), start + FRAGMENT_LENGTH))));
       }
     }
   }

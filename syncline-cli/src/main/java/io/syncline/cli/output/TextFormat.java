@@ -1,6 +1,6 @@
 package io.syncline.cli.output;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.time.Duration;
 import java.util.HexFormat;
 

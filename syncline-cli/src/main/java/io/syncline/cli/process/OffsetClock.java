@@ -1,7 +1,7 @@
 package io.syncline.cli.process;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Uptime;
+import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
 import java.time.Duration;
 
 /** The system clock with a constant wall-time error, for the demo and for tests. */

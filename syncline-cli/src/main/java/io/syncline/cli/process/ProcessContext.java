@@ -2,7 +2,7 @@ package io.syncline.cli.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.io.Console;
 import java.io.InputStream;
 import java.io.PrintWriter;

@@ -2,7 +2,7 @@ package io.syncline.cli.report;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.EnrolledSite;
 import io.syncline.sync.depot.FleetStatus;
 import io.syncline.sync.depot.SiteStatus;
@@ -27,7 +27,7 @@ public record FleetMember(
     @Nullable String depotName,
     SiteStatus.@Nullable ClockRefusal lastRefusal) {
 
-  /** Returns every site that the depot {@code site} knows, in the order of enrolment. */
+  /** Returns every site that the depot {@code site} knows, in the order of enrollment. */
   public static List<FleetMember> readMembers(Site site) {
     Map<Integer, SiteStatus> statuses = new HashMap<>();
     FleetStatus.readSites(site).forEach(status -> statuses.put(status.siteId(), status));

@@ -14,7 +14,7 @@ public final class SiteNames {
     this.site = site;
   }
 
-  /** Returns the name, or {@code #siteId} if the site's enrolment has not arrived. */
+  /** Returns the name, or {@code #siteId} if the site's enrollment has not arrived. */
   public String getName(int siteId) {
     return namesById.computeIfAbsent(
         siteId,

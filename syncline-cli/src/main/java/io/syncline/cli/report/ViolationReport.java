@@ -2,8 +2,8 @@ package io.syncline.cli.report;
 
 import io.syncline.cli.output.Report;
 import io.syncline.storage.Replica;
-import io.syncline.storage.capture.Violation;
 import io.syncline.storage.capture.Violations;
+import io.syncline.storage.inspect.Violation;
 import java.util.List;
 
 /**

@@ -6,11 +6,11 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.Replica;
-import io.syncline.storage.inspect.WriteHistory;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.report.WriteHistory;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
 import java.util.AbstractList;
@@ -38,7 +38,7 @@ public final class WriteReports {
   /** Returns whether the log still has every write since the fleet was created. */
   public boolean isLogComplete() {
     try (StreamLog log = site.openLog()) {
-      return log.getFloors().isEmpty()
+      return log.getLogStartOffsets().isEmpty()
           && log.getHeads().covers(new VersionVector(replica.getAppliedVector()));
     }
   }
@@ -68,7 +68,7 @@ public final class WriteReports {
   private void forEachRetainedBatch(Consumer<Batch> consumer) {
     try (StreamLog log = site.openLog()) {
       BatchCursor cursor =
-          log.getReader().openBatchCursor(log.getFloors().listMissing(log.getHeads()));
+          log.getReader().openBatchCursor(log.getLogStartOffsets().listMissing(log.getHeads()));
       for (LoggedBatch batch = cursor.readNextBatch();
           batch != null;
           batch = cursor.readNextBatch()) {

@@ -1,9 +1,9 @@
 package io.syncline.cli.shell;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
+import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;

@@ -1,6 +1,6 @@
 package io.syncline.cli.shell;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jline.reader.Candidate;

@@ -7,7 +7,7 @@ import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;

@@ -2,11 +2,11 @@ package io.syncline.cli.admin;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
-import io.syncline.core.Release;
-import io.syncline.core.Text;
-import io.syncline.storage.capture.Violation;
+import io.syncline.core.util.Release;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.inspect.Violation;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.SiteStatus;
 import io.syncline.sync.runtime.Address;

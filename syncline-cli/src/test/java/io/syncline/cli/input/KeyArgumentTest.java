@@ -3,10 +3,10 @@ package io.syncline.cli.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.Clock;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.core.time.Clock;
+import io.syncline.core.value.Value;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

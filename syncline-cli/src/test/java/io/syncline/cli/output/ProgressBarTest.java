@@ -3,7 +3,7 @@ package io.syncline.cli.output;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.cli.process.ProcessContext;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;

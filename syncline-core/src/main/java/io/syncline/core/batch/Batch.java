@@ -1,11 +1,11 @@
 package io.syncline.core.batch;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowState;
+import io.syncline.core.util.Text;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.syncline.core.batch;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.TimestampCodec;
+import io.syncline.core.util.Text;
 
 /**
  * Describes a batch: consecutive whole transactions of one site under one schema version.

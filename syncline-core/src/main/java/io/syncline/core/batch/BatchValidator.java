@@ -1,6 +1,5 @@
 package io.syncline.core.batch;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
@@ -8,14 +7,15 @@ import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.RealValue;
-import io.syncline.core.row.Value.StorageClass;
-import io.syncline.core.row.Value.TextValue;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.RealValue;
+import io.syncline.core.value.Value.StorageClass;
+import io.syncline.core.value.Value.TextValue;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;

@@ -1,9 +1,9 @@
 package io.syncline.core.batch;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.util.Text;
 
 /**
  * The body of a batch that has no edits and carries another site's batch: a byte that is 1 for a

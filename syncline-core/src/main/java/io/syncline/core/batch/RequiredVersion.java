@@ -3,9 +3,9 @@ package io.syncline.core.batch;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowState;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -1,9 +1,9 @@
 package io.syncline.core.batch;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.ReplacedTime;
@@ -11,10 +11,10 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.TimestampCodec;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.IntegerValue;
-import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Column;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.IntegerValue;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

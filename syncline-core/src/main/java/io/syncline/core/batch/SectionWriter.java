@@ -9,14 +9,14 @@ import static io.syncline.core.batch.Section.STRUCTURE;
 import static io.syncline.core.batch.Section.TIMESTAMPS;
 
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.TimestampCodec;
-import io.syncline.core.row.Value.IntegerValue;
-import io.syncline.core.row.ValueCodec;
+import io.syncline.core.value.Value.IntegerValue;
 import java.util.Arrays;
 
 /** Encodes the rows of one {@link Section}, which documents the layout. */

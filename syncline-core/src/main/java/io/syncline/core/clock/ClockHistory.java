@@ -1,6 +1,6 @@
 package io.syncline.core.clock;
 
-import static io.syncline.core.Clock.MAX_SKEW_MILLIS;
+import static io.syncline.core.time.Clock.MAX_SKEW_MILLIS;
 
 import io.syncline.core.clock.ClockEvent.Kind;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.syncline.core.clock;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Uptime;
+import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
 import java.util.OptionalLong;
 
 /** A simultaneous reading of the wall clock and the uptime. */

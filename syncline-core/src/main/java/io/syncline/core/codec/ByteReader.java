@@ -1,6 +1,6 @@
 package io.syncline.core.codec;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} writes; invalid input throws {@link MalformedDataException}. */

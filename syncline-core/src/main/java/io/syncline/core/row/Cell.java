@@ -1,5 +1,6 @@
 package io.syncline.core.row;
 
+import io.syncline.core.value.Value;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

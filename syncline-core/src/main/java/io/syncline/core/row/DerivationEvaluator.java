@@ -1,6 +1,7 @@
 package io.syncline.core.row;
 
 import io.syncline.core.schema.Column;
+import io.syncline.core.value.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

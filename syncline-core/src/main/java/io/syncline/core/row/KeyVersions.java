@@ -3,6 +3,7 @@ package io.syncline.core.row;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.KeyFormat;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import java.util.ArrayList;
 import java.util.List;
 

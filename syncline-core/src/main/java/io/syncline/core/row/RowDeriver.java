@@ -4,6 +4,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Derivation;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,15 +1,16 @@
 package io.syncline.core.row;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.core.row.Value.BytesValue;
-import io.syncline.core.row.Value.IntegerValue;
-import io.syncline.core.row.Value.RealValue;
-import io.syncline.core.row.Value.TextValue;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.BytesValue;
+import io.syncline.core.value.Value.IntegerValue;
+import io.syncline.core.value.Value.RealValue;
+import io.syncline.core.value.Value.TextValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

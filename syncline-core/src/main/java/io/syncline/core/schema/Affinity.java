@@ -1,6 +1,6 @@
 package io.syncline.core.schema;
 
-import io.syncline.core.row.Value.StorageClass;
+import io.syncline.core.value.Value.StorageClass;
 
 /** A column's SQLite type affinity. ANY in a STRICT table counts as BLOB: no conversion. */
 public enum Affinity {

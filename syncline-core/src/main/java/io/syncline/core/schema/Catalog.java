@@ -1,8 +1,8 @@
 package io.syncline.core.schema;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

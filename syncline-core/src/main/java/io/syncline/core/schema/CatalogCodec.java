@@ -12,8 +12,8 @@ import static io.syncline.core.schema.FieldCodec.writeText;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.core.row.Value.StorageClass;
-import io.syncline.core.row.ValueCodec;
+import io.syncline.core.codec.ValueCodec;
+import io.syncline.core.value.Value.StorageClass;
 import java.util.List;
 import java.util.Objects;
 
@@ -32,23 +32,23 @@ import java.util.Objects;
  * unique      indexName, conflictAction
  * </pre>
  */
-final class CatalogCodec {
+public final class CatalogCodec {
   private static final int KEY_FORMAT_TAG = 2;
 
   private final boolean isVersion1;
 
-  CatalogCodec(int formatVersion) {
+  public CatalogCodec(int formatVersion) {
     isVersion1 = formatVersion == 1;
   }
 
-  static void writeCatalog(ByteWriter writer, Catalog catalog) {
+  public static void writeCatalog(ByteWriter writer, Catalog catalog) {
     writer.writeVarint(catalog.getVersion());
     writeList(writer, catalog.getTables(), CatalogCodec::writeTable);
     writer.writeFixed(catalog.getUserVersion(), Integer.BYTES);
     writeList(writer, catalog.getLocalObjectNames(), FieldCodec::writeText);
   }
 
-  Catalog readCatalog(ByteReader reader) {
+  public Catalog readCatalog(ByteReader reader) {
     int version = reader.readInt("version");
     List<Table> tables = readList(reader, this::readTable);
     return isVersion1
@@ -180,7 +180,7 @@ final class CatalogCodec {
     return new UniqueConstraint(readText(reader), readText(reader));
   }
 
-  static int readColumnId(ByteReader reader) {
+  public static int readColumnId(ByteReader reader) {
     return reader.readBoundedInt("columnId", Column.MAX_ID);
   }
 

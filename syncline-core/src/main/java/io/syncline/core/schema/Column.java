@@ -1,7 +1,7 @@
 package io.syncline.core.schema;
 
-import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.StorageClass;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.StorageClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.syncline.core.schema;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -12,14 +12,14 @@ import java.util.function.Function;
 /**
  * The fields of a migration. Flags and ordinals are varints; UTF-8 text and lists have a length.
  */
-final class FieldCodec {
+public final class FieldCodec {
   private FieldCodec() {}
 
-  static void writeFlag(ByteWriter writer, boolean isSet) {
+  public static void writeFlag(ByteWriter writer, boolean isSet) {
     writer.writeByte(isSet ? 1 : 0);
   }
 
-  static boolean readFlag(ByteReader reader, String fieldName) {
+  public static boolean readFlag(ByteReader reader, String fieldName) {
     return reader.readBoundedInt(fieldName, 1) == 1;
   }
 
@@ -32,21 +32,21 @@ final class FieldCodec {
     return values[reader.readBoundedInt("ordinal", values.length - 1)];
   }
 
-  static void writeText(ByteWriter writer, String text) {
+  public static void writeText(ByteWriter writer, String text) {
     writer.writeSizedBytes(text.getBytes(StandardCharsets.UTF_8));
   }
 
-  static String readText(ByteReader reader) {
+  public static String readText(ByteReader reader) {
     return new String(reader.readSizedBytes(), StandardCharsets.UTF_8);
   }
 
-  static <T> void writeList(
+  public static <T> void writeList(
       ByteWriter writer, Collection<T> items, BiConsumer<ByteWriter, T> itemWriter) {
     writer.writeVarint(items.size());
     items.forEach(item -> itemWriter.accept(writer, item));
   }
 
-  static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> itemReader) {
+  public static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> itemReader) {
     int itemCount = reader.readBoundedInt("itemCount", reader.getRemaining());
     List<T> items = new ArrayList<>();
     while (items.size() < itemCount) {

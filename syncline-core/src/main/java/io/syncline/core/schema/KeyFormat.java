@@ -1,8 +1,8 @@
 package io.syncline.core.schema;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import java.math.BigInteger;
 import java.util.regex.Pattern;
 

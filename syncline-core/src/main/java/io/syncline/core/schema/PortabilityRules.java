@@ -1,11 +1,11 @@
 package io.syncline.core.schema;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.Expressions.Call;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

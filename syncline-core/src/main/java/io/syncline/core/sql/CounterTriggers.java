@@ -1,6 +1,6 @@
 package io.syncline.core.sql;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.syncline.core.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Uptime;
+import io.syncline.core.time.Uptime;
 import org.junit.jupiter.api.Test;
 
 class ClockSampleTest {

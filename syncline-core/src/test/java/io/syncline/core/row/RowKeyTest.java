@@ -7,6 +7,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;

@@ -1,17 +1,17 @@
 package io.syncline.sim.bench;
 
 import io.syncline.storage.log.VersionVector;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
-import io.syncline.sync.protocol.PeriodicTask;
-import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.PeriodicTask;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * repeated, discards the entries and stays connected. Confined to its event loop.
  */
 final class BacklogPuller implements Link.Listener {
-  private static final int MAX_SILENT_TICK_COUNT = 60;
+  private static final int MAX_SILENT_HEARTBEAT_COUNT = 60;
 
   private final Link link;
   private final AtomicInteger connectionCount;
@@ -43,7 +43,7 @@ final class BacklogPuller implements Link.Listener {
         new PeriodicTask(
             services.getEnvironment().getEventLoop(),
             services.getSettings().heartbeatMillis(),
-            () -> link.runHeartbeat(MAX_SILENT_TICK_COUNT));
+            () -> link.runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
     Futures.handleOutcome(handshake.getResult(), this::startPull, this::onClose);
   }
 

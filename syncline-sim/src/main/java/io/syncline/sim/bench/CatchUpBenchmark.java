@@ -1,8 +1,8 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.NodeWorker.Action;
 import io.syncline.sim.bench.NodeWorker.Request;
 import io.syncline.sim.bench.NodeWorker.SyncSample;
@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "catch-up",
     description = "Times a laptop that is far behind, from the log against a snapshot.")
-final class CatchUpBenchmark extends BenchmarkCommand {
+public final class CatchUpBenchmark extends BenchmarkCommand {
   private static final int LAPTOP_HEAP_MEGABYTES = 512;
   private static final Duration ARRIVAL_PERIOD = Duration.ofMinutes(10);
 

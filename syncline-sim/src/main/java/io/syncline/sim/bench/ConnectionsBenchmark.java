@@ -1,8 +1,8 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "connections",
     description = "Measures a depot's peak memory while 1,000 devices pull its backlog.")
-final class ConnectionsBenchmark extends BenchmarkCommand {
+public final class ConnectionsBenchmark extends BenchmarkCommand {
   private static final int CLIENT_THREAD_COUNT = 4;
 
   @Option(names = "--devices", description = "Devices that pull (default: 1000).")

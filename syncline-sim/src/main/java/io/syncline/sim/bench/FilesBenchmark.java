@@ -1,16 +1,16 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.workload.ContentsChecker;
 import io.syncline.sim.bench.workload.ExpectedContents;
 import io.syncline.sim.bench.workload.SqlClient;
 import io.syncline.sim.bench.workload.TableSpec;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Command;
     name = "files",
     description =
         "Times adoption and join against copying the file, and measures the size with every row edited.")
-final class FilesBenchmark extends BenchmarkCommand {
+public final class FilesBenchmark extends BenchmarkCommand {
   private record Run(double copySeconds, double adoptSeconds, double joinSeconds) {}
 
   @Override

@@ -1,6 +1,6 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.EditMix;

@@ -1,23 +1,23 @@
 package io.syncline.sim.bench;
 
 import io.syncline.cli.process.OffsetClock;
-import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BatchEncoder;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.storage.schema.MigrationPlanner;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.depot.OwnStream;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.protocol.SyncSettings;
@@ -46,7 +46,7 @@ public final class FleetBuilder implements AutoCloseable {
   private final Workload workload;
   private final Clock clock;
 
-  /** A depot, an enrolment and a joining site each get an event loop, as separate processes do. */
+  /** A depot, an enrollment and a joining site each get an event loop, as separate processes do. */
   private final NettyRuntime runtime = new NettyRuntime(3);
 
   private final Site site;
@@ -92,11 +92,11 @@ public final class FleetBuilder implements AutoCloseable {
     }
   }
 
-  /** Enrols sites named {@code namePrefix} and an index from 0. */
+  /** Enrolls sites named {@code namePrefix} and an index from 0. */
   public List<CredentialsFile> enrollSites(String namePrefix, int count, Role role, Address depot) {
-    List<EnrolmentRequest> requests =
+    List<EnrollmentRequest> requests =
         IntStream.range(0, count)
-            .mapToObj(index -> new EnrolmentRequest(namePrefix + index, role))
+            .mapToObj(index -> new EnrollmentRequest(namePrefix + index, role))
             .toList();
 
     return Futures.awaitResult(createHeadquarters().enrollSites(requests, List.of(depot)));
@@ -131,7 +131,7 @@ public final class FleetBuilder implements AutoCloseable {
         runtime.createEnvironment(clock), deviceSite, SyncSettings.DEFAULT, SyncListener.NONE);
   }
 
-  /** Enrols a site and creates it in {@code directory} from the running depot's snapshot. */
+  /** Enrolls a site and creates it in {@code directory} from the running depot's snapshot. */
   Site joinSite(Path directory, Role role, DepotNode depot) {
     CredentialsFile credentials =
         enrollSites(directory.getFileName().toString(), 1, role, depot.getAddress()).get(0);

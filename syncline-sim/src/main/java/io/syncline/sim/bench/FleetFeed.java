@@ -1,19 +1,17 @@
 package io.syncline.sim.bench;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
-import io.syncline.sync.protocol.PeriodicTask;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.protocol.wire.Hello;
@@ -21,8 +19,10 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.PeriodicTask;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
+import io.syncline.sync.wire.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +31,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rest of a fleet, as one gossip neighbour of a depot. It signs each batch into the stream of
+ * The rest of a fleet, as one gossip neighbor of a depot. It signs each batch into the stream of
  * its author's depot and sends it as one range, as live gossip does.
  */
 final class FleetFeed implements Link.Listener, AutoCloseable {
-  private static final int MAX_SILENT_TICK_COUNT = 60;
+  private static final int MAX_SILENT_HEARTBEAT_COUNT = 60;
   private static final int MAX_RANGES_PER_SEND = 200;
 
   private final NettyRuntime runtime = new NettyRuntime(1);
@@ -93,7 +93,7 @@ final class FleetFeed implements Link.Listener, AutoCloseable {
               new PeriodicTask(
                   environment.getEventLoop(),
                   services.getSettings().heartbeatMillis(),
-                  () -> agreement.link().runHeartbeat(MAX_SILENT_TICK_COUNT));
+                  () -> agreement.link().runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
               return agreement.link();
             });
   }

@@ -1,15 +1,14 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.workload.ChurnGenerator;
 import io.syncline.sim.bench.workload.Workload;
-import io.syncline.sim.storm.SvgChart;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.Adoption;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.protocol.SyncSettings;
@@ -36,7 +35,7 @@ import picocli.CommandLine.Option;
     name = "growth",
     description =
         "File sizes under churn at a constant row count, with 2%% of laptops three weeks behind.")
-final class GrowthBenchmark extends BenchmarkCommand implements Clock {
+public final class GrowthBenchmark extends BenchmarkCommand implements Clock {
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final int ABSENCE_DAY_COUNT = 21;

@@ -1,13 +1,13 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
-import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;

@@ -1,12 +1,12 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.workload.ContentsChecker;
 import io.syncline.sim.bench.workload.ExpectedContents;
 import io.syncline.sim.bench.workload.Workload;
+import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
@@ -22,7 +22,7 @@ import picocli.CommandLine.Command;
     name = "latency",
     description =
         "Times a sync with nothing to do, and one edit from laptop to laptop through two depots.")
-final class LatencyBenchmark extends BenchmarkCommand {
+public final class LatencyBenchmark extends BenchmarkCommand {
   private static final int SAMPLES_PER_REPEAT = 100;
   private static final double TIMEOUT_SECONDS_PER_EDIT = 5;
 

@@ -1,6 +1,6 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BulkStatements;
 import io.syncline.sim.bench.workload.ContentsChecker;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "local",
     description = "Times local commits, bulk writes and reads against plain SQLite.")
-final class LocalBenchmark extends BenchmarkCommand {
+public final class LocalBenchmark extends BenchmarkCommand {
   private static final int COMMIT_EDIT_DIVISOR = 4;
   private static final int BULK_EDIT_FACTOR = 5;
   private static final int READS_PER_EDIT = 10;

@@ -1,9 +1,9 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
@@ -33,7 +33,7 @@ import picocli.CommandLine.Command;
  * that its code stays compiled between runs. Requests and responses are lines of JSON.
  */
 @Command(name = "worker", hidden = true)
-final class NodeWorker implements Callable<Integer> {
+public final class NodeWorker implements Callable<Integer> {
   enum Action {
     /** Responds with the address, serves until the next line, and responds again. */
     SERVE,

@@ -1,8 +1,8 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.workload.SqlClient;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
     name = "reconnect",
     description =
         "Times a laptop that pushes 20,000 edits, migrates and pulls 500,000, against plain SQLite.")
-final class ReconnectBenchmark extends BenchmarkCommand {
+public final class ReconnectBenchmark extends BenchmarkCommand {
   private static final int LAPTOP_HEAP_MEGABYTES = 512;
   private static final int LARGE_TRANSACTION_FACTOR = 5;
 

@@ -1,6 +1,6 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.NodeWorker.Action;
 import io.syncline.sim.bench.NodeWorker.Request;
 import io.syncline.sim.bench.NodeWorker.SyncSample;
@@ -23,7 +23,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "replay",
     description = "Times the replay of 2 million held edits in a 256 MB heap.")
-final class ReplayBenchmark extends BenchmarkCommand {
+public final class ReplayBenchmark extends BenchmarkCommand {
   private static final int LAPTOP_HEAP_MEGABYTES = 256;
   private static final int WRITER_COUNT = 100;
 

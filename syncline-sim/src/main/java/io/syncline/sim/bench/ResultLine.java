@@ -1,6 +1,6 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.io.PrintWriter;
 import java.util.Collection;
 import java.util.function.ToDoubleFunction;

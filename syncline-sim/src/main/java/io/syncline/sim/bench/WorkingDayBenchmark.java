@@ -1,11 +1,11 @@
 package io.syncline.sim.bench;
 
 import io.syncline.cli.process.SynclineLauncher;
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BatchEncoder;
 import io.syncline.sim.bench.workload.ContentsChecker;
@@ -45,7 +45,7 @@ import picocli.CommandLine.Option;
     name = "working-day",
     description =
         "Measures a connected laptop while the fleet commits small transactions. Needs Linux.")
-final class WorkingDayBenchmark extends BenchmarkCommand {
+public final class WorkingDayBenchmark extends BenchmarkCommand {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 

@@ -1,7 +1,7 @@
 package io.syncline.sim.bench;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.Profile;
 import io.syncline.sim.bench.workload.Workload;

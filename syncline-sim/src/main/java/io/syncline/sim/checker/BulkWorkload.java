@@ -1,6 +1,6 @@
 package io.syncline.sim.checker;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.checker.Event.BulkRows;
 import java.util.List;
 import java.util.Map;

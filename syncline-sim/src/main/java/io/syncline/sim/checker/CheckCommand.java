@@ -1,6 +1,6 @@
 package io.syncline.sim.checker;
 
-import io.syncline.cli.CommandProvider;
+import io.syncline.cli.command.CommandProvider;
 import picocli.CommandLine.Command;
 
 /** {@code syncline check}: the history checker for real processes. */

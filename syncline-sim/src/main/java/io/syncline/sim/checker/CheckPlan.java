@@ -1,7 +1,7 @@
 package io.syncline.sim.checker;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.syncline.sim.checker;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

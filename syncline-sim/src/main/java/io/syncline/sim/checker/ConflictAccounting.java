@@ -1,6 +1,6 @@
 package io.syncline.sim.checker;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.checker.Event.Edit;
 import io.syncline.sim.checker.Event.Operation;
 import io.syncline.sim.checker.Event.Prepared;

@@ -1,7 +1,7 @@
 package io.syncline.sim.checker;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
@@ -51,7 +51,7 @@ final class PlanCommand implements Callable<Integer> {
       client.executeSql(ReferenceRow.CREATE_SQL);
     }
     Path headquarters = workDirectory.resolve("headquarters");
-    Path siteList = Files.write(workDirectory.resolve("sites.csv"), listEnrolments(plan));
+    Path siteList = Files.write(workDirectory.resolve("sites.csv"), listEnrollments(plan));
     try (CommandRunner runner = new CommandRunner(planDirectory.resolve("plan.log"), plan)) {
       runner.requireSuccess("init", headquarters, "--from", workDirectory.resolve("data.db"));
       runner.requireSuccess(
@@ -68,8 +68,8 @@ final class PlanCommand implements Callable<Integer> {
     plan.writePlan(planDirectory);
   }
 
-  /** A depot joins from headquarters or a neighbour. Devices are spread over all depots. */
-  private static List<String> listEnrolments(CheckPlan plan) {
+  /** A depot joins from headquarters or a neighbor. Devices are spread over all depots. */
+  private static List<String> listEnrollments(CheckPlan plan) {
     List<String> addresses = plan.depotAddresses();
     List<String> lines = new ArrayList<>(List.of("name,role,depot"));
     for (int index = 1; index < addresses.size(); index++) {

@@ -1,7 +1,7 @@
 package io.syncline.sim.checker;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.checker.Event.FaultKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;

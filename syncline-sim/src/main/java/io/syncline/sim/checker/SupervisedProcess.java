@@ -1,6 +1,6 @@
 package io.syncline.sim.checker;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

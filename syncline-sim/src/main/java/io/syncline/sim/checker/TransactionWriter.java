@@ -1,6 +1,6 @@
 package io.syncline.sim.checker;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.checker.Event.Committed;
 import io.syncline.sim.checker.Event.Prepared;
 import io.syncline.sim.checker.Event.Read;

@@ -2,7 +2,7 @@ package io.syncline.sim.checker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.checker.Event.Edit;
 import io.syncline.sim.checker.Event.Operation;
 import io.syncline.sim.checker.Event.Prepared;

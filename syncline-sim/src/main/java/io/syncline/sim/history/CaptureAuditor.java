@@ -1,6 +1,6 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.history.StatementGenerator.GeneratedStatement;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.RowId;

@@ -1,8 +1,8 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.model.ConflictModel;
 import io.syncline.sim.model.ConflictModel.Expectation;

@@ -3,8 +3,8 @@ package io.syncline.sim.history;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.util.Text;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.RowId;

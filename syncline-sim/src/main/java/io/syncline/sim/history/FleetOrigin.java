@@ -1,10 +1,10 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.Adoption;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;

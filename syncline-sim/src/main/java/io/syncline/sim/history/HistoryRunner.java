@@ -1,12 +1,12 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.inspect.Digest;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.report.Digest;
 import io.syncline.storage.row.Horizon;
 import java.nio.file.Path;
 import java.time.Duration;

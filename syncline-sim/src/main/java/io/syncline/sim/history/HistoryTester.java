@@ -1,6 +1,6 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;

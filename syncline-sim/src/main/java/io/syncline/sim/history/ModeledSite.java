@@ -2,12 +2,12 @@ package io.syncline.sim.history;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.history.UnsealedEdits.SeenClocks;
 import io.syncline.sim.model.Edit;

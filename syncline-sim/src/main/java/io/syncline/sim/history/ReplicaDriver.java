@@ -1,7 +1,7 @@
 package io.syncline.sim.history;
 
 import io.syncline.core.batch.Batch;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.Collector;

@@ -1,6 +1,6 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.model.SqlValue;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;

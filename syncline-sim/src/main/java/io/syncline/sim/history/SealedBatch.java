@@ -1,9 +1,9 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.util.Text;
 import io.syncline.sim.model.Edit;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 

@@ -1,7 +1,7 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.model.SqlValue;

@@ -2,7 +2,7 @@ package io.syncline.sim.history;
 
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.history.StatementGenerator.GeneratedStatement;
-import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.sql.SQLException;

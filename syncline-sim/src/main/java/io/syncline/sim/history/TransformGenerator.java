@@ -3,7 +3,7 @@ package io.syncline.sim.history;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.history.RowScript.Assignment;
 import io.syncline.sim.history.TableDefinition.Rowid;
 import io.syncline.sim.model.DerivedColumn;

@@ -2,7 +2,7 @@ package io.syncline.sim.history;
 
 import static java.util.stream.Collectors.joining;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,12 +1,12 @@
 package io.syncline.sim.history;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.util.Text;
 import io.syncline.sim.model.Edit;
 import io.syncline.storage.Replica;
-import io.syncline.storage.capture.EditCursor;
-import io.syncline.storage.capture.UnsealedEdit;
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.simulation.check.HistoryRecorder;
 import io.syncline.sim.simulation.fault.FaultInjector;
 import io.syncline.sim.simulation.fleet.ReferenceRow;

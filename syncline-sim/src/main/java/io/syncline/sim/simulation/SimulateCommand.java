@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.cli.CommandProvider;
+import io.syncline.cli.command.CommandProvider;
 import io.syncline.sim.simulation.check.Violation;
 import io.syncline.sim.simulation.fleet.PreviousRelease;
 import io.syncline.sim.simulation.fleet.ScratchOption;

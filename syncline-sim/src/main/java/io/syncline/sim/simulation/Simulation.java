@@ -9,7 +9,7 @@ import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.sim.simulation.runtime.Trace;
-import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.runtime.Futures;
 import java.nio.file.Path;
 import java.util.List;

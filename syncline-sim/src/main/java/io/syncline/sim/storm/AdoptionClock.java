@@ -1,6 +1,6 @@
 package io.syncline.sim.storm;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.workload.Workload;
 import java.time.Duration;
 

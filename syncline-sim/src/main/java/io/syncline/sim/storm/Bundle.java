@@ -13,11 +13,11 @@ import java.util.List;
 record Bundle(Path directory) {
   static final String DEPOT = "depot";
   static final String LAPTOP = "laptop";
-  static final String LONE_LAPTOP = "lone";
+  static final String UNCONTENDED_LAPTOP = "lone";
 
   /** Returns the second, equal fleet of the lone syncs. Its headquarters has logged the backlog. */
-  Bundle getLoneBundle() {
-    return new Bundle(directory.resolve(LONE_LAPTOP));
+  Bundle getUncontendedBundle() {
+    return new Bundle(directory.resolve(UNCONTENDED_LAPTOP));
   }
 
   Path getHeadquartersDirectory() {

@@ -1,8 +1,8 @@
 package io.syncline.sim.storm;
 
-import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.ProcessMemory;
 import io.syncline.sim.bench.Timer;
 import io.syncline.sim.bench.workload.Author;
@@ -69,9 +69,9 @@ final class DepotCommand implements Callable<Integer> {
     StormPlan plan = StormPlan.read(options.bundleDirectory);
     options.checkIndex(plan.depotAddresses().size());
     Path directory = options.siteRoot.resolve(Bundle.DEPOT);
-    LoneSyncDepots loneDepots = new LoneSyncDepots(plan, options);
+    UncontendedSyncDepots uncontendedDepots = new UncontendedSyncDepots(plan, options);
     if (!Files.exists(directory)) {
-      loneDepots.createSites();
+      uncontendedDepots.createSites();
       buildSite(plan, directory);
     }
     if (isBuildOnly) {
@@ -90,15 +90,15 @@ final class DepotCommand implements Callable<Integer> {
                     StormPlan.SETTINGS,
                     listenAddress,
                     address));
-        loneDepots) {
-      loneDepots.startDepots(listenAddress.host(), runtime);
+        uncontendedDepots) {
+      uncontendedDepots.startDepots(listenAddress.host(), runtime);
       FutureTask<Void> observer = new FutureTask<>(() -> observeProgress(plan, site, depot));
       new Thread(observer, "observer").start();
       while (true) {
         DepotStats stats = depot.getStats();
         options.appendRecord(sampleDepot(stats));
         if (stats.counters().acceptedEditCount() > 0) {
-          loneDepots.deleteDepots(); // The storm has begun.
+          uncontendedDepots.deleteDepots(); // The storm has begun.
         }
         Timer.sleepMillis(sampleMillis);
         if (observer.isDone()) {

@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
         "Times a lone sync, then runs this machine's laptops from the start time and checks them.")
 final class LaptopsCommand implements Callable<Integer> {
 
-  private static final int LONE_SYNC_COUNT = 3;
+  private static final int UNCONTENDED_SYNC_COUNT = 3;
 
   /** A machine cannot cache all its laptops, so each is read this long before it connects. */
   private static final int PAGE_CACHE_LEAD_SECONDS = 15;
@@ -70,7 +70,7 @@ final class LaptopsCommand implements Callable<Integer> {
               Files.readString(options.siteRoot.resolve(PrepareCommand.BASELINE_FILE_NAME)));
       options.appendRecord(
           new MachineRecord(
-              options.index, processorCount, baselineSeconds, measureLoneSync(runtime)));
+              options.index, processorCount, baselineSeconds, measureUncontendedSync(runtime)));
       if (System.currentTimeMillis() > startEpochSeconds * 1000) {
         System.err.println("warning: the lone syncs ended after startTime=" + startEpochSeconds);
       }
@@ -94,19 +94,21 @@ final class LaptopsCommand implements Callable<Integer> {
   }
 
   /** Returns the median of the runs after the first. Each seals and pushes the same edits. */
-  private double measureLoneSync(NettyRuntime runtime) throws Exception {
-    StormLaptop.Context context = createContext(options.getBundle().getLoneBundle(), runtime);
-    Path template = options.siteRoot.resolve(Bundle.LONE_LAPTOP);
+  private double measureUncontendedSync(NettyRuntime runtime) throws Exception {
+    StormLaptop.Context context =
+        createContext(options.getBundle().getUncontendedBundle(), runtime);
+    Path template = options.siteRoot.resolve(Bundle.UNCONTENDED_LAPTOP);
     Path directory = options.siteRoot.resolve("lone-run");
     List<Double> seconds = new ArrayList<>();
-    while (seconds.size() < LONE_SYNC_COUNT) {
+    while (seconds.size() < UNCONTENDED_SYNC_COUNT) {
       SiteFiles.restoreFiles(template, directory);
-      seconds.add(StormLaptop.measureLoneSync(context, directory));
+      seconds.add(StormLaptop.measureUncontendedSync(context, directory));
     }
 
     DurableFiles.deleteRecursively(directory);
     DurableFiles.deleteRecursively(template);
-    return ResultLine.computeMedian(seconds.subList(1, LONE_SYNC_COUNT), Double::doubleValue);
+    return ResultLine.computeMedian(
+        seconds.subList(1, UNCONTENDED_SYNC_COUNT), Double::doubleValue);
   }
 
   private Callable<Boolean> createSyncTask(StormPlan plan, StormLaptop laptop) {

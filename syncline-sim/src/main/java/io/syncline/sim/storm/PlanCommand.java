@@ -1,8 +1,8 @@
 package io.syncline.sim.storm;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.Workload;
@@ -74,8 +74,8 @@ final class PlanCommand implements Callable<Integer> {
     Workload workload =
         Workload.create(StormPlan.PROFILE, scale, seed, FleetBuilder.computeWeekStartMillis());
     createFleet(bundle, workload, Address.parse(depotAddresses.get(0)));
-    Bundle loneBundle = bundle.getLoneBundle();
-    logBacklog(loneBundle, createFleet(loneBundle, workload, null));
+    Bundle uncontendedBundle = bundle.getUncontendedBundle();
+    logBacklog(uncontendedBundle, createFleet(uncontendedBundle, workload, null));
     return 0;
   }
 
@@ -135,7 +135,7 @@ final class PlanCommand implements Callable<Integer> {
     bundle.writeCredentials(
         fleet.enrollSites(Bundle.DEPOT, depotAddresses.size() - 1, Role.DEPOT, headquarters));
     bundle.writeCredentials(
-        fleet.enrollSites(Bundle.LONE_LAPTOP, machineCount, Role.DEVICE, headquarters));
+        fleet.enrollSites(Bundle.UNCONTENDED_LAPTOP, machineCount, Role.DEVICE, headquarters));
     List<CredentialsFile> writers =
         fleet.enrollSites("writer", StormPlan.BACKLOG_WRITER_COUNT, Role.DEVICE, headquarters);
     List<CredentialsFile> laptops =

@@ -35,7 +35,7 @@ final class PrepareCommand implements Callable<Integer> {
     double baselineSeconds;
     try (SiteBuilder builder = new SiteBuilder(plan, Files.createDirectories(options.siteRoot))) {
       baselineSeconds = measureBaseline(plan, builder);
-      buildLoneLaptop(plan, builder);
+      buildUncontendedLaptop(plan, builder);
       for (int laptopIndex : plan.listLaptopIndexes(options.index)) {
         Author author = plan.createLaptopAuthor(laptopIndex);
         Path directory = options.getLaptopDirectory(laptopIndex);
@@ -52,10 +52,10 @@ final class PrepareCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void buildLoneLaptop(StormPlan plan, SiteBuilder builder) throws IOException {
-    String name = Bundle.LONE_LAPTOP + options.index;
-    Path directory = options.siteRoot.resolve(Bundle.LONE_LAPTOP);
-    Bundle bundle = options.getBundle().getLoneBundle();
+  private void buildUncontendedLaptop(StormPlan plan, SiteBuilder builder) throws IOException {
+    String name = Bundle.UNCONTENDED_LAPTOP + options.index;
+    Path directory = options.siteRoot.resolve(Bundle.UNCONTENDED_LAPTOP);
+    Bundle bundle = options.getBundle().getUncontendedBundle();
     builder.buildSite(bundle, name, directory, Workload.LAPTOP_VERSION);
     int siteId = bundle.readCredentials(name).getIdentity().siteId();
     EditWriter.writeEdits(

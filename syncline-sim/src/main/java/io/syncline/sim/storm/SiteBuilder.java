@@ -1,16 +1,16 @@
 package io.syncline.sim.storm;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.SiteFiles;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.ReplicaAging;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.Adoption;
+import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;

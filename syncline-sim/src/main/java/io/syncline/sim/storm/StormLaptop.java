@@ -1,8 +1,8 @@
 package io.syncline.sim.storm;
 
 import io.syncline.cli.process.OffsetClock;
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.ProbeWriter;
 import io.syncline.sim.bench.Timer;
@@ -18,15 +18,15 @@ import io.syncline.sim.storm.StormRecords.SyncRecord;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
-import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
+import io.syncline.sync.wire.ClockSkewException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,10 +71,11 @@ final class StormLaptop {
   }
 
   /** Times the whole job against a depot that serves nobody else. */
-  static double measureLoneSync(Context context, Path directory) throws Exception {
+  static double measureUncontendedSync(Context context, Path directory) throws Exception {
     StormLaptop laptop = new StormLaptop(context, context.options().index, directory);
     try (Session session = laptop.new Session()) {
-      return session.pullBacklog(List.of(context.plan().findLoneDepot(context.options().index)));
+      return session.pullBacklog(
+          List.of(context.plan().findUncontendedDepot(context.options().index)));
     }
   }
 

@@ -145,7 +145,7 @@ record StormPlan(
   }
 
   /** Returns the depot of a machine's lone syncs, on one of the ports after a real depot's. */
-  Address findLoneDepot(int machineIndex) {
+  Address findUncontendedDepot(int machineIndex) {
     Address address = Address.parse(depotAddresses.get(machineIndex % depotAddresses.size()));
     return new Address(address.host(), address.port() + 1 + machineIndex / depotAddresses.size());
   }

@@ -22,7 +22,7 @@ final class StormRecords {
 
   /** A machine's reference times, measured before the storm. */
   record MachineRecord(
-      int machineIndex, int processorCount, double baselineSeconds, double loneSeconds) {}
+      int machineIndex, int processorCount, double baselineSeconds, double uncontendedSeconds) {}
 
   /**
    * A laptop's reconnect sync.

@@ -3,6 +3,9 @@ package io.syncline.sim.storm;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.bench.Latencies;
 import io.syncline.sim.bench.ResultLine;
+import io.syncline.sim.bench.SvgChart;
+import io.syncline.sim.bench.SvgChart.Point;
+import io.syncline.sim.bench.SvgChart.Series;
 import io.syncline.sim.storm.StormPlan.LaptopKind;
 import io.syncline.sim.storm.StormRecords.BatchRecord;
 import io.syncline.sim.storm.StormRecords.CheckRecord;
@@ -11,8 +14,6 @@ import io.syncline.sim.storm.StormRecords.DepotRecord;
 import io.syncline.sim.storm.StormRecords.MachineRecord;
 import io.syncline.sim.storm.StormRecords.SaveRecord;
 import io.syncline.sim.storm.StormRecords.SyncRecord;
-import io.syncline.sim.storm.SvgChart.Point;
-import io.syncline.sim.storm.SvgChart.Series;
 import io.syncline.sync.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -88,7 +89,7 @@ final class StormReport {
     Collection<MachineRecord> machines = machinesByIndex.values();
     printRange(output, "processors", machines, MachineRecord::processorCount);
     printRange(output, "baseline_s", machines, MachineRecord::baselineSeconds);
-    printRange(output, "lone_sync_s", machines, MachineRecord::loneSeconds);
+    printRange(output, "lone_sync_s", machines, MachineRecord::uncontendedSeconds);
     syncsByGroup.forEach(
         (group, members) -> summarizeSyncs("backlog_" + group, members).print(output));
     Latencies.of(saves, SaveRecord::seconds)
@@ -120,11 +121,12 @@ final class StormReport {
     Latencies baselineRatios =
         collectLatencies(
             members, sync -> sync.backlogSeconds() / findMachine(sync).baselineSeconds());
-    Latencies loneRatios =
-        collectLatencies(members, sync -> sync.backlogSeconds() / findMachine(sync).loneSeconds());
+    Latencies uncontendedRatios =
+        collectLatencies(
+            members, sync -> sync.backlogSeconds() / findMachine(sync).uncontendedSeconds());
     double maxExtraSeconds =
         members.stream()
-            .mapToDouble(sync -> sync.backlogSeconds() - findMachine(sync).loneSeconds())
+            .mapToDouble(sync -> sync.backlogSeconds() - findMachine(sync).uncontendedSeconds())
             .max()
             .orElse(Double.NaN);
     return new ResultLine(name)
@@ -134,8 +136,8 @@ final class StormReport {
         .addField("max_s", times.getSecondsAt(100))
         .addField("p50_over_baseline", baselineRatios.getSecondsAt(50))
         .addField("p99_over_baseline", baselineRatios.getSecondsAt(99))
-        .addField("p50_over_lone", loneRatios.getSecondsAt(50))
-        .addField("p99_over_lone", loneRatios.getSecondsAt(99))
+        .addField("p50_over_lone", uncontendedRatios.getSecondsAt(50))
+        .addField("p99_over_lone", uncontendedRatios.getSecondsAt(99))
         .addField("max_minus_lone_s", maxExtraSeconds)
         .addField("failed_connections", members.stream().mapToLong(SyncRecord::failureCount).sum());
   }

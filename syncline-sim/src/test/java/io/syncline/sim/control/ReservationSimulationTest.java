@@ -3,16 +3,16 @@ package io.syncline.sim.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.codec.Hash;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.sim.simulation.runtime.Scheduler;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Address;
@@ -39,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Copies of headquarters publish and enrol concurrently while links fail and processes crash. No
+ * Copies of headquarters publish and enroll concurrently while links fail and processes crash. No
  * version may get two meanings and no site id two sites. {@code -Dreservation.seedCount} sets the
  * number of seeds.
  */
@@ -208,7 +208,7 @@ class ReservationSimulationTest {
 
   private CompletableFuture<List<CredentialsFile>> enrollSite(Node copy, Role role) {
     return copy.getHeadquarters()
-        .enrollSites(List.of(new EnrolmentRequest("site" + nameCount++, role)), List.of())
+        .enrollSites(List.of(new EnrollmentRequest("site" + nameCount++, role)), List.of())
         .thenApply(
             files -> {
               issuedSiteIds.add(files.get(0).getIdentity().siteId());

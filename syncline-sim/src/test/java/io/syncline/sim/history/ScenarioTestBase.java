@@ -2,14 +2,14 @@ package io.syncline.sim.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
-import io.syncline.core.row.Value;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.Replica;
-import io.syncline.storage.capture.Violation;
 import io.syncline.storage.capture.Violations;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.inspect.Violation;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

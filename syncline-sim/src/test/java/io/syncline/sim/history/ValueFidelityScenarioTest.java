@@ -2,7 +2,7 @@ package io.syncline.sim.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;

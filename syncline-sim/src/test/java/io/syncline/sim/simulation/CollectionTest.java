@@ -11,7 +11,7 @@ import io.syncline.storage.collection.Collector;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
-import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.SnapshotFile;

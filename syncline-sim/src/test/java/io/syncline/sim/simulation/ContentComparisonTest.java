@@ -7,7 +7,7 @@ import io.syncline.sim.simulation.fleet.BitFlips;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.Replica;
-import io.syncline.sync.device.DeviceNode;
+import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.integrity.Resolution;
 import io.syncline.sync.security.Role;

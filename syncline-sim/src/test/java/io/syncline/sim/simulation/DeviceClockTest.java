@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.wire.ClockSkewException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,7 +2,7 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.sync.protocol.SyncSettings;

@@ -3,13 +3,13 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.SnapshotFile;
@@ -214,7 +214,7 @@ class ReplacedFileTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void neighbourStopsSecondCopyThatCannotReachFirst() {
+  void neighborStopsSecondCopyThatCannotReachFirst() {
     SimulatedSite north = fleet.addSite("north", Role.DEPOT);
     insertJob(headquarters, "a");
     SimulatedSite staging = createStagingCopy();

@@ -252,7 +252,7 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void doesNotJoinAtADepotThatWasRevokedBeforeTheEnrolment() {
+  void doesNotJoinAtADepotThatWasRevokedBeforeTheEnrollment() {
     revokeStolenDepot();
     SimulatedSite replacement =
         fleet.addHost(

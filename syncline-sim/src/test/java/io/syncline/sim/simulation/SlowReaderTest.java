@@ -2,8 +2,8 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;

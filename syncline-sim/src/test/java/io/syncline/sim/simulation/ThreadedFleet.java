@@ -1,13 +1,13 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
@@ -71,7 +71,8 @@ final class ThreadedFleet implements AutoCloseable {
         Futures.awaitResult(
             new Headquarters(environment, headquarters)
                 .enrollSites(
-                    List.of(new EnrolmentRequest(name, Role.DEVICE)), List.of(depot.getAddress())));
+                    List.of(new EnrollmentRequest(name, Role.DEVICE)),
+                    List.of(depot.getAddress())));
     return registerResource(
         Futures.awaitResult(
             SiteJoiner.joinFleet(

@@ -53,7 +53,7 @@ class StormReportTest {
   }
 
   @Test
-  void acceptsACompleteRunAndDividesByTheLoneSync() throws IOException {
+  void acceptsACompleteRunAndDividesByTheUncontendedSync() throws IOException {
     appendRecord(createCheck(2, 1, List.of()));
 
     assertThat(printReport())

@@ -1,7 +1,6 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
@@ -9,6 +8,7 @@ import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.Parity;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.Statement;

@@ -1,11 +1,11 @@
 package io.syncline.storage.batch;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.Metadata;

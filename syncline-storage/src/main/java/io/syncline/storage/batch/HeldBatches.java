@@ -1,9 +1,9 @@
 package io.syncline.storage.batch;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.util.Text;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;

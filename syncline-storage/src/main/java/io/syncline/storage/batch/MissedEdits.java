@@ -1,17 +1,17 @@
 package io.syncline.storage.batch;
 
-import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.migration.ResidualEffects.TableUse;
+import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.ResidualEffects;
-import io.syncline.core.schema.ResidualEffects.TableUse;
-import io.syncline.core.schema.SchemaHistory;
 import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,15 @@
 package io.syncline.storage.batch;
 
-import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.SchemaHistory;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;

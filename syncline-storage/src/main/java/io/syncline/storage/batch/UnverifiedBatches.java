@@ -1,12 +1,12 @@
 package io.syncline.storage.batch;
 
-import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
 import io.syncline.core.batch.Envelope;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.SchemaHistory;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.SchemaHistory;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.function.IntPredicate;

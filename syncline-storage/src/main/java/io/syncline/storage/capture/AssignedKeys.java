@@ -3,7 +3,7 @@ package io.syncline.storage.capture;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.core.sql.SqlText.quoteString;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

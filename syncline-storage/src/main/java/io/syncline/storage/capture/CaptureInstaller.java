@@ -1,8 +1,8 @@
 package io.syncline.storage.capture;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;

@@ -3,13 +3,13 @@ package io.syncline.storage.capture;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A catalog table together with its stored definition, and the SQL fragments that name its row. */
-record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKind) {
+public record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKind) {
   private static final List<String> ROWID_NAMES = List.of("rowid", "_rowid_", "oid");
 
   /** How the rowid relates to the primary key. */
@@ -65,7 +65,7 @@ record CapturedTable(Table table, TableDefinition definition, RowidKind rowidKin
   }
 
   /** Returns a query for a row's cells, with one parameter per key column. */
-  static String createSelectRowSql(Table table) {
+  public static String createSelectRowSql(Table table) {
     String tableName = quoteIdentifier(table.getName());
     List<String> cells = new ArrayList<>(qualifyColumns(tableName, table.getCellColumns()));
     cells.add("1"); // A table can consist of its key alone.

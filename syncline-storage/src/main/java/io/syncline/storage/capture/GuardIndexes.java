@@ -2,8 +2,8 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Column;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package io.syncline.storage.capture;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.storage.capture.KeyLayout.MIN_LARGE_KEY;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.List;

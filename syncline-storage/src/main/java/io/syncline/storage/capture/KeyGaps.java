@@ -1,6 +1,6 @@
 package io.syncline.storage.capture;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package io.syncline.storage.capture;
 import static io.syncline.storage.capture.RecordKind.KIND_SQL;
 import static io.syncline.storage.capture.RecordKind.SLOT_COUNT;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,27 +11,28 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The SQL that reads and writes the outbox table. */
-final class OutboxSql {
-  static final String TABLE = "_syncline_outbox";
+public final class OutboxSql {
+  public static final String TABLE = "_syncline_outbox";
 
   /** An expression for the sequence of the newest record. */
-  static final String LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM " + TABLE + ")";
+  public static final String LAST_SEQUENCE =
+      "(SELECT coalesce(max(sequence), 0) FROM " + TABLE + ")";
 
   /** An expression for the sequence of the oldest record, which every removal changes. */
-  static final String FIRST_SEQUENCE = "(SELECT min(sequence) FROM " + TABLE + ")";
+  public static final String FIRST_SEQUENCE = "(SELECT min(sequence) FROM " + TABLE + ")";
 
   /** An expression for the last sequence that the stored edit count covers, or 0. */
-  static final String COUNTED_SEQUENCE = selectCheckpointValue("outbox_counted_sequence");
+  public static final String COUNTED_SEQUENCE = selectCheckpointValue("outbox_counted_sequence");
 
-  /** Adds the records after the {@link EditCountCheckpoint} to its count. */
-  static final String COUNT_EDITS =
+  /** Adds the records after the {@code EditCountCheckpoint} to its count. */
+  public static final String COUNT_EDITS =
       createCountQuery(selectCheckpointValue("outbox_edit_count"), COUNTED_SEQUENCE);
 
   /** Counts the edits after the first parameter, up to the second. */
-  static final String COUNT_EDITS_IN_RANGE = createCountQuery("0", "? AND sequence <= ?");
+  public static final String COUNT_EDITS_IN_RANGE = createCountQuery("0", "? AND sequence <= ?");
 
   /** The wall time of a start record. */
-  static final String WALL_MILLIS = JulianDay.toEpochMillisSql("v0");
+  public static final String WALL_MILLIS = JulianDay.toEpochMillisSql("v0");
 
   private OutboxSql() {}
 
@@ -61,7 +62,7 @@ final class OutboxSql {
   }
 
   /** Returns the names of the first {@code count} value columns, which have no affinity. */
-  static String listSlots(int count) {
+  public static String listSlots(int count) {
     return IntStream.range(0, count)
         .mapToObj(index -> "v" + index)
         .collect(Collectors.joining(","));
@@ -72,7 +73,8 @@ final class OutboxSql {
    *
    * @param clauses the FROM and WHERE clauses of the values, or an empty string
    */
-  static List<String> createAppends(RecordKind kind, int id, List<String> values, String clauses) {
+  public static List<String> createAppends(
+      RecordKind kind, int id, List<String> values, String clauses) {
     List<String> statements = new ArrayList<>();
     for (int start = 0; start == 0 || start < values.size(); start += SLOT_COUNT) {
       List<String> slots = values.subList(start, Math.min(values.size(), start + SLOT_COUNT));

@@ -8,7 +8,7 @@ package io.syncline.storage.capture;
  * <p>A BEFORE trigger writes a start record and an AFTER trigger the end record. A start without an
  * end is a write that was ignored, or one whose AFTER trigger was skipped.
  */
-enum RecordKind {
+public enum RecordKind {
   /** More values of the previous record, or the row that keeps the last sequence from reuse. */
   CONTINUATION(0),
   /** Follows an update's start: the new value, then the old one if both are zero. */
@@ -30,25 +30,25 @@ enum RecordKind {
   /** The key. */
   DELETE_END(9);
 
-  static final int SLOT_COUNT = 16;
-  static final String KIND_SQL = "(operation & 15)";
-  static final String IS_START_SQL = KIND_SQL + " BETWEEN 4 AND 6";
+  public static final int SLOT_COUNT = 16;
+  public static final String KIND_SQL = "(operation & 15)";
+  public static final String IS_START_SQL = KIND_SQL + " BETWEEN 4 AND 6";
 
   private static final int KIND_BITS = 4;
   private static final int START_TO_END_DISTANCE = 3;
   private static final RecordKind[] KINDS_BY_CODE = values();
 
-  final int code;
+  public final int code;
 
   RecordKind(int code) {
     this.code = code;
   }
 
-  static RecordKind fromOperation(long operation) {
+  public static RecordKind fromOperation(long operation) {
     return KINDS_BY_CODE[(int) operation & ((1 << KIND_BITS) - 1)];
   }
 
-  static int getId(long operation) {
+  public static int getId(long operation) {
     return (int) (operation >> KIND_BITS);
   }
 
@@ -56,16 +56,16 @@ enum RecordKind {
     return (long) id << KIND_BITS | code;
   }
 
-  boolean isStart() {
+  public boolean isStart() {
     return code >= INSERT_START.code && code <= DELETE_START.code;
   }
 
-  boolean isEnd() {
+  public boolean isEnd() {
     return code >= INSERT_END.code;
   }
 
   /** Returns the start kind that belongs to this end kind. */
-  RecordKind getStartKind() {
+  public RecordKind getStartKind() {
     return KINDS_BY_CODE[code - START_TO_END_DISTANCE];
   }
 }

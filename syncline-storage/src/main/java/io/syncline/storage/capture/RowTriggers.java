@@ -4,12 +4,12 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.storage.capture.CapturedTable.joinTerms;
 import static io.syncline.storage.capture.CapturedTable.qualifyColumn;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.syncline.storage.capture;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -2,13 +2,13 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;

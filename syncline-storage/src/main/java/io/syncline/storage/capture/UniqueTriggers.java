@@ -3,10 +3,10 @@ package io.syncline.storage.capture;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.storage.capture.CapturedTable.joinTerms;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,6 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
@@ -11,7 +9,10 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
-import io.syncline.storage.capture.Violation.Kind;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.storage.inspect.Violation;
+import io.syncline.storage.inspect.Violation.Kind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;

@@ -1,5 +1,5 @@
-/**
- * The generated triggers that record local writes and enforce UNIQUE, and the outbox that they
- * fill.
- */
+/** The triggers that capture edits, assign keys and enforce UNIQUE constraints. */
+@NullMarked
 package io.syncline.storage.capture;
+
+import org.jspecify.annotations.NullMarked;

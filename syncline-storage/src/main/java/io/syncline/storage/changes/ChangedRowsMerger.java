@@ -3,10 +3,10 @@ package io.syncline.storage.changes;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.row.Horizon;
@@ -62,7 +62,7 @@ public final class ChangedRowsMerger implements AutoCloseable {
         if (!next.get().hasRows()) {
           Files.write(
               internalTablesFile,
-              Zstd.decompress(payload, ChangedRowsWriter.PIECE_BYTES),
+              Zstd.decompress(payload, ChangedRowsWriter.FRAGMENT_BYTES),
               StandardOpenOption.CREATE,
               StandardOpenOption.APPEND);
           continue;

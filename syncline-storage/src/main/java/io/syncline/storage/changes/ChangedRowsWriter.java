@@ -1,9 +1,7 @@
 package io.syncline.storage.changes;
 
 import com.github.luben.zstd.Zstd;
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchBuilder;
 import io.syncline.core.batch.ChainHead;
@@ -14,6 +12,8 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.merge.SnapshotRows;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
@@ -35,7 +35,7 @@ import java.util.function.Consumer;
  * clocks can merge it too. Thread-safe if the sink is.
  */
 public final class ChangedRowsWriter {
-  static final int PIECE_BYTES = 1 << 20;
+  static final int FRAGMENT_BYTES = 1 << 20;
   private static final long PART_HEAP_BYTES = 10 << 20;
 
   private final Path snapshotFile;
@@ -60,9 +60,9 @@ public final class ChangedRowsWriter {
     try {
       copyInternalTables(temporaryFile);
       try (InputStream input = Files.newInputStream(temporaryFile)) {
-        for (byte[] piece = input.readNBytes(PIECE_BYTES);
+        for (byte[] piece = input.readNBytes(FRAGMENT_BYTES);
             piece.length > 0;
-            piece = input.readNBytes(PIECE_BYTES)) {
+            piece = input.readNBytes(FRAGMENT_BYTES)) {
           sink.accept(new ChangeRecord(false, Zstd.compress(piece)).encode());
         }
       }

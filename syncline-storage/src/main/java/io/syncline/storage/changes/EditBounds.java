@@ -56,7 +56,7 @@ public record EditBounds(Map<Integer, Long> minClocksBySiteId) {
     VersionVector covered = start.createCopy();
     covered.advanceTo(heads);
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
-      if (!start.covers(log.getFloors())
+      if (!start.covers(log.getLogStartOffsets())
           || !covered.covers(new VersionVector(new AppliedBatches(snapshot).getVector()))) {
         throw new SynclineException("the log does not have every batch that the site lacks");
       }

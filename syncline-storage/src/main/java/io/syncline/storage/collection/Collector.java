@@ -1,15 +1,15 @@
 package io.syncline.storage.collection;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;

@@ -1,18 +1,18 @@
 package io.syncline.storage.collection;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.integrity.ScanPosition;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.syncline.storage.collection;
 
-import io.syncline.core.Clock;
 import io.syncline.core.row.Timestamp;
-import io.syncline.storage.capture.Outbox;
+import io.syncline.core.time.Clock;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;

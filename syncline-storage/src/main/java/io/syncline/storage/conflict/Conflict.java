@@ -1,7 +1,7 @@
 package io.syncline.storage.conflict;
 
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

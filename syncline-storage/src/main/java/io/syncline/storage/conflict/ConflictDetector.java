@@ -1,13 +1,13 @@
 package io.syncline.storage.conflict;
 
-import io.syncline.core.Clock;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
+import io.syncline.core.value.Value;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import io.syncline.storage.row.StoredRows;
 import io.syncline.storage.sqlite.Database;

@@ -9,7 +9,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.capture.UnsealedEdit;
+import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;

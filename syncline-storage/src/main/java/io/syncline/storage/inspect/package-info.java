@@ -1,2 +1,5 @@
-/** Read-only views of a replica: its status, digest and write history. */
+/** API: a replica's status and constraint violations. */
+@NullMarked
 package io.syncline.storage.inspect;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,10 +1,10 @@
 package io.syncline.storage.integrity;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;

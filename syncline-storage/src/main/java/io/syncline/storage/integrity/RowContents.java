@@ -1,14 +1,14 @@
 package io.syncline.storage.integrity;
 
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.row.RowValues;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.syncline.storage.log;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 
 /** A record of the log is damaged or missing. {@link StreamLog#isolateDamage} starts the repair. */
 public final class CorruptRangeException extends SynclineException {

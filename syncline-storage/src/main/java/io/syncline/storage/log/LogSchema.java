@@ -1,7 +1,7 @@
 package io.syncline.storage.log;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 
 /** Creates the tables of {@code log.db} and checks their format version. */

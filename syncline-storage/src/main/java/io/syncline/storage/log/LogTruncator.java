@@ -1,6 +1,6 @@
 package io.syncline.storage.log;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.time.Duration;
@@ -70,21 +70,21 @@ public final class LogTruncator {
     }
 
     void truncateStream(long streamId, long limitOffset) {
-      long floorOffset = findNewFloor(streamId, limitOffset);
-      if (floorOffset > 0) {
+      long logStartOffset = findNewLogStartOffset(streamId, limitOffset);
+      if (logStartOffset > 0) {
         database.execute(
             "DELETE FROM stream_range WHERE stream_id = ? AND end_offset <= ?",
             streamId,
-            floorOffset);
+            logStartOffset);
         database.execute(
             "UPDATE stream SET floor_offset = max(floor_offset, ?) WHERE stream_id = ?",
-            floorOffset,
+            logStartOffset,
             streamId);
       }
     }
 
-    private long findNewFloor(long streamId, long limitOffset) {
-      long floorOffset = 0;
+    private long findNewLogStartOffset(long streamId, long limitOffset) {
+      long logStartOffset = 0;
       try (Statement row =
           database.prepare(
               """
@@ -94,12 +94,12 @@ public final class LogTruncator {
               ORDER BY end_offset""")) {
         row.bindAll(streamId, limitOffset);
         while (hasCapacity() && row.step() && isOlderThan(row.getLong(1), ageMillis)) {
-          floorOffset = row.getLong(0);
+          logStartOffset = row.getLong(0);
           byteCount += row.getLong(2);
           recordCount++;
         }
       }
-      return floorOffset;
+      return logStartOffset;
     }
 
     private boolean hasCapacity() {

@@ -1,7 +1,7 @@
 package io.syncline.storage.log;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 
 /** A range does not continue the stream that the log has. The log is unchanged. */
 public final class RangeConflictException extends SynclineException {

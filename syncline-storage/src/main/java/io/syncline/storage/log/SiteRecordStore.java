@@ -1,7 +1,7 @@
 package io.syncline.storage.log;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ public final class SiteRecordStore {
    */
   public boolean mergeRecord(int kind, int siteId, long epochMillis, int sourceId, byte[] encoded) {
     long maxMillis = clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS;
-    // Gossip delivers a record from every neighbour, and a query is much cheaper than a write.
+    // Gossip delivers a record from every neighbor, and a query is much cheaper than a write.
     String isKnownSql =
         """
         SELECT 1 FROM site_record WHERE kind = ? AND site_id = ? AND epoch_millis <= ?

@@ -1,6 +1,6 @@
 package io.syncline.storage.log;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ public final class SnapshotRanges {
       Path snapshotFile, StreamLog log, VersionVector replicated, Clock clock) {
     VersionVector start =
         replicated.intersectWith(log.getReader().findRecentStart(RECENT_BYTES, log.getHeads()));
-    start.advanceTo(log.getFloors());
+    start.advanceTo(log.getLogStartOffsets());
     try (Database snapshot = Database.open(snapshotFile, clock)) {
       snapshot.executeScript("PRAGMA synchronous = OFF"); // No snapshot is served after a restart.
       VersionVector applied = new VersionVector(new AppliedBatches(snapshot).getVector());

@@ -1,7 +1,7 @@
 package io.syncline.storage.log;
 
-import io.syncline.core.Clock;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.Map;
@@ -97,7 +97,7 @@ public final class StreamLog implements AutoCloseable {
   }
 
   /** Returns the oldest offset of each stream that can still be read. */
-  public VersionVector getFloors() {
+  public VersionVector getLogStartOffsets() {
     return readVector("SELECT stream_id, floor_offset FROM stream");
   }
 
@@ -105,13 +105,13 @@ public final class StreamLog implements AutoCloseable {
     return database.queryLong("SELECT head_offset FROM stream WHERE stream_id = ?", streamId);
   }
 
-  public long getFloorOffset(long streamId) {
+  public long getLogStartOffset(long streamId) {
     return database.queryLong("SELECT floor_offset FROM stream WHERE stream_id = ?", streamId);
   }
 
   /** Returns the approximate size of the ranges that can be read. */
   public long countRetainedBytes() {
-    return getReader().countBytes(getFloors().listMissing(getHeads()));
+    return getReader().countBytes(getLogStartOffsets().listMissing(getHeads()));
   }
 
   /**
@@ -197,14 +197,14 @@ public final class StreamLog implements AutoCloseable {
     database.runInTransaction(
         () -> {
           long headOffset = getHeadOffset(streamId);
-          long floorOffset = offset;
-          while (floorOffset > headOffset) {
-            long startOffset = getReader().findRecordStart(streamId, floorOffset - 1);
-            if (startOffset >= floorOffset) {
-              restartStream(streamId, floorOffset);
+          long logStartOffset = offset;
+          while (logStartOffset > headOffset) {
+            long startOffset = getReader().findRecordStart(streamId, logStartOffset - 1);
+            if (startOffset >= logStartOffset) {
+              restartStream(streamId, logStartOffset);
               return;
             }
-            floorOffset = startOffset;
+            logStartOffset = startOffset;
           }
         });
   }
@@ -221,7 +221,7 @@ public final class StreamLog implements AutoCloseable {
               DELETE FROM stream_range WHERE NOT EXISTS (SELECT 1 FROM stream
                 WHERE stream.stream_id = stream_range.stream_id
                   AND end_offset > floor_offset AND end_offset <= head_offset)""");
-          for (Interval retained : getFloors().listMissing(getHeads())) {
+          for (Interval retained : getLogStartOffsets().listMissing(getHeads())) {
             if (!getReader().matchesAllRanges(retained, isTrusted)) {
               database.execute("DELETE FROM stream_range WHERE stream_id = ?", retained.streamId());
               restartStream(retained.streamId(), 0);

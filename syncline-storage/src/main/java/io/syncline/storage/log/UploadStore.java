@@ -1,10 +1,10 @@
 package io.syncline.storage.log;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.time.Duration;
 import java.util.Arrays;

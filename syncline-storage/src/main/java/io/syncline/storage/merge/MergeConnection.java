@@ -1,7 +1,7 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;

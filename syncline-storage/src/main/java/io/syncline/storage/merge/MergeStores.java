@@ -1,14 +1,14 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Clock;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.MissedEdits;
-import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.conflict.ConflictDetector;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;

@@ -1,10 +1,10 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.row.Horizon;

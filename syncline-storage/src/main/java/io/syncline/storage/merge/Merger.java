@@ -1,11 +1,11 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.page.PlanTooLargeException;
 import io.syncline.storage.page.file.PageWriteAbortedException;

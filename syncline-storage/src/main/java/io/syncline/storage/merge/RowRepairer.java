@@ -1,14 +1,14 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;

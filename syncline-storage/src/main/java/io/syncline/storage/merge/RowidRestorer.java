@@ -1,11 +1,11 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Clock;
-import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.capture.ReadPosition;
+import io.syncline.core.time.Clock;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.ReadPosition;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.concurrent.CompletableFuture;

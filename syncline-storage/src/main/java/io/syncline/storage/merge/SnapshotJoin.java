@@ -1,7 +1,6 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
@@ -11,6 +10,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.batch.UnverifiedBatches;

@@ -1,9 +1,9 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;

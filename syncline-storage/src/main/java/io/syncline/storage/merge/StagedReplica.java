@@ -1,11 +1,11 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;

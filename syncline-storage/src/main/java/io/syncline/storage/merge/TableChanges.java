@@ -1,12 +1,12 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

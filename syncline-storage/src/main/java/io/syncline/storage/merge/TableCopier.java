@@ -1,9 +1,9 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;

@@ -50,9 +50,9 @@ final class TableInput {
    */
   void foldRows(Table table, long maxPassBytes, Consumer<TableChanges> consumer) {
     while (!blocks.isEmpty()) {
-      TableFolder folder = new TableFolder(table, takeBlocks(maxPassBytes));
-      while (folder.hasRows()) {
-        consumer.accept(folder.foldNextBlock());
+      TableReducer reducer = new TableReducer(table, takeBlocks(maxPassBytes));
+      while (reducer.hasRows()) {
+        consumer.accept(reducer.foldNextBlock());
       }
     }
   }

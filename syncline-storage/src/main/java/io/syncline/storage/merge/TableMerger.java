@@ -1,11 +1,11 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.row.RowClocks;

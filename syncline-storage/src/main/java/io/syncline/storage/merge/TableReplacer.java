@@ -1,10 +1,10 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.List;

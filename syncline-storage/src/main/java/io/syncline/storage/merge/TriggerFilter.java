@@ -1,7 +1,7 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.Tokenizer;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.Map;

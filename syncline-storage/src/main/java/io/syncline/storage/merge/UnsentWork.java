@@ -1,18 +1,18 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchBuilder;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.BodySpool;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.capture.EditCursor;
-import io.syncline.storage.capture.Outbox;
-import io.syncline.storage.capture.UnsealedEdit;
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;

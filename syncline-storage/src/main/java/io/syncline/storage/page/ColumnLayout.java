@@ -1,7 +1,7 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value.StorageClass;
 import io.syncline.core.schema.Affinity;
+import io.syncline.core.value.Value.StorageClass;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.storage.page.btree.KeyOrder;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;

@@ -1,8 +1,8 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Affinity;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.btree.FieldValues;
 import io.syncline.storage.page.btree.RecordBuilder;
 import io.syncline.storage.page.file.PageWriteAbortedException;

@@ -1,6 +1,6 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value.NullValue;
+import io.syncline.core.value.Value.NullValue;
 import io.syncline.storage.page.IndexEdit.Kind;
 import io.syncline.storage.page.btree.EditResolver;
 import io.syncline.storage.page.btree.PageOwners;

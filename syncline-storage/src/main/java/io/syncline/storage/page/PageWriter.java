@@ -1,6 +1,6 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.file.LiveDatabase;
 import io.syncline.storage.page.file.PageWriteAbortedException;

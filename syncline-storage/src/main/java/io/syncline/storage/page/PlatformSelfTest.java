@@ -1,8 +1,8 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.row.Value;
+import io.syncline.core.time.Clock;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalSettings;
 import io.syncline.storage.sqlite.Database;

@@ -1,7 +1,7 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Clock;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.page.btree.PageForest;
 import io.syncline.storage.page.btree.TaskPool;
 import io.syncline.storage.page.btree.TreeReplacer;

@@ -1,6 +1,6 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 
 /**
  * A stored row or its absence, valid during one call of {@link RowChanges#resolveRow}. The row

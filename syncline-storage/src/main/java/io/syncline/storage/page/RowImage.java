@@ -1,7 +1,7 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.NullValue;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.NullValue;
 import io.syncline.storage.page.btree.RecordBuilder;
 import org.jspecify.annotations.Nullable;
 

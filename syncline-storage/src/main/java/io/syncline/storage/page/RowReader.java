@@ -1,6 +1,6 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.btree.RecordBuilder;
 import io.syncline.storage.page.btree.Tree;
 import io.syncline.storage.page.btree.TreeCursor;

@@ -1,6 +1,6 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value.IntegerValue;
+import io.syncline.core.value.Value.IntegerValue;
 import io.syncline.storage.page.btree.RecordReader;
 import io.syncline.storage.page.btree.Tree;
 import io.syncline.storage.page.btree.TreeCursor;

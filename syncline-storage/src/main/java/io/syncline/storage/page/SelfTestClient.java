@@ -3,7 +3,7 @@ package io.syncline.storage.page;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.io.BufferedReader;

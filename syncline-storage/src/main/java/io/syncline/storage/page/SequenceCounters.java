@@ -1,6 +1,6 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Database;
 import java.util.HashMap;
 import java.util.Map;

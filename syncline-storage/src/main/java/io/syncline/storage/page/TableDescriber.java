@@ -1,7 +1,5 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value.StorageClass;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.sql.Constraint;
@@ -10,6 +8,8 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value.StorageClass;
 import io.syncline.storage.page.btree.KeyOrder;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;

@@ -2,13 +2,13 @@ package io.syncline.storage.page;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;

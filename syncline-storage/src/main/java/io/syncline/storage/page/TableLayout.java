@@ -1,10 +1,10 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.IntegerValue;
-import io.syncline.core.row.Value.NullValue;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.IntegerValue;
+import io.syncline.core.value.Value.NullValue;
 import io.syncline.storage.page.btree.KeyOrder;
 import io.syncline.storage.page.btree.RecordBuilder;
 import io.syncline.storage.page.btree.TreeKey;

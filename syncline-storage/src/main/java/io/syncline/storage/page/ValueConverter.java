@@ -1,11 +1,11 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.IntegerValue;
-import io.syncline.core.row.Value.RealValue;
-import io.syncline.core.row.Value.TextValue;
 import io.syncline.core.schema.Affinity;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.IntegerValue;
+import io.syncline.core.value.Value.RealValue;
+import io.syncline.core.value.Value.TextValue;
 import io.syncline.storage.sqlite.Database;
 import java.util.HashMap;
 import java.util.List;

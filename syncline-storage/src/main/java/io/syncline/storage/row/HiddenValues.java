@@ -3,16 +3,16 @@ package io.syncline.storage.row;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.KeyFormat;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;

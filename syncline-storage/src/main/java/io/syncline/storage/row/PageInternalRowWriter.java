@@ -2,8 +2,8 @@ package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.ValueCodec;
+import io.syncline.core.codec.ValueCodec;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.PageTransaction;
 import io.syncline.storage.page.RowChanges;
 import io.syncline.storage.page.RowEditor;

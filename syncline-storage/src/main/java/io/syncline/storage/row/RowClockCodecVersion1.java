@@ -1,14 +1,14 @@
 package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
+import io.syncline.core.util.Text;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package io.syncline.storage.row;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.RowChanges;
 import io.syncline.storage.page.RowEditor;
 import io.syncline.storage.page.file.PageWriteAbortedException;

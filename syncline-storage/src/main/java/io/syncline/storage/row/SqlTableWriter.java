@@ -2,8 +2,8 @@ package io.syncline.storage.row;
 
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.syncline.storage.row;
 
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.syncline.storage.row;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.ArrayList;

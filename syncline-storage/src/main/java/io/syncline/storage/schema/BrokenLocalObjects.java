@@ -2,11 +2,15 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.ReferenceRules;
+import io.syncline.storage.schema.definition.SchemaBaseline;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -144,7 +148,7 @@ final class BrokenLocalObjects {
       if (!e.isStatementError()) {
         throw e;
       }
-      return Optional.of(Findings.describeError(e));
+      return Optional.of(Diagnostics.describeError(e));
     }
   }
 

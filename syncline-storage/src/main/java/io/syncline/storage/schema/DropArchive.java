@@ -1,9 +1,9 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,13 +22,13 @@ public final class DropArchive {
   private final ReplicaSchema schema;
   private final Path directory;
 
-  DropArchive(ReplicaSchema schema) {
+  public DropArchive(ReplicaSchema schema) {
     this.schema = schema;
     directory = schema.getDatabase().getFile().resolveSibling(DIRECTORY_NAME);
   }
 
   /** Returns the archive's path, which exists once a migration that drops data is applied. */
-  Path getFile(Migration migration) {
+  public Path getFile(Migration migration) {
     return directory.resolve(
         Text.format("V%d-%.8s.db", migration.getVersion(), migration.getHash()));
   }
@@ -57,7 +57,7 @@ public final class DropArchive {
     }
   }
 
-  void createDirectory() {
+  public void createDirectory() {
     try {
       Files.createDirectories(directory);
     } catch (IOException e) {

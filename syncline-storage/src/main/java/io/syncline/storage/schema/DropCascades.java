@@ -2,15 +2,16 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
-import io.syncline.storage.capture.OutboxEditor;
-import io.syncline.storage.capture.OutboxEditor.Operation;
-import io.syncline.storage.capture.OutboxEditor.Write;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.storage.outbox.OutboxEditor;
+import io.syncline.storage.outbox.OutboxEditor.Operation;
+import io.syncline.storage.outbox.OutboxEditor.Write;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

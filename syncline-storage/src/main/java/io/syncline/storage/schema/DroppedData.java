@@ -2,11 +2,11 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
@@ -16,9 +16,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The stored data that a migration removes from one table, under the replica's present names. */
-record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
+public record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
   /** Returns what of {@code present} the migration to {@code target} drops. */
-  static List<DroppedData> findAll(Catalog present, Catalog target) {
+  public static List<DroppedData> findAll(Catalog present, Catalog target) {
     List<DroppedData> drops = new ArrayList<>();
     for (Table table : present.getLiveTables()) {
       Table targetTable = target.getTable(table.getId());
@@ -49,7 +49,7 @@ record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
   }
 
   /** Counts the rows or values, which scans the table. */
-  List<String> describeAmount(Database database) {
+  public List<String> describeAmount(Database database) {
     String tableName = quoteIdentifier(table.getName());
     if (isWholeTable) {
       long rowCount = database.queryLong("SELECT count(*) FROM " + tableName);

@@ -1,18 +1,21 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.capture.Capture;
-import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.schema.definition.ReferenceRules;
+import io.syncline.storage.schema.definition.SchemaBaseline;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import java.util.List;
 
 /** Executes a migration on a replica. The DDL runs without capture, so it generates no edits. */
-final class MigrationRunner {
+public final class MigrationRunner {
   /** Holds what a migration writes under the lock, so that no page is written twice. */
   private static final int CACHE_KIBIBYTES = 32 << 10;
 
@@ -39,7 +42,7 @@ final class MigrationRunner {
   }
 
   /** Runs {@code work} in one write transaction without foreign keys. */
-  void runInTransaction(Runnable work) {
+  public void runInTransaction(Runnable work) {
 
     long foreignKeys = database.queryLong("PRAGMA foreign_keys");
     long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
@@ -116,7 +119,7 @@ final class MigrationRunner {
   }
 
   /** Runs {@code work}, which turns the schema of {@code previous} into that of {@code catalog}. */
-  void runWithoutCapture(Catalog previous, Catalog catalog, Runnable work) {
+  public void runWithoutCapture(Catalog previous, Catalog catalog, Runnable work) {
     changeSchema(previous, catalog, work, () -> {});
   }
 

@@ -1,9 +1,9 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,13 +1,14 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.page.BulkTransaction;
 import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.row.HiddenValues;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.wal.WalManager;
 import java.util.ArrayList;
@@ -257,7 +258,7 @@ public final class OnlineMigrator {
     return database.queryList(
         "SELECT name FROM sqlite_schema WHERE type = 'table' AND name GLOB ?",
         row -> row.getString(0),
-        OnlinePlanner.NAME_PREFIX + "*");
+        SchemaObject.PREPARED_NAME_PREFIX + "*");
   }
 
   private void runTransaction(Runnable work) {

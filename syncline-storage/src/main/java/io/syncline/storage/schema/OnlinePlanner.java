@@ -1,12 +1,13 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.MigrationStep;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.MigrationStep;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import org.slf4j.LoggerFactory;
 
 /** Predicts what a migration's steps make of its large tables, by running them on empty ones. */
 final class OnlinePlanner {
-  static final String NAME_PREFIX = "_syncline_copy_";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(OnlinePlanner.class);
 

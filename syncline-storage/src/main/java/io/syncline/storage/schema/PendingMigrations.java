@@ -1,12 +1,13 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Applies a replica's known migrations up to its pin, and records why one fails. */
-final class PendingMigrations {
+public final class PendingMigrations {
   /** A failing migration holds the write lock for at most about a tenth of the time. */
   private static final int RETRY_DELAY_FACTOR = 10;
 
@@ -65,7 +66,7 @@ final class PendingMigrations {
   }
 
   /** Applies the next {@code migrations} in the caller's transaction. */
-  void runMigrations(List<Migration> migrations) {
+  public void runMigrations(List<Migration> migrations) {
     Catalog previous = schema.getCatalog();
     List<Obstacle> drift = previous.getVersion() == 0 ? List.of() : schema.findDrift();
     if (!drift.isEmpty()) {
@@ -160,7 +161,7 @@ final class PendingMigrations {
   private void recordFailure(Migration migration, SynclineException error) {
     String cause =
         error instanceof StorageException storageError && storageError.isStatementError()
-            ? Findings.describeError(storageError)
+            ? Diagnostics.describeError(storageError)
             : error.getMessage();
     String failure =
         Text.format(

@@ -1,8 +1,9 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.page.BulkTransaction;
+import io.syncline.storage.schema.step.StepRunner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;

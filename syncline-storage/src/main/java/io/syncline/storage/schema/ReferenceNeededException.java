@@ -1,7 +1,7 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 
 /** A repair was rolled back, because only another replica has the replicated values. */
 public final class ReferenceNeededException extends SynclineException {

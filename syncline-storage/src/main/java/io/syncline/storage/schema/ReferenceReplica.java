@@ -6,7 +6,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.CommonHistory;
-import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;

@@ -3,7 +3,7 @@ package io.syncline.storage.schema;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.capture.OutboxEditor;
+import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.sqlite.Database;
 import java.util.HashSet;
 import java.util.Set;

@@ -1,14 +1,17 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Obstacle;
-import io.syncline.core.schema.SchemaHistory;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.KeyCounters;
+import io.syncline.storage.schema.definition.SchemaBaseline;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
@@ -197,15 +200,15 @@ public final class ReplicaSchema implements SchemaHistory {
     ShippedObjects.clearTables(database, getCatalog());
   }
 
-  Database getDatabase() {
+  public Database getDatabase() {
     return database;
   }
 
-  int getSiteId() {
+  public int getSiteId() {
     return siteId;
   }
 
-  Clock getClock() {
+  public Clock getClock() {
     return clock;
   }
 
@@ -213,7 +216,7 @@ public final class ReplicaSchema implements SchemaHistory {
     return store;
   }
 
-  PendingMigrations getPendingMigrations() {
+  public PendingMigrations getPendingMigrations() {
     return pendingMigrations;
   }
 
@@ -221,7 +224,7 @@ public final class ReplicaSchema implements SchemaHistory {
     return runner.getOnlineMigrator();
   }
 
-  MigrationRunner getRunner() {
+  public MigrationRunner getRunner() {
     return runner;
   }
 

@@ -1,16 +1,17 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.Clock;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
-import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.MissedEdits;
-import io.syncline.storage.capture.Outbox;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.HiddenValues;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.schema.step.StepRunner;
 import io.syncline.storage.sqlite.Database;
 import java.util.Optional;
 

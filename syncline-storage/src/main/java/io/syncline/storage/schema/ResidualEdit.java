@@ -2,13 +2,13 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.ValueCodec;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,9 +19,9 @@ import java.util.Map;
  *
  * @param values the written values by column id, in ascending id order
  */
-record ResidualEdit(Operation operation, List<Value> key, Map<Integer, Value> values) {
+public record ResidualEdit(Operation operation, List<Value> key, Map<Integer, Value> values) {
   /** The declaration order is part of the encoding. */
-  enum Operation {
+  public enum Operation {
     INSERT,
     UPDATE,
     DELETE
@@ -40,7 +40,7 @@ record ResidualEdit(Operation operation, List<Value> key, Map<Integer, Value> va
   }
 
   @SuppressWarnings("EnumOrdinal")
-  void encodeTo(ByteWriter writer) {
+  public void encodeTo(ByteWriter writer) {
     writer.writeVarint(operation.ordinal());
     key.forEach(value -> ValueCodec.writeValue(value, writer));
     writer.writeVarint(values.size());

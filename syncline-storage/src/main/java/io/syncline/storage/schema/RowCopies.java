@@ -2,10 +2,11 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import java.util.stream.Collectors;
 

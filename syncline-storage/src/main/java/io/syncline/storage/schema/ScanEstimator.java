@@ -1,13 +1,14 @@
 package io.syncline.storage.schema;
 
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.MigrationStep;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.MigrationStep;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TokenCursor;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.List;

@@ -1,11 +1,14 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.Capture;
+import io.syncline.storage.schema.definition.LocalObjectRules;
+import io.syncline.storage.schema.definition.SchemaBaseline;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.HashSet;

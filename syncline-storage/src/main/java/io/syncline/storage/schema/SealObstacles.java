@@ -1,8 +1,9 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.Text;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.capture.Outbox;
+import io.syncline.core.util.Text;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.schema.definition.TableInfo;
 import java.util.Optional;
 
 /**

@@ -2,11 +2,15 @@ package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.ReferenceRules;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;

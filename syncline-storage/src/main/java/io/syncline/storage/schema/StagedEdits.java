@@ -1,9 +1,10 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.codec.ByteReader;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Migration;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class StagedEdits {
 
   private final Database database;
 
-  StagedEdits(Database database) {
+  public StagedEdits(Database database) {
     this.database = database;
   }
 
@@ -46,7 +47,7 @@ public final class StagedEdits {
     database.executeScript("DROP TABLE _syncline_staged_statement");
   }
 
-  void addBlock(Migration migration, int tableId, byte[] encodedEdits) {
+  public void addBlock(Migration migration, int tableId, byte[] encodedEdits) {
     database.execute(
         "INSERT INTO _syncline_staged_edit VALUES (NULL, ?, ?, ?, ?)",
         migration.getVersion(),
@@ -58,7 +59,7 @@ public final class StagedEdits {
   /**
    * Replaces the edits of {@code migration} with those that {@code source} has for {@code draft}.
    */
-  void copyEdits(Migration migration, StagedEdits source, Migration draft) {
+  public void copyEdits(Migration migration, StagedEdits source, Migration draft) {
     database.runInTransaction(
         () -> {
           database.execute(
@@ -70,14 +71,14 @@ public final class StagedEdits {
         });
   }
 
-  boolean hasEdits(Migration migration) {
+  public boolean hasEdits(Migration migration) {
     return database.queryLong(
             "SELECT 1 FROM _syncline_staged_edit WHERE migration_hash = ?", migration.getHash())
         != 0;
   }
 
   /** Deletes the edits of every attempt to publish a version up to {@code version}. */
-  void deleteThrough(int version) {
+  public void deleteThrough(int version) {
     database.execute("DELETE FROM _syncline_staged_edit WHERE version <= ?", version);
   }
 
@@ -85,7 +86,7 @@ public final class StagedEdits {
    * Writes the edits into the tables and passes each to {@code recorder}. Capture must be
    * suspended. The edits include the effects of replicated triggers, so only local ones fire.
    */
-  void applyEdits(Migration migration, BiConsumer<Table, RowState> recorder) {
+  public void applyEdits(Migration migration, BiConsumer<Table, RowState> recorder) {
     if (!hasEdits(migration)) {
       return;
     }

@@ -8,6 +8,8 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.schema.definition.RecordLayout;
+import io.syncline.storage.schema.definition.TableInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

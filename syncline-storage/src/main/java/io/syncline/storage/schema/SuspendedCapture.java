@@ -5,6 +5,8 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.ViolationQuery;
+import io.syncline.storage.schema.definition.SchemaBaseline;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;

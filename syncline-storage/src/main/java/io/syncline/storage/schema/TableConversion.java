@@ -1,11 +1,14 @@
 package io.syncline.storage.schema;
 
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.step.DerivedValues;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.HashMap;

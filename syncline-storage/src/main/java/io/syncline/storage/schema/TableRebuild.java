@@ -3,6 +3,8 @@ package io.syncline.storage.schema;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.page.TableCopy;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,7 +117,7 @@ final class TableRebuild implements AutoCloseable {
       List<TableStorage.Index> indexes) {
     TableCopyDefinition definition =
         storage.defineCopy(
-            OnlinePlanner.NAME_PREFIX + role + "_" + table.getId(), columns, indexes);
+            SchemaObject.PREPARED_NAME_PREFIX + role + "_" + table.getId(), columns, indexes);
     definitions.add(definition);
     return definition;
   }

@@ -3,12 +3,15 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.schema.TableInfo.ColumnInfo;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -190,7 +193,7 @@ final class TableRestoration {
       throw new SynclineException(
           Text.format(
               "cannot repair table %s: its rows do not fit the published definition (%s); correct them and repair again",
-              table.getName(), Findings.describeError(e)),
+              table.getName(), Diagnostics.describeError(e)),
           e);
     }
   }

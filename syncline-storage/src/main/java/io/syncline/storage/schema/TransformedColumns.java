@@ -2,10 +2,12 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.TableCopy;
+import io.syncline.storage.schema.step.DerivationInputs;
+import io.syncline.storage.schema.step.DerivedValues;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.ArrayList;

@@ -1,2 +1,5 @@
-/** Adopts a database, plans and applies migrations, and detects and repairs schema drift. */
+/** Applies migrations to a replica, and repairs its schema. */
+@NullMarked
 package io.syncline.storage.schema;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,8 @@
 package io.syncline.storage.sqlite;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Affinity;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 
 /** Has SQLite apply a column affinity to a value. */
 public final class Affinities {

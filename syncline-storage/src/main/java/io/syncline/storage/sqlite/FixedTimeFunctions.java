@@ -2,9 +2,9 @@ package io.syncline.storage.sqlite;
 
 import static io.syncline.core.sql.SqlText.quoteString;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.PortabilityRules;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Instant;

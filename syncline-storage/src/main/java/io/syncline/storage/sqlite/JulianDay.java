@@ -1,6 +1,6 @@
 package io.syncline.storage.sqlite;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 
 /** Converts the result of {@code julianday()}, whose precision is about 40 microseconds. */
 public final class JulianDay {

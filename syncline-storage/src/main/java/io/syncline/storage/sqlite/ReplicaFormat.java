@@ -1,7 +1,7 @@
 package io.syncline.storage.sqlite;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 
 /** The version of the {@code _syncline_*} objects in a replica or snapshot file. */
 public final class ReplicaFormat {

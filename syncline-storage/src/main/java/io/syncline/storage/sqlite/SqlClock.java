@@ -1,6 +1,6 @@
 package io.syncline.storage.sqlite;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 

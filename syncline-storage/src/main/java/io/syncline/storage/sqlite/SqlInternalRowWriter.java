@@ -1,7 +1,7 @@
 package io.syncline.storage.sqlite;
 
-import io.syncline.core.Text;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -2,15 +2,15 @@ package io.syncline.storage.sqlite;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.DerivationEvaluator;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Derivation;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Tokenizer;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

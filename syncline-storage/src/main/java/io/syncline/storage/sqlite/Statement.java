@@ -2,11 +2,11 @@ package io.syncline.storage.sqlite;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.codec.Hash;
-import io.syncline.core.row.Value;
-import io.syncline.core.row.Value.BlobValue;
-import io.syncline.core.row.Value.IntegerValue;
-import io.syncline.core.row.Value.RealValue;
-import io.syncline.core.row.Value.TextValue;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.BlobValue;
+import io.syncline.core.value.Value.IntegerValue;
+import io.syncline.core.value.Value.RealValue;
+import io.syncline.core.value.Value.TextValue;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

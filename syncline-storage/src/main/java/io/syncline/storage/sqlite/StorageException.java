@@ -1,7 +1,7 @@
 package io.syncline.storage.sqlite;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.sqlite.SQLiteErrorCode;

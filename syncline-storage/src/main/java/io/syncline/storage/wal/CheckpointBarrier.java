@@ -1,6 +1,6 @@
 package io.syncline.storage.wal;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.syncline.storage.wal;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.page.file.WalInspector;
 import io.syncline.storage.page.file.WalPosition;
 import io.syncline.storage.sqlite.Database;

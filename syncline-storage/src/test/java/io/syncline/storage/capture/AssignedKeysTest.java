@@ -2,7 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,9 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.UnsealedEdit;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

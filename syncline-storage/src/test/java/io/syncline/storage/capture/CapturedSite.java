@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.value.Value;
 import io.syncline.storage.conflict.Conflicts;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.Statement;

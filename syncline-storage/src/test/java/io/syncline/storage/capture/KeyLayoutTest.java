@@ -4,7 +4,7 @@ import static io.syncline.storage.capture.CapturedSite.SITE_ID;
 import static io.syncline.storage.capture.KeyLayout.MIN_LARGE_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.KeyLayout.Zone;
 import java.time.Duration;
 import java.util.Collections;

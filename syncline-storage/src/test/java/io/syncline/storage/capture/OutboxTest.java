@@ -2,6 +2,10 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.ReadPosition;
+import io.syncline.storage.outbox.UnsealedEdit;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

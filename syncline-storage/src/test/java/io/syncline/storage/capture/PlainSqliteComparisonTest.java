@@ -2,7 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;

@@ -2,8 +2,11 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.util.Text;
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.Restamping;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

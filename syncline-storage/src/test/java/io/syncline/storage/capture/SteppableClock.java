@@ -1,7 +1,7 @@
 package io.syncline.storage.capture;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Uptime;
+import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
 
 /** A clock with a true time and an adjustable wall-clock error. */
 final class SteppableClock implements Clock {

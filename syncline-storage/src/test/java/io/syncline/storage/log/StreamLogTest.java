@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Clock;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -119,7 +119,7 @@ class StreamLogTest {
         .isEqualTo(1);
     assertThat(log.getTruncator().truncateStreams(log.getHeads(), 50)).isEqualTo(1);
 
-    assertThat(log.getFloorOffset(STREAM_ID)).isEqualTo(6);
+    assertThat(log.getLogStartOffset(STREAM_ID)).isEqualTo(6);
     assertThat(readRange(5, 9)).isEmpty();
     assertThat(readBatchNumbers(6, 9)).containsExactly(6, 7, 8);
   }

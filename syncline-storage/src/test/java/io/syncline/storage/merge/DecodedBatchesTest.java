@@ -2,10 +2,10 @@ package io.syncline.storage.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaFixture;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Advances with each call, so that a rebase times out at a reproducible point. */

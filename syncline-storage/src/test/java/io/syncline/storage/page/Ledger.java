@@ -2,7 +2,7 @@ package io.syncline.storage.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.RowOperations.Kind;
 import io.syncline.storage.page.RowOperations.Operation;
 import io.syncline.storage.page.file.PageCommit;

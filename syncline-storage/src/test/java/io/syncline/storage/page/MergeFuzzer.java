@@ -4,7 +4,7 @@ import static io.syncline.storage.page.RandomValues.chooseElement;
 import static io.syncline.storage.page.RandomValues.chooseSize;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.ObservedFile.Step;
 import io.syncline.storage.page.RowOperations.Operation;
 import io.syncline.storage.page.file.PageCommit;

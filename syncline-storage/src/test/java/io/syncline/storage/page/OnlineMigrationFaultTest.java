@@ -2,13 +2,13 @@ package io.syncline.storage.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaFixture;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.page.file.WalSettings;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
-import io.syncline.core.row.Value;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.value.Value;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaFixture;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.page.file.WalSettings;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.io.IOException;

@@ -5,8 +5,8 @@ import static io.syncline.storage.page.file.PageCommit.Protocol.STAGED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.Clock;
-import io.syncline.core.row.Value;
+import io.syncline.core.time.Clock;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;

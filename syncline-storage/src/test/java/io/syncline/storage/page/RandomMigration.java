@@ -3,7 +3,7 @@ package io.syncline.storage.page;
 import static io.syncline.storage.page.RandomValues.chooseElement;
 import static io.syncline.storage.page.RandomValues.chooseSize;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

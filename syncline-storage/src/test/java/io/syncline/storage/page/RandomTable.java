@@ -3,8 +3,8 @@ package io.syncline.storage.page;
 import static io.syncline.storage.page.RandomValues.chooseElement;
 import static io.syncline.storage.page.RandomValues.chooseSize;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.RowOperations.Kind;
 import io.syncline.storage.page.RowOperations.Operation;
 import io.syncline.storage.sqlite.Database;

@@ -1,6 +1,6 @@
 package io.syncline.storage.page;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import java.util.List;
 import java.util.Random;
 

@@ -2,7 +2,7 @@ package io.syncline.storage.page;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.io.IOException;

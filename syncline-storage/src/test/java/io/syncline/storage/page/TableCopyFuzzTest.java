@@ -4,7 +4,7 @@ import static io.syncline.storage.page.RandomValues.chooseSize;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.ObservedFile.Step;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalSettings;

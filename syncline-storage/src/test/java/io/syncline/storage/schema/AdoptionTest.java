@@ -3,10 +3,11 @@ package io.syncline.storage.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.core.time.Clock;
+import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -142,7 +143,7 @@ class AdoptionTest {
             "CREATE TABLE job(id INTEGER PRIMARY KEY CHECK (id < 1000000));"
                 + "CREATE TABLE settings(id INTEGER PRIMARY KEY CHECK (id = 1));"
                 + "CREATE TABLE van(id INTEGER PRIMARY KEY CHECK (id > 0))");
-    Adoption.Diagnostics diagnostics =
+    Adoption.CheckResult diagnostics =
         Adoption.checkDatabase(new Adoption.Request(source, 1, List.of()));
     assertThat(diagnostics.obstacles()).singleElement().asString().contains("CHECK (id < 1000000)");
     assertThat(diagnostics.warnings()).singleElement().asString().contains("CHECK (id = 1)");

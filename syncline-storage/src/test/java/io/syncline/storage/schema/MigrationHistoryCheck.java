@@ -3,12 +3,15 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.plan.DeclaredSchema;
+import io.syncline.storage.schema.publish.MigrationFile;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;

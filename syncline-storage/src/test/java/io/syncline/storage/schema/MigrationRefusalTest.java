@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.core.time.Clock;
+import io.syncline.storage.schema.plan.MigrationPlan;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

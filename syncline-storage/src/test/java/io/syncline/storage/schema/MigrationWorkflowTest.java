@@ -3,7 +3,9 @@ package io.syncline.storage.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.storage.schema.plan.MigrationPlan;
+import io.syncline.storage.schema.publish.MigrationDryRun;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.charset.Charset;

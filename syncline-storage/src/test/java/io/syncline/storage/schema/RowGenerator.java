@@ -6,12 +6,13 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.core.sql.SqlText.quoteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.Tokenizer;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import io.syncline.storage.sqlite.StorageException;

@@ -2,9 +2,10 @@ package io.syncline.storage.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
+import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;

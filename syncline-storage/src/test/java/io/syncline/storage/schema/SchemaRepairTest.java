@@ -3,10 +3,13 @@ package io.syncline.storage.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
+import io.syncline.storage.schema.definition.SchemaBaseline;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;

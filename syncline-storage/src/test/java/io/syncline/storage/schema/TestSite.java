@@ -2,15 +2,19 @@ package io.syncline.storage.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.capture.EditCursor;
-import io.syncline.storage.capture.Outbox;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.merge.Merger;
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.plan.MigrationPlan;
+import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.storage.schema.publish.MigrationWorkflow;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.Publication;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.Publication;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.RecordBody;
@@ -141,9 +141,9 @@ public final class Authority {
   }
 
   /** Refuses a name that is repeated or that an unrevoked site has. */
-  void checkNames(List<EnrolmentRequest> requests, FleetView view) {
+  void checkNames(List<EnrollmentRequest> requests, FleetView view) {
     Set<String> names = new HashSet<>();
-    for (EnrolmentRequest request : requests) {
+    for (EnrollmentRequest request : requests) {
       if (!names.add(request.name())) {
         throw new SynclineException("the site name '" + request.name() + "' is listed twice");
       }
@@ -156,9 +156,9 @@ public final class Authority {
     }
   }
 
-  /** Enrols all of {@code requests} or none. */
+  /** Enrolls all of {@code requests} or none. */
   List<CredentialsFile> enrollSites(
-      List<EnrolmentRequest> requests, List<Address> depotAddresses, long incarnation) {
+      List<EnrollmentRequest> requests, List<Address> depotAddresses, long incarnation) {
     return store.callInTransaction(
         view -> {
           checkNames(requests, view);
@@ -169,13 +169,13 @@ public final class Authority {
                   .toList();
           List<CredentialsFile> files = new ArrayList<>();
           int siteId = 0;
-          for (EnrolmentRequest request : requests) {
+          for (EnrollmentRequest request : requests) {
             siteId = freeIds.nextSetBit(siteId + 1);
             SiteIdentity identity = new SiteIdentity(siteId, request.name(), request.role());
             files.add(enrollSite(identity, revocations, depotAddresses));
           }
           new RollbackGuard(store, clock, random)
-              .recordEnrolments(files.stream().map(file -> file.getIdentity().siteId()).toList());
+              .recordEnrollments(files.stream().map(file -> file.getIdentity().siteId()).toList());
           return files;
         });
   }
@@ -231,7 +231,7 @@ public final class Authority {
     while (freeIds.cardinality() < idCount) {
       if (!view.getVoterIds().isEmpty()) {
         throw new SynclineException(
-            "a concurrent enrolment used the reserved site ids; run the command again");
+            "a concurrent enrollment used the reserved site ids; run the command again");
       }
       SiteIdBlocks.reserveBlocks(entry, idCount - freeIds.cardinality(), blockSequence);
       freeIds = findFreeIds(entry);

@@ -45,7 +45,7 @@ final class AuthorityMaintenance {
     retryTimer.cancel();
   }
 
-  /** A peer can return an enrolment that a restore had lost, and it can be due already. */
+  /** A peer can return an enrollment that a restore had lost, and it can be due already. */
   private void advanceRenewal() {
     if (!isRenewalAdvanced) {
       isRenewalAdvanced = true;

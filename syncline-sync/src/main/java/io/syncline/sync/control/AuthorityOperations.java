@@ -1,6 +1,6 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.schema.Publication;
+import io.syncline.core.migration.Publication;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.security.SiteIdentity;
@@ -28,11 +28,11 @@ public final class AuthorityOperations {
   }
 
   /**
-   * Enrols all of {@code requests} or none. It needs the voters only to reserve more site ids: past
-   * the first 8,190 sites, and after a restore.
+   * Enrolls all of {@code requests} or none. It needs the voters only to reserve more site ids:
+   * past the first 8,190 sites, and after a restore.
    */
   public CompletableFuture<List<CredentialsFile>> enrollSites(
-      List<EnrolmentRequest> requests, List<Address> depotAddresses) {
+      List<EnrollmentRequest> requests, List<Address> depotAddresses) {
     List<Address> addresses = List.copyOf(depotAddresses);
     return runOperation(
         (service, incarnation) ->
@@ -107,7 +107,7 @@ public final class AuthorityOperations {
   }
 
   private CompletableFuture<Void> reserveSiteIds(
-      ControlService service, long incarnation, List<EnrolmentRequest> requests) {
+      ControlService service, long incarnation, List<EnrollmentRequest> requests) {
     ChainPublisher.Change reservation =
         (entry, view) -> {
           authority.checkNames(requests, view);
@@ -126,7 +126,7 @@ public final class AuthorityOperations {
                         .publishChange(reservation));
   }
 
-  /** Without voters, a copy that may lack chain entries enrols without a reservation. */
+  /** Without voters, a copy that may lack chain entries enrolls without a reservation. */
   private boolean needsReservation(ControlService service, long incarnation, int siteCount) {
     FleetView view = store.getView();
     boolean canReserve = !view.getVoterIds().isEmpty() || service.createGuard().isOwnHead(view);

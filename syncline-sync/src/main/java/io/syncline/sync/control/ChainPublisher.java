@@ -64,11 +64,11 @@ final class ChainPublisher {
   }
 
   private static CompletableFuture<Void> askDepots(ControlService service, RollbackGuard guard) {
-    DepotSessions witnesses = new DepotSessions(service);
-    return witnesses
-        .connectDepots(witnesses::hasVoterMajority)
-        .thenApply(unused -> witnesses.getFailures())
-        .whenComplete((result, failure) -> witnesses.closeSessions())
+    DepotSessions confirmingPeers = new DepotSessions(service);
+    return confirmingPeers
+        .connectDepots(confirmingPeers::hasVoterMajority)
+        .thenApply(unused -> confirmingPeers.getFailures())
+        .whenComplete((result, failure) -> confirmingPeers.closeSessions())
         .thenCompose(
             depotFailures ->
                 service.submitTask(

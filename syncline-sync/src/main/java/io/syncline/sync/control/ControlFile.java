@@ -1,9 +1,9 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Release;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Release;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.Statement;
@@ -107,11 +107,13 @@ final class ControlFile {
         || (failure instanceof StorageException storageFailure && storageFailure.isCorrupt());
   }
 
-  /** A file of this fleet has the site's enrolment or, if it is another site's, the authority's. */
+  /**
+   * A file of this fleet has the site's enrollment or, if it is another site's, the authority's.
+   */
   private void checkFleet() {
-    ControlRecord enrolment =
-        ControlRecord.decodeRecord(identityFile.enrolmentRecord().toByteArray());
-    if (new RecordTable(database).findSequence(enrolment) != 0) {
+    ControlRecord enrollment =
+        ControlRecord.decodeRecord(identityFile.enrollmentRecord().toByteArray());
+    if (new RecordTable(database).findSequence(enrollment) != 0) {
       return;
     }
     FleetView view = new FleetView(identityFile.credentials());
@@ -174,7 +176,7 @@ final class ControlFile {
     LocalStateTable.createTable(database);
     database.execute("PRAGMA user_version = " + FORMAT_VERSION);
     contents.localStates.forEach(new LocalStateTable(database)::writeValue);
-    List<byte[]> records = new ArrayList<>(List.of(identityFile.enrolmentRecord().toByteArray()));
+    List<byte[]> records = new ArrayList<>(List.of(identityFile.enrollmentRecord().toByteArray()));
     identityFile.revocationRecords().forEach(encoded -> records.add(encoded.toByteArray()));
     records.addAll(contents.encodedRecords.values());
     RecordTable table = new RecordTable(database);

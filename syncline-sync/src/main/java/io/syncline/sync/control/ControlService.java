@@ -1,7 +1,7 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;

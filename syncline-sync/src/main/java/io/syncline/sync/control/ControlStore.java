@@ -1,10 +1,10 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.Publication;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.Publication;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.control.ControlProto.Records;
@@ -101,19 +101,19 @@ public final class ControlStore implements AutoCloseable {
     if (view.isSelfRevoked()) {
       throw new SynclineException(
           Text.format(
-              "%s has been revoked, and syncs no more. Its unsent edits are still saved: 'syncline export %s FILE' writes them as SQL for another site. Then enrol it again, and join in a new directory",
+              "%s has been revoked, and syncs no more. Its unsent edits are still saved: 'syncline export %s FILE' writes them as SQL for another site. Then enroll it again, and join in a new directory",
               getIdentity(), getDirectory()));
     }
   }
 
   /** Returns the depots that the site was enrolled with, in their order of preference. */
-  public List<Address> getEnrolmentAddresses() {
+  public List<Address> getEnrollmentAddresses() {
     return identityFile.depotAddresses();
   }
 
-  /** Returns the addresses given at enrolment, then those that other depots announced. */
+  /** Returns the addresses given at enrollment, then those that other depots announced. */
   public List<Address> getDepotAddresses() {
-    Set<Address> addresses = new LinkedHashSet<>(getEnrolmentAddresses());
+    Set<Address> addresses = new LinkedHashSet<>(getEnrollmentAddresses());
     for (DepotInfo depot : view.getDepots()) {
       if (depot.address() != null && !depot.identity().equals(getIdentity())) {
         addresses.add(depot.address());

@@ -31,14 +31,14 @@ import org.jspecify.annotations.Nullable;
  * <p>The file is text: the line {@code syncline-credentials 1}, then the Base64 of a big-endian
  * CRC-32C followed by the {@link StoredCredentials} message that it covers.
  *
- * @param enrolmentRecord lets the site join at a depot that does not have this record yet
+ * @param enrollmentRecord lets the site join at a depot that does not have this record yet
  * @param revocationRecords those of depots, so that the site does not join at a revoked one
  * @param depotAddresses the depots to try first
  * @param authority the fleet's private key, at headquarters only
  */
 public record CredentialsFile(
     Credentials credentials,
-    ByteString enrolmentRecord,
+    ByteString enrollmentRecord,
     List<ByteString> revocationRecords,
     List<Address> depotAddresses,
     @Nullable Signer authority) {
@@ -73,7 +73,7 @@ public record CredentialsFile(
       return fromProto(parseBody(Base64.getMimeDecoder().decode(text.substring(bodyIndex))));
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new SynclineException(
-          file + " is truncated or corrupt; copy it again, or enrol the site again", e);
+          file + " is truncated or corrupt; copy it again, or enroll the site again", e);
     }
   }
 
@@ -128,7 +128,7 @@ public record CredentialsFile(
             .setCertificate(credentials.certificate().toProto())
             .setTlsPrivateKey(credentials.tlsPrivateKey())
             .setSigner(credentials.signer().toProto())
-            .setEnrolmentRecord(enrolmentRecord)
+            .setEnrolmentRecord(enrollmentRecord)
             .addAllRevocationRecords(revocationRecords);
     depotAddresses.forEach(address -> stored.addDepotAddresses(address.toString()));
     if (authority != null) {

@@ -1,6 +1,6 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.Release;
+import io.syncline.core.util.Release;
 import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.EventLoop;

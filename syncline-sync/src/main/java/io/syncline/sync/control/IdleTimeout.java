@@ -1,6 +1,6 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.TransportException;

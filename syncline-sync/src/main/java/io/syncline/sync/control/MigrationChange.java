@@ -1,9 +1,9 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.Publication;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.Publication;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import java.util.List;
 

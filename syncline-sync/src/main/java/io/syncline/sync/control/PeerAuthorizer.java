@@ -1,6 +1,6 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.Summary;
 import io.syncline.sync.control.ControlProto.Vote;
 import io.syncline.sync.runtime.TransportException;
@@ -60,14 +60,14 @@ final class PeerAuthorizer {
         store.callWithTable(table -> table.findCertificate(peer.siteId()));
     if (known.isPresent() && !known.get().verifyingKey().equals(certificate.verifyingKey())) {
       return Text.format(
-          "%s has the site id of %s; enrol it again and join with the new credentials",
+          "%s has the site id of %s; enroll it again and join with the new credentials",
           peer, known.get().identity());
     }
     long expiryMillis =
         Math.max(certificate.expiryMillis(), known.orElse(certificate).expiryMillis());
     if (expiryMillis < Math.min(nowMillis, view.getPosition().authorityMillis())) {
       return Text.format(
-          "the certificate of %s expired at %s and headquarters has not renewed it; enrol it again",
+          "the certificate of %s expired at %s and headquarters has not renewed it; enroll it again",
           peer, Instant.ofEpochMilli(expiryMillis));
     }
     return null;

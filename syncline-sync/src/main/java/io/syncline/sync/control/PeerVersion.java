@@ -1,8 +1,8 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.Release;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Release;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.Summary;
 import io.syncline.sync.runtime.PeerText;
 

@@ -1,9 +1,9 @@
 package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.BucketDigests;
 import io.syncline.sync.control.ControlProto.ControlFrame;
 import io.syncline.sync.control.ControlProto.RecordIds;

@@ -1,6 +1,6 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import io.syncline.sync.control.ControlProto.RecordBody;

@@ -1,8 +1,8 @@
 package io.syncline.sync.control;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.TransportException;

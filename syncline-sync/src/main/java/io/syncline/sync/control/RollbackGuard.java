@@ -1,9 +1,9 @@
 package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.GuardState;
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.runtime.Address;
@@ -62,8 +62,8 @@ final class RollbackGuard {
   Set<Integer> listPendingDepotIds() {
     return updateState(
         (state, view) ->
-            listWitnessIds(state, view).stream()
-                .filter(siteId -> !hasWitnessed(state, view, siteId))
+            listConfirmingPeerIds(state, view).stream()
+                .filter(siteId -> !hasConfirmed(state, view, siteId))
                 .collect(Collectors.toSet()));
   }
 
@@ -81,8 +81,8 @@ final class RollbackGuard {
     }
   }
 
-  /** A site that this copy enrols can have no lost entry, and is no evidence against one. */
-  void recordEnrolments(Collection<Integer> siteIds) {
+  /** A site that this copy enrolls can have no lost entry, and is no evidence against one. */
+  void recordEnrollments(Collection<Integer> siteIds) {
     updateState((state, view) -> state.addAllNewSiteIds(siteIds));
   }
 
@@ -136,17 +136,18 @@ final class RollbackGuard {
   }
 
   private boolean hasEvidence(GuardState.Builder state, FleetView view) {
-    List<Integer> witnessIds = listWitnessIds(state, view);
-    long witnessCount = witnessIds.stream().filter(id -> hasWitnessed(state, view, id)).count();
+    List<Integer> confirmingPeerIds = listConfirmingPeerIds(state, view);
+    long confirmingPeerCount =
+        confirmingPeerIds.stream().filter(id -> hasConfirmed(state, view, id)).count();
     int requiredCount =
         view.getVoterIds().isEmpty()
-            ? Math.max(1, witnessIds.size())
-            : new Quorum(witnessIds, false).getRequiredDepotCount();
+            ? Math.max(1, confirmingPeerIds.size())
+            : new Quorum(confirmingPeerIds, false).getRequiredDepotCount();
     return view.getChainLength() > 0
-        && (witnessCount >= requiredCount || haveAllAnswered(state, view));
+        && (confirmingPeerCount >= requiredCount || haveAllAnswered(state, view));
   }
 
-  /** A copy that knows no other site needs the operator: it may have lost their enrolments. */
+  /** A copy that knows no other site needs the operator: it may have lost their enrollments. */
   private boolean haveAllAnswered(GuardState.Builder state, FleetView view) {
     List<Integer> siteIds = listEarlierSiteIds(state, view);
     return siteIds.isEmpty()
@@ -162,7 +163,7 @@ final class RollbackGuard {
     return siteIds.stream().filter(siteId -> !view.isRevoked(siteId)).boxed().toList();
   }
 
-  private static List<Integer> listWitnessIds(GuardState.Builder state, FleetView view) {
+  private static List<Integer> listConfirmingPeerIds(GuardState.Builder state, FleetView view) {
     if (!view.getVoterIds().isEmpty()) {
       return view.getVoterIds();
     }
@@ -175,7 +176,7 @@ final class RollbackGuard {
   }
 
   /** Before there are voters, a depot that has only joined counts: that is how a fleet starts. */
-  private static boolean hasWitnessed(GuardState.Builder state, FleetView view, int siteId) {
+  private static boolean hasConfirmed(GuardState.Builder state, FleetView view, int siteId) {
     RecordState answer = state.getAnswersOrDefault(siteId, RecordState.RESTORED);
     return answer == RecordState.CURRENT
         || (answer == RecordState.CREATED && view.getVoterIds().isEmpty());

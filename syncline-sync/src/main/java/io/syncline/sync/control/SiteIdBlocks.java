@@ -2,7 +2,7 @@ package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.BitSet;
@@ -10,9 +10,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Site ids are reserved in the chain in blocks, each for one incarnation of headquarters. Enrolment
- * from an owned block needs no network, and a restored headquarters owns no block, so it cannot
- * reissue an id whose record it has lost.
+ * Site ids are reserved in the chain in blocks, each for one incarnation of headquarters.
+ * Enrollment from an owned block needs no network, and a restored headquarters owns no block, so it
+ * cannot reissue an id whose record it has lost.
  */
 final class SiteIdBlocks {
   private static final int BLOCK_SIZE = 1024;
@@ -49,7 +49,7 @@ final class SiteIdBlocks {
       if (freeBlocks.length == 0) {
         throw new SynclineException(
             Text.format(
-                "cannot enrol %d more sites: all %d site ids of the fleet are reserved",
+                "cannot enroll %d more sites: all %d site ids of the fleet are reserved",
                 remainingCount, SiteIdentity.MAX_SITE_ID));
       }
       int block = freeBlocks[random.nextInt(freeBlocks.length)];

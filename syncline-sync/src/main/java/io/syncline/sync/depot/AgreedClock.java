@@ -1,6 +1,6 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.util.Collection;
 import java.util.stream.Stream;
 

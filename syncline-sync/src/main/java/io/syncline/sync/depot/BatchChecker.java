@@ -1,18 +1,18 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlStore;
-import io.syncline.sync.protocol.ClockComparison;
-import io.syncline.sync.protocol.ClockSkewException;
+import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.ClockSkewException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.Clock;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
-import io.syncline.sync.protocol.ClockComparison;
-import io.syncline.sync.protocol.ClockStepDetector;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.ClockStepDetector;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -28,37 +28,37 @@ import org.jspecify.annotations.Nullable;
  * wrong time from a common source do not confirm each other.
  */
 final class ClockMonitor {
-  /** Longer than the longest delay between two attempts to reach a neighbour. */
-  private static final int DISAGREEMENT_LIFETIME_TICKS = 30;
+  /** Longer than the longest delay between two attempts to reach a neighbor. */
+  private static final int DISAGREEMENT_LIFETIME_HEARTBEAT_COUNT = 30;
 
   private static final long MAX_UNVERIFIED_MILLIS = Duration.ofDays(35).toMillis();
 
   /** The weight of one steady clock, or of two whose machines have restarted. */
   private static final int SUFFICIENT_WEIGHT = 2;
 
-  private static final int MAX_WITNESS_COUNT = 32;
+  private static final int MAX_CONFIRMING_PEER_COUNT = 32;
 
   private final Clock clock;
   private final AgreedClock agreedClock;
   private final Map<Integer, Disagreement> disagreements = new TreeMap<>();
   private final Map<Integer, Disagreement> deviceDisagreements = new TreeMap<>();
-  private final Map<Integer, Integer> weightsByWitness = new TreeMap<>();
+  private final Map<Integer, Integer> weightsByConfirmingPeer = new TreeMap<>();
   private ClockStepDetector stepsSinceReset;
 
   /** The last check that another site took part in, or else the start of this process. */
   private ClockEvent reference;
 
   private long agreementMillis;
-  private long tickCount;
+  private long heartbeatCount;
   private boolean isVerified;
   private boolean isOnlyDepot;
-  private boolean hasDeviceWitness;
-  private boolean isEveryDepotWitness;
+  private boolean hasConfirmingDevice;
+  private boolean hasEveryDepotConfirmed;
   private boolean hasJumpedInProcess;
   private @Nullable Disagreement majority;
 
   /** A site with another time. The offset is this depot's time minus that site's. */
-  record Disagreement(long offsetMillis, boolean isPeerVerified, int weight, long tickCount) {}
+  record Disagreement(long offsetMillis, boolean isPeerVerified, int weight, long heartbeatCount) {}
 
   /**
    * What earlier processes have stored.
@@ -71,11 +71,11 @@ final class ClockMonitor {
    * The state of the links to other depots.
    *
    * @param leadsByDepot for each connected depot, its time minus this depot's
-   * @param isComplete whether the first attempts to reach the neighbours have ended
-   * @param hasFailure whether a neighbour cannot be reached
+   * @param isComplete whether the first attempts to reach the neighbors have ended
+   * @param hasFailure whether a neighbor cannot be reached
    * @param otherDepotIds all other depots, connected or not
    */
-  record Neighbours(
+  record Neighbors(
       boolean isOnlyDepot,
       Map<Integer, Long> leadsByDepot,
       boolean isComplete,
@@ -98,34 +98,38 @@ final class ClockMonitor {
 
   void recordDisagreement(
       int depotId, long offsetMillis, boolean isPeerVerified, ClockContinuity continuity) {
-    weightsByWitness.remove(depotId);
+    weightsByConfirmingPeer.remove(depotId);
     disagreements.put(
-        depotId, new Disagreement(offsetMillis, isPeerVerified, getWeight(continuity), tickCount));
+        depotId,
+        new Disagreement(offsetMillis, isPeerVerified, getWeight(continuity), heartbeatCount));
   }
 
   void recordDeviceDisagreement(int siteId, long offsetMillis, ClockContinuity continuity) {
-    if (deviceDisagreements.size() < MAX_WITNESS_COUNT) {
+    if (deviceDisagreements.size() < MAX_CONFIRMING_PEER_COUNT) {
       deviceDisagreements.put(
-          siteId, new Disagreement(offsetMillis, false, getWeight(continuity), tickCount));
+          siteId, new Disagreement(offsetMillis, false, getWeight(continuity), heartbeatCount));
     }
   }
 
   /** Notes a site whose clock agrees. One depot suffices unless either clock has stepped. */
-  void recordWitness(int siteId, Role role, ClockContinuity continuity) {
+  void recordConfirmingPeer(int siteId, Role role, ClockContinuity continuity) {
     disagreements.remove(siteId);
     deviceDisagreements.remove(siteId);
-    hasDeviceWitness |= !role.isDepot();
+    hasConfirmingDevice |= !role.isDepot();
     boolean isSufficient = role.isDepot() && getContinuity() != ClockContinuity.STEPPED;
-    if (role.isDepot() || sumWitnessWeights() < MAX_WITNESS_COUNT * SUFFICIENT_WEIGHT) {
-      weightsByWitness.put(siteId, getWeight(continuity) * (isSufficient ? SUFFICIENT_WEIGHT : 1));
+    if (role.isDepot()
+        || sumConfirmingPeerWeights() < MAX_CONFIRMING_PEER_COUNT * SUFFICIENT_WEIGHT) {
+      weightsByConfirmingPeer.put(
+          siteId, getWeight(continuity) * (isSufficient ? SUFFICIENT_WEIGHT : 1));
     }
   }
 
   void runHeartbeat() {
-    tickCount++;
+    heartbeatCount++;
     disagreements
         .values()
-        .removeIf(item -> tickCount - item.tickCount() > DISAGREEMENT_LIFETIME_TICKS);
+        .removeIf(
+            item -> heartbeatCount - item.heartbeatCount() > DISAGREEMENT_LIFETIME_HEARTBEAT_COUNT);
   }
 
   /** Forgets every comparison if the clock has stepped, and returns whether it has. */
@@ -136,9 +140,9 @@ final class ClockMonitor {
     stepsSinceReset = new ClockStepDetector(clock);
     disagreements.clear();
     deviceDisagreements.clear();
-    weightsByWitness.clear();
-    hasDeviceWitness = false;
-    tickCount = 0;
+    weightsByConfirmingPeer.clear();
+    hasConfirmingDevice = false;
+    heartbeatCount = 0;
     isVerified = false;
     majority = null;
     followUptime();
@@ -146,32 +150,32 @@ final class ClockMonitor {
     return true;
   }
 
-  void updateVerdict(Neighbours neighbours) {
-    isOnlyDepot = neighbours.isOnlyDepot();
-    isEveryDepotWitness =
-        !neighbours.otherDepotIds().isEmpty()
-            && weightsByWitness.keySet().containsAll(neighbours.otherDepotIds());
+  void updateClockState(Neighbors neighbors) {
+    isOnlyDepot = neighbors.isOnlyDepot();
+    hasEveryDepotConfirmed =
+        !neighbors.otherDepotIds().isEmpty()
+            && weightsByConfirmingPeer.keySet().containsAll(neighbors.otherDepotIds());
     List<Disagreement> group = findLargestGroup(disagreements.values());
     Optional<Disagreement> verifiedPeer =
         group.stream().filter(Disagreement::isPeerVerified).findFirst();
     long ownVoteCount =
         1
-            + neighbours.leadsByDepot().keySet().stream()
-                .filter(depotId -> weightsByWitness.getOrDefault(depotId, 0) > 0)
+            + neighbors.leadsByDepot().keySet().stream()
+                .filter(depotId -> weightsByConfirmingPeer.getOrDefault(depotId, 0) > 0)
                 .count();
     boolean losesTie = group.size() == ownVoteCount && !isVerified && verifiedPeer.isPresent();
     majority = group.size() > ownVoteCount || losesTie ? verifiedPeer.orElse(group.get(0)) : null;
-    boolean isCompared = !neighbours.leadsByDepot().isEmpty() && neighbours.isComplete();
+    boolean isCompared = !neighbors.leadsByDepot().isEmpty() && neighbors.isComplete();
 
     boolean isConfirmed =
         isOnlyDepot
             ? isSupportedAsOnlyDepot()
             : isCompared
                 && ownVoteCount > group.size()
-                && (isVerified || isSupported() || (!neighbours.hasFailure() && isStepUnopposed()));
+                && (isVerified || isSupported() || (!neighbors.hasFailure() && isStepUnopposed()));
     isVerified = majority == null && (isConfirmed || (isVerified && !isOnlyDepot));
     if (isVerified && isConfirmed && !stepsSinceReset.hasStepped()) {
-      agreedClock.adoptMedian(neighbours.leadsByDepot().values());
+      agreedClock.adoptMedian(neighbors.leadsByDepot().values());
       recordAgreement();
     }
   }
@@ -210,20 +214,20 @@ final class ClockMonitor {
    * Returns whether the clock is verified, or has enough witnesses for new batches. A depot that
    * waits for a snapshot is a witness, but cannot connect to verify the clock.
    */
-  boolean isPlausible() {
+  boolean isWithinBounds() {
     return isVerified()
-        || (majority == null && (isSupported() || (isEveryDepotWitness && isStepUnopposed())));
+        || (majority == null && (isSupported() || (hasEveryDepotConfirmed && isStepUnopposed())));
   }
 
   /** Returns whether another site has checked the clock, so the depot may seal its own edits. */
   boolean isChecked() {
     return isVerified()
-        || (!weightsByWitness.isEmpty() && disagreements.isEmpty() && isPlausible());
+        || (!weightsByConfirmingPeer.isEmpty() && disagreements.isEmpty() && isWithinBounds());
   }
 
   private boolean isSupported() {
     int ownWeight = getOwnWeight();
-    int weight = ownWeight + sumWitnessWeights();
+    int weight = ownWeight + sumConfirmingPeerWeights();
     return ownWeight >= SUFFICIENT_WEIGHT
         || (weight >= SUFFICIENT_WEIGHT && weight > sumOpposingWeights());
   }
@@ -231,7 +235,7 @@ final class ClockMonitor {
   /** If every depot has stepped alike, the new time holds once a device shares it or it lasts. */
   private boolean isStepUnopposed() {
     return sumOpposingWeights() == 0
-        && (hasDeviceWitness || tickCount > DISAGREEMENT_LIFETIME_TICKS);
+        && (hasConfirmingDevice || heartbeatCount > DISAGREEMENT_LIFETIME_HEARTBEAT_COUNT);
   }
 
   /** No other depot can ever confirm the clock, so any agreeing site does unless others oppose. */
@@ -241,8 +245,8 @@ final class ClockMonitor {
     }
     int ownWeight = getWeight(getContinuity());
     return isSupported()
-        || ((ownWeight > 0 || !weightsByWitness.isEmpty())
-            && ownWeight + sumWitnessWeights() >= sumOpposingWeights());
+        || ((ownWeight > 0 || !weightsByConfirmingPeer.isEmpty())
+            && ownWeight + sumConfirmingPeerWeights() >= sumOpposingWeights());
   }
 
   /** After a restart of the machine, only a time near the last agreed one counts. */
@@ -255,8 +259,8 @@ final class ClockMonitor {
     return continuity == ClockContinuity.STEADY || isNear ? getWeight(continuity) : 0;
   }
 
-  private int sumWitnessWeights() {
-    return weightsByWitness.values().stream().mapToInt(Integer::intValue).sum();
+  private int sumConfirmingPeerWeights() {
+    return weightsByConfirmingPeer.values().stream().mapToInt(Integer::intValue).sum();
   }
 
   private int sumOpposingWeights() {
@@ -267,7 +271,7 @@ final class ClockMonitor {
 
   private void recordAgreement() {
     agreementMillis = clock.getEpochMillis();
-    if (!weightsByWitness.isEmpty()) {
+    if (!weightsByConfirmingPeer.isEmpty()) {
       reference =
           new ClockEvent(
               0, ClockEvent.Kind.ACCEPTANCE, ClockSample.read(clock), agreedClock.getLeadMillis());

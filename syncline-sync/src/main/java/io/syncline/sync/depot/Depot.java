@@ -1,19 +1,15 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.Release;
 import io.syncline.core.SynclineException;
+import io.syncline.core.util.Release;
 import io.syncline.storage.Replica;
-import io.syncline.storage.inspect.SyncProblem;
 import io.syncline.storage.log.Interval;
-import io.syncline.sync.protocol.Link;
+import io.syncline.storage.report.SyncProblem;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
-import io.syncline.sync.protocol.PeriodicTask;
 import io.syncline.sync.protocol.ReplicaDigests;
 import io.syncline.sync.protocol.StatusSchedule;
 import io.syncline.sync.protocol.StorageWorker;
-import io.syncline.sync.protocol.Throttle;
-import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.DigestReply;
 import io.syncline.sync.protocol.wire.SiteRecord;
@@ -21,9 +17,13 @@ import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.ConnectionHandler;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.PeriodicTask;
+import io.syncline.sync.runtime.Throttle;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotServer;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -40,21 +40,21 @@ import org.slf4j.LoggerFactory;
 /** The parts of a running depot, and the heartbeat that drives them. */
 final class Depot implements Gossip.Host, LogService.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Depot.class);
-  private static final int MAX_SILENT_TICK_COUNT = 15;
+  private static final int MAX_SILENT_HEARTBEAT_COUNT = 15;
 
   private final NodeServices services;
   private final ClockMonitor clockMonitor;
   private final Gossip gossip;
-  private final Intake intake;
+  private final BatchIngestor ingestor;
   private final LocalWriter localWriter;
-  private final GapFiller gapFiller;
+  private final GapRecovery gapRecovery;
   private final Readiness readiness;
   private final Retention retention;
   private final PackScheduler packScheduler;
   private final LiveForwarder liveForwarder;
   private final PublicationRecovery publicationRecovery;
   private final DepotComparisons comparisons;
-  private final DepotStatistics statistics;
+  private final StatsCollector statistics;
   private final StatusSchedule statusSchedule;
   private final SnapshotServer snapshotServer;
 
@@ -62,7 +62,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final StorageWorker<Replica> fullReader;
 
   private final List<Link> links = new ArrayList<>();
-  private final Set<DeviceSession> devices = new LinkedHashSet<>();
+  private final Set<ServerSession> devices = new LinkedHashSet<>();
   private final List<PeriodicTask> periodicTasks = new ArrayList<>();
   private final Set<Integer> olderDeviceIds = new HashSet<>();
   private final Throttle statsPublisher;
@@ -76,19 +76,22 @@ final class Depot implements Gossip.Host, LogService.Listener {
     Site site = services.getSite();
     clockMonitor = new ClockMonitor(services.getClock(), clockState);
     gossip = new Gossip(services, clockMonitor, this);
-    intake = new Intake(services, clockMonitor.getAgreedClock(), gossip);
-    localWriter = new LocalWriter(services, intake);
-    gapFiller =
-        new GapFiller(
-            services, gossip, () -> localWriter.prepareSeal(clockMonitor), this::handleRaisedFloor);
-    readiness = new Readiness(this, services, clockMonitor, gossip, gapFiller);
-    retention = new Retention(services, gossip, this::handleRaisedFloor);
+    ingestor = new BatchIngestor(services, clockMonitor.getAgreedClock(), gossip);
+    localWriter = new LocalWriter(services, ingestor);
+    gapRecovery =
+        new GapRecovery(
+            services,
+            gossip,
+            () -> localWriter.prepareSeal(clockMonitor),
+            this::handleLogTruncation);
+    readiness = new Readiness(this, services, clockMonitor, gossip, gapRecovery);
+    retention = new Retention(services, gossip, this::handleLogTruncation);
     packScheduler = new PackScheduler(services);
     liveForwarder =
         new LiveForwarder(
             services.getEnvironment().getEventLoop(), services.getClock(), this::deliverAdvances);
     publicationRecovery = new PublicationRecovery(services);
-    statistics = new DepotStatistics(services);
+    statistics = new StatsCollector(services);
     comparisons = new DepotComparisons(this, services);
     statusSchedule = new StatusSchedule(services, this::completeStatus);
     fullReader = services.createReplicaWorker("full-read");
@@ -148,7 +151,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   }
 
   /** Returns the live set, to which a session adds itself. */
-  Set<DeviceSession> getDevices() {
+  Set<ServerSession> getDevices() {
     return devices;
   }
 
@@ -168,15 +171,15 @@ final class Depot implements Gossip.Host, LogService.Listener {
     return snapshotServer;
   }
 
-  Intake getIntake() {
-    return intake;
+  BatchIngestor getIngestor() {
+    return ingestor;
   }
 
   LocalWriter getLocalWriter() {
     return localWriter;
   }
 
-  DepotStatistics getStatistics() {
+  StatsCollector getStatistics() {
     return statistics;
   }
 
@@ -185,7 +188,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     return Stream.of(
             services.getLog().getProblem(),
             services.getApplier().getProblem(),
-            gapFiller.getProblem(),
+            gapRecovery.getProblem(),
             localWriter.getProblem())
         .filter(Objects::nonNull)
         .findFirst()
@@ -197,7 +200,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     return olderDeviceIds.add(siteId);
   }
 
-  void removeDevice(DeviceSession device) {
+  void removeDevice(ServerSession device) {
     devices.remove(device);
     statsPublisher.requestRun();
   }
@@ -274,9 +277,9 @@ final class Depot implements Gossip.Host, LogService.Listener {
     updateState();
     links.stream().filter(Link::isClosed).forEach(Link::closeConnection);
     links.removeIf(Link::isClosed);
-    List.copyOf(links).forEach(link -> link.runHeartbeat(MAX_SILENT_TICK_COUNT));
+    List.copyOf(links).forEach(link -> link.runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
     gossip.runHeartbeat();
-    gapFiller.runHeartbeat();
+    gapRecovery.runHeartbeat();
     packScheduler.runHeartbeat();
     publicationRecovery.runHeartbeat();
     localWriter.pushAllBatches();
@@ -292,7 +295,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   public void applyControlRecords() {
     if (isRunning) {
       gossip.updatePeers();
-      gossip.getDialer().dialNeighbours();
+      gossip.getDialer().dialNeighbors();
       services.getApplier().requestStep();
       updateState();
     }
@@ -302,7 +305,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     List.copyOf(links).forEach(Link::close);
   }
 
-  private void handleRaisedFloor() {
+  private void handleLogTruncation() {
     snapshotServer.invalidateSnapshot();
     statistics.invalidateLogSize();
     updateState();

@@ -5,9 +5,9 @@ import io.syncline.sync.integrity.ComparisonServer;
 import io.syncline.sync.integrity.ContentComparer;
 import io.syncline.sync.integrity.HistoryFetcher;
 import io.syncline.sync.protocol.NodeServices;
-import io.syncline.sync.protocol.PeriodicTask;
 import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.PeriodicTask;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A depot's two roles in content comparisons: it answers other sites, and compares itself with its
- * neighbours. It fetches collected row clocks over the same kind of connection.
+ * neighbors. It fetches collected row clocks over the same kind of connection.
  */
 final class DepotComparisons {
   private final Depot depot;
@@ -44,7 +44,7 @@ final class DepotComparisons {
         new ComparisonServer(
             services,
             comparer,
-            () -> depot.getDevices().stream().filter(DeviceSession::isInRound).count());
+            () -> depot.getDevices().stream().filter(ServerSession::isInRound).count());
   }
 
   ComparisonServer getServer() {
@@ -92,7 +92,7 @@ final class DepotComparisons {
     }
   }
 
-  /** Returns the connected neighbours, each first in turn; empty while the depot has other work. */
+  /** Returns the connected neighbors, each first in turn; empty while the depot has other work. */
   private Optional<List<Address>> choosePeers() {
     Gossip gossip = depot.getGossip();
     if (server.isBusy()

@@ -1,11 +1,10 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.integrity.NodeSupervisor;
 import io.syncline.sync.join.SnapshotCatchUp;
-import io.syncline.sync.protocol.DuplicateServerException;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
@@ -14,6 +13,7 @@ import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.wire.DuplicateServerException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -54,7 +54,7 @@ public record DepotStats(
       long controlByteCount) {}
 
   /**
-   * Another depot. Only neighbours are connected, so in a large fleet most are not.
+   * Another depot. Only neighbors are connected, so in a large fleet most are not.
    *
    * @param lastContactMillis when it was last connected; 0 if never since this depot started
    * @param lagEntryCount the entries that this depot has and the peer lacks; 0 if not connected

@@ -18,14 +18,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from which neighbour each missing range is fetched. A stream has one source at a time, so
+ * Decides from which neighbor each missing range is fetched. A stream has one source at a time, so
  * a range crosses into the depot once, unless its source stalls.
  */
 final class FetchScheduler {
-  private static final int MAX_STALLED_TICKS = 3;
+  private static final int MAX_STALLED_HEARTBEAT_COUNT = 3;
 
   /** A stalled source that no other can replace is disconnected after this long. */
-  private static final int MAX_SOLE_SOURCE_TICKS = 30;
+  private static final int MAX_SOLE_SOURCE_HEARTBEAT_COUNT = 30;
 
   private final VersionVector heads;
   private final Collection<? extends Source> sources;
@@ -41,7 +41,7 @@ final class FetchScheduler {
     long getHeadOffset(long streamId);
 
     /** Returns the oldest offset that the source can serve, as far as it has said so. */
-    long getFloorOffset(long streamId);
+    long getLogStartOffset(long streamId);
 
     /**
      * Returns whether it has delivered a range in this tick or the last, or one is being stored.
@@ -56,7 +56,7 @@ final class FetchScheduler {
   }
 
   /** A stream's missing entries that every source with newer ones has truncated. */
-  record Gap(long streamId, long floorOffset, int depotId) {}
+  record Gap(long streamId, long logStartOffset, int depotId) {}
 
   /** Both arguments are live views. */
   FetchScheduler(VersionVector heads, Collection<? extends Source> sources) {
@@ -88,9 +88,10 @@ final class FetchScheduler {
     for (long streamId : List.copyOf(laggingStreamIds)) {
       Assignment assignment = assignments.get(streamId);
       Source stalledSource = null;
-      if (assignment != null && assignment.countStalledTicks(streamId) >= MAX_STALLED_TICKS) {
+      if (assignment != null
+          && assignment.countStalledHeartbeats(streamId) >= MAX_STALLED_HEARTBEAT_COUNT) {
         stalledSource = assignment.source;
-        if (assignment.stalledTickCount >= MAX_SOLE_SOURCE_TICKS) {
+        if (assignment.stalledHeartbeatCount >= MAX_SOLE_SOURCE_HEARTBEAT_COUNT) {
           failedSources.add(stalledSource);
         }
       }
@@ -105,9 +106,9 @@ final class FetchScheduler {
     List<Gap> gaps = new ArrayList<>();
     for (long streamId : laggingStreamIds) {
       listSourcesAhead(streamId)
-          .map(source -> new Gap(streamId, source.getFloorOffset(streamId), source.getDepotId()))
-          .min(Comparator.comparingLong(Gap::floorOffset))
-          .filter(gap -> gap.floorOffset() > heads.getOffset(streamId))
+          .map(source -> new Gap(streamId, source.getLogStartOffset(streamId), source.getDepotId()))
+          .min(Comparator.comparingLong(Gap::logStartOffset))
+          .filter(gap -> gap.logStartOffset() > heads.getOffset(streamId))
           .ifPresent(gaps::add);
     }
     return gaps;
@@ -128,7 +129,7 @@ final class FetchScheduler {
     listSourcesAhead(streamId)
         .filter(
             source ->
-                !source.equals(stalledSource) && source.getFloorOffset(streamId) <= headOffset)
+                !source.equals(stalledSource) && source.getLogStartOffset(streamId) <= headOffset)
         .min(
             Comparator.<Source, Boolean>comparing(source -> !isAuthor(source, streamId))
                 .thenComparingInt(source -> requests.getOrDefault(source, List.of()).size()))
@@ -157,19 +158,20 @@ final class FetchScheduler {
     final Source source;
     final long endOffset;
     long lastHeadOffset = -1;
-    int stalledTickCount;
+    int stalledHeartbeatCount;
 
     Assignment(Source source, long endOffset) {
       this.source = source;
       this.endOffset = endOffset;
     }
 
-    int countStalledTicks(long streamId) {
+    int countStalledHeartbeats(long streamId) {
       long headOffset = heads.getOffset(streamId);
       boolean isExpected = source.getHeadOffset(streamId) > headOffset && source.isDelivering();
-      stalledTickCount = isExpected || headOffset != lastHeadOffset ? 0 : stalledTickCount + 1;
+      stalledHeartbeatCount =
+          isExpected || headOffset != lastHeadOffset ? 0 : stalledHeartbeatCount + 1;
       lastHeadOffset = headOffset;
-      return stalledTickCount;
+      return stalledHeartbeatCount;
     }
   }
 }

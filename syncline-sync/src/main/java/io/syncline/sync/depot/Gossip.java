@@ -3,13 +3,8 @@ package io.syncline.sync.depot;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
-import io.syncline.sync.protocol.ClockSkewException;
-import io.syncline.sync.protocol.DuplicateServerException;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
-import io.syncline.sync.protocol.Throttle;
-import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.SiteRecord;
@@ -17,7 +12,12 @@ import io.syncline.sync.protocol.wire.Vector;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.Throttle;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.DuplicateServerException;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,18 +31,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A depot's links to its neighbours: who they are, what they hold, and what is announced to them.
+ * A depot's links to its neighbors: who they are, what they hold, and what is announced to them.
  */
-final class Gossip implements NeighbourDialer.Network {
+final class Gossip implements NeighborDialer.Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gossip.class);
   private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 10;
   private static final long SITE_RECORD_INTERVAL_MILLIS = 100;
   private static final int REQUIRED_COPY_COUNT = 3;
 
-  /** How long a starting depot waits for a silent neighbour: with none connected, and with one. */
-  private static final int LONE_WAIT_TICKS = 5;
+  /** How long a starting depot waits for a silent neighbor: with none connected, and with one. */
+  private static final int ISOLATED_WAIT_HEARTBEAT_COUNT = 5;
 
-  private static final int CONNECTED_WAIT_TICKS = 2;
+  private static final int CONNECTED_WAIT_HEARTBEAT_COUNT = 2;
 
   private final NodeServices services;
   private final ClockMonitor clockMonitor;
@@ -51,7 +51,7 @@ final class Gossip implements NeighbourDialer.Network {
   private final FetchScheduler scheduler;
   private final SeedDialer seedDialer;
   private final ServerInstances instances;
-  private final NeighbourDialer dialer;
+  private final NeighborDialer dialer;
   private final VersionVector unannouncedHeads = new VersionVector();
   private final Throttle announcer;
   private final Throttle recordSender;
@@ -62,7 +62,7 @@ final class Gossip implements NeighbourDialer.Network {
     /** Takes a link, to tick it and to close it with the depot. */
     void addLink(Link link);
 
-    /** Called when a neighbour has connected, failed or left. */
+    /** Called when a neighbor has connected, failed or left. */
     void updateState();
 
     /** Called when the control records may have changed. */
@@ -76,7 +76,7 @@ final class Gossip implements NeighbourDialer.Network {
     EventLoop eventLoop = services.getEnvironment().getEventLoop();
     scheduler = new FetchScheduler(services.getLog().getHeads(), sessions);
     instances = new ServerInstances(services);
-    dialer = new NeighbourDialer(this, services.getEnvironment().getRandom());
+    dialer = new NeighborDialer(this, services.getEnvironment().getRandom());
     seedDialer = new SeedDialer(services, host::applyControlRecords);
     announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announceHeads);
     recordSender =
@@ -94,7 +94,7 @@ final class Gossip implements NeighbourDialer.Network {
     return instances;
   }
 
-  NeighbourDialer getDialer() {
+  NeighborDialer getDialer() {
     return dialer;
   }
 
@@ -127,15 +127,14 @@ final class Gossip implements NeighbourDialer.Network {
     }
   }
 
-  /** Returns whether first attempts to reach neighbours are still worth waiting for. */
+  /** Returns whether first attempts to reach neighbors are still worth waiting for. */
   boolean isConnecting() {
     return seedDialer.isConnecting()
-        || dialer.hasRecentAttempt(sessions.isEmpty() ? LONE_WAIT_TICKS : CONNECTED_WAIT_TICKS);
+        || dialer.hasRecentAttempt(
+            sessions.isEmpty() ? ISOLATED_WAIT_HEARTBEAT_COUNT : CONNECTED_WAIT_HEARTBEAT_COUNT);
   }
 
-  /**
-   * Returns whether the depot has what each neighbour had on connecting, and none is connecting.
-   */
+  /** Returns whether the depot has what each neighbor had on connecting, and none is connecting. */
   boolean isCaughtUp() {
     return !isConnecting() && sessions.stream().allMatch(GossipSession::isCaughtUp);
   }
@@ -168,18 +167,18 @@ final class Gossip implements NeighbourDialer.Network {
     return listDistinctSessions().size();
   }
 
-  ClockMonitor.Neighbours describeNeighbours() {
+  ClockMonitor.Neighbors describeNeighbors() {
     Map<Integer, Long> leadsByDepot = new TreeMap<>();
     sessions.forEach(
         session -> leadsByDepot.put(session.getDepotId(), session.getLink().getPeerLeadMillis()));
     boolean hasFailure =
-        dialer.isNeighbourMissing()
+        dialer.isNeighborMissing()
             || leadsByDepot.size() < Math.min(peerAddresses.size(), REQUIRED_COPY_COUNT - 1);
-    return new ClockMonitor.Neighbours(
+    return new ClockMonitor.Neighbors(
         isOnlyDepot(), leadsByDepot, !isConnecting(), hasFailure, peerAddresses.keySet());
   }
 
-  /** Returns the highest offset of a stream that this depot or a neighbour has. */
+  /** Returns the highest offset of a stream that this depot or a neighbor has. */
   long getReachableOffset(long streamId) {
     long offset = services.getLog().getHeads().getOffset(streamId);
     for (GossipSession session : sessions) {
@@ -189,17 +188,17 @@ final class Gossip implements NeighbourDialer.Network {
   }
 
   /**
-   * Returns what at least three depots hold, or all if there are fewer, judging by the neighbours.
+   * Returns what at least three depots hold, or all if there are fewer, judging by the neighbors.
    */
   VersionVector computeReplicatedVector() {
-    List<VersionVector> holdings = new ArrayList<>(List.of(services.getLog().getHeads()));
-    listDistinctSessions().forEach(session -> holdings.add(session.getPeerHeads()));
+    List<VersionVector> storedOffsets = new ArrayList<>(List.of(services.getLog().getHeads()));
+    listDistinctSessions().forEach(session -> storedOffsets.add(session.getPeerHeads()));
     int copyCount =
         Math.min(REQUIRED_COPY_COUNT, isOnlyDepot() ? 1 : Math.max(1, peerAddresses.size()) + 1);
     VersionVector replicated = new VersionVector();
     for (long streamId : services.getLog().getHeads().getStreamIds()) {
       long[] offsets =
-          holdings.stream().mapToLong(vector -> vector.getOffset(streamId)).sorted().toArray();
+          storedOffsets.stream().mapToLong(vector -> vector.getOffset(streamId)).sorted().toArray();
       replicated.setOffset(
           streamId, offsets.length < copyCount ? 0 : offsets[offsets.length - copyCount]);
     }
@@ -226,7 +225,7 @@ final class Gossip implements NeighbourDialer.Network {
     host.updateState();
   }
 
-  /** Passes newly durable entries on to the neighbours, and fetches what follows them. */
+  /** Passes newly durable entries on to the neighbors, and fetches what follows them. */
   void spreadAdvances(List<Interval> advances) {
     advances.forEach(
         advance -> unannouncedHeads.setOffset(advance.streamId(), advance.endOffset()));
@@ -269,8 +268,9 @@ final class Gossip implements NeighbourDialer.Network {
     dateSiteRecord(siteId, item);
     return mergeSiteRecords(
         List.of(
-            item.hasHoldings()
-                ? Holdings.signRecord(item.build(), services.getSite().getCredentials().signer())
+            item.hasStoredOffsets()
+                ? StoredOffsets.signRecord(
+                    item.build(), services.getSite().getCredentials().signer())
                 : item.build()),
         services.getSiteId());
   }
@@ -313,7 +313,8 @@ final class Gossip implements NeighbourDialer.Network {
     }
     dialer.recordSuccess(depotId);
     agreement.link().setPeerLeadMillis(-agreement.offsetMillis());
-    clockMonitor.recordWitness(depotId, Role.DEPOT, agreement.welcome().getClockContinuity());
+    clockMonitor.recordConfirmingPeer(
+        depotId, Role.DEPOT, agreement.welcome().getClockContinuity());
     instances.recordLink(agreement.link(), agreement.welcome().getInstanceId());
     addSession(agreement.link(), agreement.sentVector(), agreement.peerVector(), true);
   }

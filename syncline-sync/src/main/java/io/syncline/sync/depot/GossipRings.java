@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Chooses a depot's neighbours. Each ring orders all depots by a different hash, and a depot
+ * Chooses a depot's neighbors. Each ring orders all depots by a different hash, and a depot
  * connects to its first reachable successor on each. One ring keeps any set of depots that can
  * reach each other connected; several give paths of logarithmic length. A new depot changes one
  * link per ring.

@@ -3,17 +3,17 @@ package io.syncline.sync.depot;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.RangeConflictException;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.sync.protocol.Handshakes;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
-import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.RangeReceiver;
 import io.syncline.sync.protocol.RangeSender;
 import io.syncline.sync.protocol.StoredRange;
-import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Vector;
+import io.syncline.sync.wire.Handshakes;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.ProtocolException;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +32,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   private final Gossip gossip;
   private final boolean isOutbound;
   private final VersionVector peerHeads;
-  private final VersionVector peerFloors = new VersionVector();
+  private final VersionVector peerLogStartOffsets = new VersionVector();
   private final Set<Long> followedStreamIds = new HashSet<>();
   private final RangeSender rangeSender;
   private final RangeReceiver rangeReceiver;
@@ -41,7 +41,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   /** What the peer had when the link opened; null once this depot has it too. */
   private @Nullable VersionVector catchUpTarget;
 
-  private int idleTickCount;
+  private int idleHeartbeatCount;
 
   GossipSession(
       Link link,
@@ -108,13 +108,13 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   }
 
   @Override
-  public long getFloorOffset(long streamId) {
-    return peerFloors.getOffset(streamId);
+  public long getLogStartOffset(long streamId) {
+    return peerLogStartOffsets.getOffset(streamId);
   }
 
   @Override
   public boolean isDelivering() {
-    return idleTickCount <= 1 || link.hasPendingInput();
+    return idleHeartbeatCount <= 1 || link.hasPendingInput();
   }
 
   @Override
@@ -153,7 +153,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
 
   @Override
   public void onHeartbeat() {
-    idleTickCount++;
+    idleHeartbeatCount++;
   }
 
   @Override
@@ -203,20 +203,20 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   }
 
   private void receiveRange(Message message) {
-    idleTickCount = 0;
+    idleHeartbeatCount = 0;
     rangeReceiver.receiveRange(message);
   }
 
   /** Takes the peer's floors; 0 if the peer cannot serve the stream from any offset. */
-  private void giveUpStreams(Map<Long, Long> floors) {
-    floors.forEach(
-        (streamId, floorOffset) -> {
-          peerFloors.advanceTo(streamId, floorOffset);
-          if (floorOffset == 0) {
+  private void giveUpStreams(Map<Long, Long> logStartOffsets) {
+    logStartOffsets.forEach(
+        (streamId, logStartOffset) -> {
+          peerLogStartOffsets.advanceTo(streamId, logStartOffset);
+          if (logStartOffset == 0) {
             peerHeads.setOffset(streamId, 0);
           }
         });
     catchUpTarget = catchUpTarget == null ? null : catchUpTarget.intersectWith(peerHeads);
-    gossip.getScheduler().releaseStreams(this, floors::containsKey);
+    gossip.getScheduler().releaseStreams(this, logStartOffsets::containsKey);
   }
 }

@@ -1,20 +1,20 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.sync.protocol.ClockComparison;
-import io.syncline.sync.protocol.Handshakes;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
-import io.syncline.sync.protocol.ProtocolException;
-import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Welcome;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.Handshakes;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.ProtocolException;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +30,10 @@ final class InboundHandshake implements Link.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundHandshake.class);
 
   /** A device waits this long for a depot that is catching up, and then tries another one. */
-  private static final int MAX_READY_TICKS = 8;
+  private static final int MAX_READY_HEARTBEAT_COUNT = 8;
 
   /** It waits this long for the depot's own edits, and then goes on without them. */
-  private static final int MAX_FLUSH_TICKS = 30;
+  private static final int MAX_FLUSH_HEARTBEAT_COUNT = 30;
 
   private final Depot depot;
   private final NodeServices services;
@@ -41,7 +41,7 @@ final class InboundHandshake implements Link.Listener {
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final CompletableFuture<Boolean> flushed = new CompletableFuture<>();
   private boolean isWaiting;
-  private int tickCount;
+  private int heartbeatCount;
 
   InboundHandshake(Depot depot, NodeServices services) {
     this.depot = depot;
@@ -81,7 +81,7 @@ final class InboundHandshake implements Link.Listener {
       link.close();
     } else {
       isWaiting = true;
-      tickCount = 0;
+      heartbeatCount = 0;
       CompletableFuture<Void> exchange = services.getControl().awaitExchange(link.getConnection());
       link.suspendUntil(
           exchange.thenCompose(
@@ -97,12 +97,12 @@ final class InboundHandshake implements Link.Listener {
 
   @Override
   public void onHeartbeat() {
-    tickCount++;
+    heartbeatCount++;
     link.checkHandshakeProgress();
-    if (isWaiting && tickCount > MAX_READY_TICKS) {
+    if (isWaiting && heartbeatCount > MAX_READY_HEARTBEAT_COUNT) {
       ready.complete(false);
     }
-    if (isWaiting && tickCount > MAX_FLUSH_TICKS) {
+    if (isWaiting && heartbeatCount > MAX_FLUSH_HEARTBEAT_COUNT) {
       flushed.complete(false);
     }
   }
@@ -129,7 +129,7 @@ final class InboundHandshake implements Link.Listener {
     if (Math.abs(offsetMillis) <= Clock.MAX_SKEW_MILLIS) {
       link.setPeerLeadMillis(offsetMillis);
       if (!isGossip(hello)) {
-        recordWitness(hello);
+        recordConfirmingPeer(hello);
       }
       return true;
     }
@@ -182,14 +182,14 @@ final class InboundHandshake implements Link.Listener {
   }
 
   /** A round on a depot's directory can come from this depot's own machine. */
-  private void recordWitness(Hello hello) {
+  private void recordConfirmingPeer(Hello hello) {
     Role role =
         isGossip(hello) || hello.getMode() == Hello.Mode.CLOCK_PROBE
             ? link.getPeer().role()
             : Role.DEVICE;
     depot
         .getClockMonitor()
-        .recordWitness(link.getPeer().siteId(), role, hello.getClockContinuity());
+        .recordConfirmingPeer(link.getPeer().siteId(), role, hello.getClockContinuity());
   }
 
   private CompletableFuture<Void> prepareForDevice() {
@@ -204,7 +204,7 @@ final class InboundHandshake implements Link.Listener {
 
   private void startSession(Hello hello) {
     isWaiting = false;
-    tickCount = 0;
+    heartbeatCount = 0;
     if (!isGossip(hello) && (depot.getReadiness().getUnavailableReason() != null || isFull())) {
       refuseDevice();
       return;
@@ -229,19 +229,19 @@ final class InboundHandshake implements Link.Listener {
       instances.recordLink(link, hello.getInstanceId());
       welcome.setInstanceId(instances.getInstanceId());
       link.send(Message.newBuilder().setWelcome(welcome));
-      recordWitness(hello);
+      recordConfirmingPeer(hello);
       depot.getGossip().addSession(link, heads, peerVector.get(), false);
     } else if (isComparison(hello)) {
       link.send(Message.newBuilder().setWelcome(welcome));
       depot.getComparisons().getServer().addSession(link);
     } else {
-      new DeviceSession(depot, services, link).start(hello, welcome, peerVector.get());
+      new ServerSession(depot, services, link).start(hello, welcome, peerVector.get());
     }
   }
 
   /** Counts only rounds, so that watching devices cannot keep the others out. */
   private boolean isFull() {
-    return depot.getDevices().stream().filter(DeviceSession::isInRound).count()
+    return depot.getDevices().stream().filter(ServerSession::isInRound).count()
         >= services.getSettings().maxDeviceCount();
   }
 

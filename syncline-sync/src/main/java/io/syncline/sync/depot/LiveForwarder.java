@@ -1,6 +1,6 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.log.Interval;
 import io.syncline.sync.runtime.EventLoop;
 import java.util.List;

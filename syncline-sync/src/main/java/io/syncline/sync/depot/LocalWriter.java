@@ -2,12 +2,12 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
-import io.syncline.sync.protocol.ClockStepDetector;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.PushSender;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.wire.ClockStepDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ final class LocalWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalWriter.class);
 
   private final NodeServices services;
-  private final Intake intake;
+  private final BatchIngestor ingestor;
 
   /** Tells whether anything is unsent without waiting for a running merge. */
   private final StorageWorker<Replica> outboxReader;
@@ -29,9 +29,9 @@ final class LocalWriter {
   private @Nullable Session session;
   private @Nullable String problem;
 
-  LocalWriter(NodeServices services, Intake intake) {
+  LocalWriter(NodeServices services, BatchIngestor ingestor) {
     this.services = services;
-    this.intake = intake;
+    this.ingestor = ingestor;
     outboxReader = services.createReplicaWorker("outbox");
   }
 
@@ -141,7 +141,7 @@ final class LocalWriter {
 
   private final class Session implements PushSender.Target {
     final PushSender sender;
-    final PushReceiver receiver = intake.createReceiver(services.getSiteId());
+    final PushReceiver receiver = ingestor.createReceiver(services.getSiteId());
 
     boolean isClockCheckStored;
 
@@ -152,7 +152,7 @@ final class LocalWriter {
     @Override
     public void sendPush(Push push) {
       Futures.handleOutcome(
-          intake.receivePush(receiver, push), this::receiveOutcome, this::onPushFailure);
+          ingestor.receivePush(receiver, push), this::receiveOutcome, this::onPushFailure);
     }
 
     @Override

@@ -75,9 +75,9 @@ public final class OwnStream {
 
   /** Each fragment is signed, so that a transfer can end and resume after any of them. */
   private void appendFragments(StreamLog log, ByteSource batch) {
-    int pieceByteCount = RangeCodec.choosePieceBytes(batch.getSize(), settings);
-    for (long position = 0; position < batch.getSize(); position += pieceByteCount) {
-      int length = (int) Math.min(pieceByteCount, batch.getSize() - position);
+    int fragmentByteCount = RangeCodec.chooseFragmentBytes(batch.getSize(), settings);
+    for (long position = 0; position < batch.getSize(); position += fragmentByteCount) {
+      int length = (int) Math.min(fragmentByteCount, batch.getSize() - position);
       boolean isLast = position + length == batch.getSize();
       appendRange(log, List.of(new Entry(batch.read(position, length), position == 0, isLast)));
     }

@@ -1,6 +1,6 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
@@ -12,11 +12,11 @@ import java.util.concurrent.CompletableFuture;
  * chain.
  */
 final class PublicationRecovery {
-  private static final int RETRY_TICK_COUNT = 5;
+  private static final int RETRY_HEARTBEAT_COUNT = 5;
 
   private final NodeServices services;
   private CompletableFuture<Void> attempt = CompletableFuture.completedFuture(null);
-  private long tickCount;
+  private long heartbeatCount;
 
   PublicationRecovery(NodeServices services) {
     this.services = services;
@@ -48,7 +48,7 @@ final class PublicationRecovery {
     if (services.getSite().getIdentity().role() == Role.HEADQUARTERS
         && services.getApplier().getSchemaVersion() >= nextVersion
         && attempt.isDone()
-        && ++tickCount % RETRY_TICK_COUNT == 0) {
+        && ++heartbeatCount % RETRY_HEARTBEAT_COUNT == 0) {
       attempt =
           services
               .getReplica()

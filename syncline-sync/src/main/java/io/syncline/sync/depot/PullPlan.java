@@ -39,7 +39,7 @@ record PullPlan(
     long byteCount = log.getReader().countBytes(backlog);
     Map<Hash, Long> uploads = log.getUploads().listUploads(siteId);
     boolean isTruncated =
-        backlog.stream().anyMatch(gap -> gap.startOffset() < log.getFloorOffset(gap.streamId()));
+        backlog.stream().anyMatch(gap -> gap.startOffset() < log.getLogStartOffset(gap.streamId()));
     SyncSettings settings = services.getSettings();
     if (isTruncated
         || use == SnapshotUse.EXCLUDED

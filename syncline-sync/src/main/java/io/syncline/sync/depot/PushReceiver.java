@@ -1,21 +1,21 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.protocol.LogService;
-import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.wire.Entries;
 import io.syncline.sync.protocol.wire.Fragment;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Receipt;
 import io.syncline.sync.protocol.wire.Rejection;
+import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ProtocolException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.sync.protocol.ClockComparison;
+import io.syncline.core.util.Text;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.wire.ClockComparison;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * Decides whether a depot serves.
  *
  * <p>After a start, a step of its clock or a repair of its log, the depot is catching up: it
- * gossips but lets devices wait, until it has what its neighbours had or knows that it reaches
- * none. It also does not serve while other depots outvote its clock.
+ * gossips but lets devices wait, until it has what its neighbors had or knows that it reaches none.
+ * It also does not serve while other depots outvote its clock.
  */
 final class Readiness {
   private static final Logger LOGGER = LoggerFactory.getLogger(Readiness.class);
@@ -27,9 +27,9 @@ final class Readiness {
   private final NodeServices services;
   private final ClockMonitor clockMonitor;
   private final Gossip gossip;
-  private final GapFiller gapFiller;
+  private final GapRecovery gapRecovery;
   private final List<CompletableFuture<Boolean>> readyWaiters = new ArrayList<>();
-  private final List<CompletableFuture<Boolean>> verdictWaiters = new ArrayList<>();
+  private final List<CompletableFuture<Boolean>> clockCheckWaiters = new ArrayList<>();
   private ClockMonitor.@Nullable Disagreement recordedMajority;
   private long recordedAgreementMillis;
   private boolean isCaughtUp;
@@ -42,12 +42,12 @@ final class Readiness {
       NodeServices services,
       ClockMonitor clockMonitor,
       Gossip gossip,
-      GapFiller gapFiller) {
+      GapRecovery gapRecovery) {
     this.depot = depot;
     this.services = services;
     this.clockMonitor = clockMonitor;
     this.gossip = gossip;
-    this.gapFiller = gapFiller;
+    this.gapRecovery = gapRecovery;
   }
 
   /** Returns why the depot does not serve devices, or null if it does. */
@@ -62,7 +62,7 @@ final class Readiness {
   }
 
   boolean isCatchingUp() {
-    return !isCaughtUp || (!gossip.isIsolated() && gapFiller.isLogBehindReplica());
+    return !isCaughtUp || (!gossip.isIsolated() && gapRecovery.isLogBehindReplica());
   }
 
   /** Completes {@code waiter} with whether the depot serves, once that is decided. */
@@ -72,9 +72,9 @@ final class Readiness {
   }
 
   /** Completes once the clock has been compared with the peers, and fails if it is outvoted. */
-  CompletableFuture<Void> awaitClockVerdict() {
+  CompletableFuture<Void> awaitClockCheck() {
     CompletableFuture<Boolean> verdict = new CompletableFuture<>();
-    verdictWaiters.add(verdict);
+    clockCheckWaiters.add(verdict);
     depot.updateState();
     return verdict.thenAccept(
         unused -> {
@@ -99,19 +99,19 @@ final class Readiness {
         restartCatchUp();
       }
       evaluateClock();
-      gapFiller.fillGaps();
+      gapRecovery.fillGaps();
       // A depot that cannot load the snapshot that it needs serves as an isolated one.
-      isCaughtUp |= gossip.isCaughtUp() || gapFiller.getProblem() != null;
+      isCaughtUp |= gossip.isCaughtUp() || gapRecovery.getProblem() != null;
     } finally {
       isUpdating = false;
     }
     if (isCaughtUp) {
       services.getControl().enableVoting();
     }
-    // A neighbour that connects late can know of edits that an earlier copy of this depot
+    // A neighbor that connects late can know of edits that an earlier copy of this depot
     // restamped.
-    boolean hasNeighboursRecords = gossip.isCaughtUp() || gapFiller.getProblem() != null;
-    if (isCaughtUp && hasNeighboursRecords && clockMonitor.isChecked()) {
+    boolean hasNeighborsRecords = gossip.isCaughtUp() || gapRecovery.getProblem() != null;
+    if (isCaughtUp && hasNeighborsRecords && clockMonitor.isChecked()) {
       depot.getLocalWriter().start(clockMonitor);
     }
     releaseDecidedWaiters();
@@ -121,7 +121,7 @@ final class Readiness {
     boolean hasStepped = clockMonitor.resetIfStepped();
     if (hasStepped) {
       LOGGER.warn("this depot's clock has stepped; it compares it with its peers again");
-      Depot.runInBackground(depot.getIntake().closeStream());
+      Depot.runInBackground(depot.getIngestor().closeStream());
     }
     return hasStepped;
   }
@@ -129,15 +129,15 @@ final class Readiness {
   /** New handshakes replace everything that the peers believed about this depot. */
   private void restartCatchUp() {
     isCaughtUp = false;
-    gapFiller.expectGaps();
+    gapRecovery.expectGaps();
     depot.getLocalWriter().stop();
     depot.closeLinks();
     gossip.getDialer().resetBackoff();
-    gossip.getDialer().dialNeighbours();
+    gossip.getDialer().dialNeighbors();
   }
 
   private void evaluateClock() {
-    clockMonitor.updateVerdict(gossip.describeNeighbours());
+    clockMonitor.updateClockState(gossip.describeNeighbors());
     ClockMonitor.Disagreement majority = clockMonitor.getMajority();
     if (majority != null
         && (recordedMajority == null
@@ -169,7 +169,7 @@ final class Readiness {
       releaseWaiters(readyWaiters);
     }
     if (!gossip.isConnecting()) {
-      releaseWaiters(verdictWaiters);
+      releaseWaiters(clockCheckWaiters);
     }
   }
 

@@ -1,10 +1,10 @@
 package io.syncline.sync.depot;
 
-import io.syncline.storage.capture.RestampedRange;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.sync.protocol.RestampCodec;
+import io.syncline.storage.outbox.RestampedRange;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.SiteRecord;
+import io.syncline.sync.wire.RestampCodec;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -4,10 +4,10 @@ import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.Pruner;
-import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,41 +22,41 @@ import org.slf4j.LoggerFactory;
  */
 final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
-  private static final int MAX_CHECK_TICK_COUNT = 60;
+  private static final int MAX_CHECK_HEARTBEAT_COUNT = 60;
 
   private final NodeServices services;
   private final Gossip gossip;
-  private final Runnable floorListener;
+  private final Runnable truncationListener;
   private final long retentionMillis;
   private final long periodMillis;
   private VersionVector publishedHeads = new VersionVector();
   private long publishMillis;
   private long truncateMillis;
-  private long tickCount;
+  private long heartbeatCount;
   private boolean isWorking;
 
   /** What the log says is to be done. The limit is empty if nothing can be truncated. */
-  private record Findings(boolean isPublishing, VersionVector limit) {}
+  private record Diagnostics(boolean isPublishing, VersionVector limit) {}
 
-  /** Calls {@code floorListener} after it has raised a floor. */
-  Retention(NodeServices services, Gossip gossip, Runnable floorListener) {
+  /** Calls {@code truncationListener} after it has raised a floor. */
+  Retention(NodeServices services, Gossip gossip, Runnable truncationListener) {
     this.services = services;
     this.gossip = gossip;
-    this.floorListener = floorListener;
+    this.truncationListener = truncationListener;
     retentionMillis = services.getSettings().retentionMillis();
     periodMillis = Pruner.computePeriodMillis(retentionMillis);
   }
 
   /** Call once per heartbeat while the depot's clock is verified and it has caught up. */
   void runHeartbeat() {
-    tickCount++;
+    heartbeatCount++;
     boolean isDue =
-        tickCount >= MAX_CHECK_TICK_COUNT
-            || tickCount * services.getSettings().heartbeatMillis() >= periodMillis;
+        heartbeatCount >= MAX_CHECK_HEARTBEAT_COUNT
+            || heartbeatCount * services.getSettings().heartbeatMillis() >= periodMillis;
     if (isWorking || !isDue) {
       return;
     }
-    tickCount = 0;
+    heartbeatCount = 0;
     isWorking = true;
     VersionVector heads = services.getLog().getHeads().createCopy();
     Set<Integer> peerIds = gossip.getPeerIds();
@@ -64,11 +64,12 @@ final class Retention {
     CompletableFuture<Void> work =
         services
             .getLog()
-            .submitRead(log -> readFindings(log, heads, peerIds, truncates))
+            .submitRead(log -> readDiagnostics(log, heads, peerIds, truncates))
             .thenCompose(
-                findings ->
+                diagnostics ->
                     CompletableFuture.allOf(
-                        publishHoldings(findings, heads), truncateLog(findings.limit())));
+                        publishStoredOffsets(diagnostics, heads),
+                        truncateLog(diagnostics.limit())));
     Futures.handleOutcome(
         CompletableFuture.allOf(
                 work,
@@ -79,28 +80,30 @@ final class Retention {
         failure -> LOGGER.warn("cannot apply the retention: {}", failure.getMessage()));
   }
 
-  private Findings readFindings(
+  private Diagnostics readDiagnostics(
       StreamLog log, VersionVector heads, Set<Integer> peerIds, boolean truncates) {
     boolean isPublishing =
         log.getTruncator().hasRecordOlderThan(retentionMillis / 2)
-            || log.getSiteRecords().hasRecord(SiteRecord.BodyCase.HOLDINGS.getNumber());
+            || log.getSiteRecords().hasRecord(SiteRecord.BodyCase.STORED_OFFSETS.getNumber());
     if (!truncates || !log.getTruncator().hasRecordOlderThan(retentionMillis)) {
-      return new Findings(isPublishing, new VersionVector());
+      return new Diagnostics(isPublishing, new VersionVector());
     }
-    Map<Integer, SiteRecord> holdings = FleetStatus.readRecords(log, SiteRecord.BodyCase.HOLDINGS);
+    Map<Integer, SiteRecord> storedOffsets =
+        FleetStatus.readRecords(log, SiteRecord.BodyCase.STORED_OFFSETS);
     VersionVector limit = heads;
     for (int peerId : peerIds) {
       CompactVector held =
-          Holdings.readVerifiedVector(
-              holdings.getOrDefault(peerId, SiteRecord.getDefaultInstance()),
+          StoredOffsets.readVerifiedVector(
+              storedOffsets.getOrDefault(peerId, SiteRecord.getDefaultInstance()),
               services.getControl().getView());
       limit = limit.intersectWith(VectorCodec.expandLowerBound(held, heads));
     }
-    return new Findings(isPublishing, limit);
+    return new Diagnostics(isPublishing, limit);
   }
 
-  private CompletableFuture<Void> publishHoldings(Findings findings, VersionVector heads) {
-    if (!findings.isPublishing()
+  private CompletableFuture<Void> publishStoredOffsets(
+      Diagnostics diagnostics, VersionVector heads) {
+    if (!diagnostics.isPublishing()
         || heads.equals(publishedHeads)
         || !hasPeriodPassed(publishMillis)) {
       return CompletableFuture.completedFuture(null);
@@ -108,7 +111,7 @@ final class Retention {
     return gossip
         .publishSiteRecord(
             services.getSiteId(),
-            SiteRecord.newBuilder().setHoldings(VectorCodec.encodeCompact(heads)))
+            SiteRecord.newBuilder().setStoredOffsets(VectorCodec.encodeCompact(heads)))
         .thenRun(
             () -> {
               publishedHeads = heads;
@@ -126,7 +129,7 @@ final class Retention {
             hasTruncated -> {
               if (hasTruncated) {
                 truncateMillis = services.getClock().getEpochMillis();
-                floorListener.run();
+                truncationListener.run();
               }
             });
   }

@@ -12,16 +12,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * While a depot reaches no peer, exchanges control records with the addresses given at its
- * enrolment. It may know no announced address yet, or only outdated ones.
+ * enrollment. It may know no announced address yet, or only outdated ones.
  */
 final class SeedDialer {
-  private static final int RETRY_TICK_COUNT = 5;
+  private static final int RETRY_HEARTBEAT_COUNT = 5;
 
   private final NodeServices services;
   private final Runnable listener;
   private @Nullable String lastFailure;
   private int attemptCount;
-  private int tickCount;
+  private int heartbeatCount;
   private boolean isDialing;
 
   /** Calls {@code listener} after each attempt. */
@@ -32,23 +32,23 @@ final class SeedDialer {
 
   /** Call once per heartbeat while the depot is isolated. */
   void runHeartbeat() {
-    if (++tickCount >= RETRY_TICK_COUNT) {
+    if (++heartbeatCount >= RETRY_HEARTBEAT_COUNT) {
       dialNextSeed();
     }
   }
 
   /** Returns whether the first attempt is still worth waiting for. */
   boolean isConnecting() {
-    return isDialing && attemptCount == 1 && tickCount < RETRY_TICK_COUNT;
+    return isDialing && attemptCount == 1 && heartbeatCount < RETRY_HEARTBEAT_COUNT;
   }
 
   void dialNextSeed() {
     List<Address> seeds =
-        new ArrayList<>(services.getSite().getControlStore().getEnrolmentAddresses());
+        new ArrayList<>(services.getSite().getControlStore().getEnrollmentAddresses());
     services.getControl().getView().getDepots().forEach(depot -> seeds.remove(depot.address()));
     if (!isDialing && !seeds.isEmpty()) {
       isDialing = true;
-      tickCount = 0;
+      heartbeatCount = 0;
       Futures.handleOutcome(
           services
               .getControl()
@@ -58,7 +58,7 @@ final class SeedDialer {
           failure -> {
             if (!Objects.equals(failure.getMessage(), lastFailure)) {
               LoggerFactory.getLogger(SeedDialer.class)
-                  .warn("cannot reach the depot named at enrolment: {}", failure.getMessage());
+                  .warn("cannot reach the depot named at enrollment: {}", failure.getMessage());
             }
             lastFailure = failure.getMessage();
             finishAttempt();

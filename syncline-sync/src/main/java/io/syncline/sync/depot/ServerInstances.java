@@ -1,14 +1,14 @@
 package io.syncline.sync.depot;
 
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.wire.Link;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Admits one running copy of each neighbour. Each start of a depot draws an instance id. A second
- * id is refused while the link of the first still receives data, and the refused copy stops.
+ * Admits one running copy of each neighbor. Each start of a depot draws an instance id. A second id
+ * is refused while the link of the first still receives data, and the refused copy stops.
  */
 final class ServerInstances {
   /** Data that a dead process has sent arrives within this many heartbeats. */
@@ -31,7 +31,7 @@ final class ServerInstances {
     return instanceId;
   }
 
-  /** Completes when a neighbour refuses this process as a second copy. */
+  /** Completes when a neighbor refuses this process as a second copy. */
   CompletableFuture<RuntimeException> getRefusal() {
     return refusal;
   }

@@ -1,13 +1,13 @@
 package io.syncline.sync.depot;
 
 import io.syncline.storage.log.SiteRecordStore;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.SiteRecords;
+import io.syncline.sync.wire.Link;
 import java.util.List;
 
-/** Sends a neighbour every site record once, and then each change. */
+/** Sends a neighbor every site record once, and then each change. */
 final class SiteRecordSender {
   private static final int PAGE_BYTES = 64 << 10;
 

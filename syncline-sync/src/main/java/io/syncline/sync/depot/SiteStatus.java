@@ -12,7 +12,7 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
    * @param pinnedVersion null if the site is not pinned
    * @param problem why the site does not apply or push changes; null if it does
    * @param warning a finding about the site's file that does not stop its sync, or null
-   * @param unreachableDepotIds of a depot: the neighbours that it fails to connect to
+   * @param unreachableDepotIds of a depot: the neighbors that it fails to connect to
    */
   public record Sync(
       long epochMillis,

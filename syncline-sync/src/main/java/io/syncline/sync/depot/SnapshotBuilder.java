@@ -5,9 +5,9 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.sync.protocol.ClockStepDetector;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.wire.ClockStepDetector;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,7 +39,7 @@ final class SnapshotBuilder {
     depot.getSnapshotServer().serveChangedRows(services.getSite()::openLog);
     return depot
         .getReadiness()
-        .awaitClockVerdict()
+        .awaitClockCheck()
         .thenCompose(unused -> runAttempt(file, 0))
         .thenCompose(unused -> depot.getLocalWriter().flushEdits())
         .thenCompose(unused -> addRanges(file, depot.getGossip().computeReplicatedVector()))

@@ -1,5 +1,5 @@
-/**
- * The device: one sync round or continuous sync against any depot. Everything but the public
- * methods of {@link DeviceNode} is confined to the event loop.
- */
+/** API: the progress and the result of a sync. */
+@NullMarked
 package io.syncline.sync.device;
+
+import org.jspecify.annotations.NullMarked;

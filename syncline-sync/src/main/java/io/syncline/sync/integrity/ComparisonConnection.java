@@ -1,12 +1,8 @@
 package io.syncline.sync.integrity;
 
 import com.google.protobuf.ByteString;
-import io.syncline.sync.protocol.Handshakes;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
-import io.syncline.sync.protocol.PeriodicTask;
-import io.syncline.sync.protocol.ProtocolException;
 import io.syncline.sync.protocol.wire.ComparisonReply;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
 import io.syncline.sync.protocol.wire.Hello;
@@ -14,6 +10,10 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.PeerText;
+import io.syncline.sync.runtime.PeriodicTask;
+import io.syncline.sync.wire.Handshakes;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.ProtocolException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -217,7 +217,7 @@ final class ComparisonResponder {
     rows.forEach(row -> writes.put(row, RowState.ofUpdate(row.key(), List.of())));
     if (!writes.isEmpty()) {
       VersionVector start = log.getReader().findRecentStart(MAX_SEARCHED_LOG_BYTES, log.getHeads());
-      start.advanceTo(log.getFloors());
+      start.advanceTo(log.getLogStartOffsets());
       streamBatches(start.listMissing(new VersionVector(request.getAppliedMap())))
           .forEach(
               batch ->
@@ -246,7 +246,7 @@ final class ComparisonResponder {
     } else if (lead.stream()
         .anyMatch(
             gap ->
-                gap.startOffset() < log.getFloorOffset(gap.streamId())
+                gap.startOffset() < log.getLogStartOffset(gap.streamId())
                     || gap.endOffset() > log.getHeadOffset(gap.streamId()))) {
       throw new PostponedException("this site is behind the depot's log");
     }

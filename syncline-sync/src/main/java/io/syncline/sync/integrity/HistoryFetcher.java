@@ -1,7 +1,7 @@
 package io.syncline.sync.integrity;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.log.VersionVector;

@@ -1,10 +1,10 @@
 package io.syncline.sync.integrity;
 
 import io.syncline.sync.protocol.NodeServices;
-import io.syncline.sync.protocol.PeriodicTask;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.PeriodicTask;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import java.util.Optional;

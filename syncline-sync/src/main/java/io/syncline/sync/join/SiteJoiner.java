@@ -1,8 +1,8 @@
 package io.syncline.sync.join;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.SnapshotShrinker;
 import io.syncline.storage.log.SnapshotRanges;
@@ -98,7 +98,7 @@ public final class SiteJoiner {
     SiteIdentity site = identity.getIdentity();
     if (store.refreshView().isRevoked(site.siteId())) {
       DurableFiles.deleteRecursively(snapshot);
-      throw new SynclineException(site + " has been revoked; enrol it again");
+      throw new SynclineException(site + " has been revoked; enroll it again");
     }
     Clock clock = environment.getClock();
     moveRangesToLog(snapshot, clock);

@@ -1,7 +1,7 @@
 package io.syncline.sync.join;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.snapshot.CatchUpEstimate;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.util.concurrent.TimeUnit;

@@ -9,7 +9,6 @@ import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.ReplacementNeededException;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.SnapshotExchange;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -19,6 +18,7 @@ import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.wire.Link;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ public final class SnapshotCatchUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCatchUp.class);
 
   private static final int MAX_STALE_COUNT = 3;
-  private static final int STALE_DELAY_TICK_COUNT = 3;
+  private static final int STALE_DELAY_HEARTBEAT_COUNT = 3;
 
   private final NodeServices services;
 
@@ -161,7 +161,7 @@ public final class SnapshotCatchUp {
         .getEnvironment()
         .getEventLoop()
         .schedule(
-            STALE_DELAY_TICK_COUNT * services.getSettings().heartbeatMillis(),
+            STALE_DELAY_HEARTBEAT_COUNT * services.getSettings().heartbeatMillis(),
             () -> delay.complete(true));
     return delay;
   }

@@ -1,10 +1,8 @@
 package io.syncline.sync.join;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
-import io.syncline.sync.protocol.ClockProbe;
-import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Environment;
@@ -14,6 +12,8 @@ import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.wire.ClockProbe;
+import io.syncline.sync.wire.ClockSkewException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs {@link MergeStepper}'s steps on the replica's worker whenever there may be work. */
+/** Runs {@link MergeLoop}'s steps on the replica's worker whenever there may be work. */
 public final class Applier {
   private static final Logger LOGGER = LoggerFactory.getLogger(Applier.class);
 
@@ -29,7 +29,7 @@ public final class Applier {
 
   private final LogService log;
   private final StorageWorker<Replica> replica;
-  private final MergeStepper stepper;
+  private final MergeLoop mergeLoop;
   private final List<Waiter> waiters = new ArrayList<>();
   private Listener listener = (result, byteCount, heldEditCount) -> {};
   private VersionVector applied = new VersionVector();
@@ -48,10 +48,10 @@ public final class Applier {
     void onStep(MergeResult result, long byteCount, long heldEditCount);
   }
 
-  Applier(LogService log, StorageWorker<Replica> replica, MergeStepper stepper) {
+  Applier(LogService log, StorageWorker<Replica> replica, MergeLoop mergeLoop) {
     this.log = log;
     this.replica = replica;
-    this.stepper = stepper;
+    this.mergeLoop = mergeLoop;
   }
 
   public void setListener(Listener newListener) {
@@ -124,7 +124,7 @@ public final class Applier {
     boolean canMerge = !waiters.isEmpty() || mergeGate.getAsBoolean();
     List<Waiter> earlierWaiters = List.copyOf(waiters);
     Futures.handleOutcome(
-        replica.submit(opened -> stepper.runStep(opened, canMerge)),
+        replica.submit(opened -> mergeLoop.runStep(opened, canMerge)),
         step -> finishStep(step, earlierWaiters),
         this::failStep);
   }
@@ -136,13 +136,13 @@ public final class Applier {
     long stepCount =
         Math.min(MAX_FINAL_COMPACTION_STEP_COUNT, mergedEditCount / EDITS_PER_COMPACTION_STEP);
     if (stepCount == 0) {
-      return CompletableFuture.allOf(replica.close(stepper::close));
+      return CompletableFuture.allOf(replica.close(mergeLoop::close));
     }
     return replica
         .submit(
             opened -> LongStream.range(0, stepCount).allMatch(index -> opened.compactRowClocks()))
         .exceptionally(Applier::logCompactionFailure)
-        .thenCompose(unused -> CompletableFuture.allOf(replica.close(stepper::close)));
+        .thenCompose(unused -> CompletableFuture.allOf(replica.close(mergeLoop::close)));
   }
 
   private static boolean logCompactionFailure(Throwable failure) {
@@ -150,7 +150,7 @@ public final class Applier {
     return false;
   }
 
-  private void finishStep(MergeStepper.Step step, List<Waiter> earlierWaiters) {
+  private void finishStep(MergeLoop.Step step, List<Waiter> earlierWaiters) {
 
     applied = step.applied();
     schemaVersion = step.schemaVersion();

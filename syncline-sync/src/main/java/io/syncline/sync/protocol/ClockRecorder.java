@@ -1,10 +1,13 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.ClockStepDetector;
+import io.syncline.sync.wire.RestampCodec;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,6 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
@@ -13,6 +13,7 @@ import io.syncline.sync.control.ControlService;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.wire.TrafficCounters;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,7 @@ public final class NodeServices {
     control = new ControlService(environment, site.getControlStore(), settings.heartbeatMillis());
     log = new LogService(environment, logOpener, settings.logReaderCount());
     replica = createReplicaWorker("replica");
-    applier = new Applier(log, replica, new MergeStepper(site, logOpener));
+    applier = new Applier(log, replica, new MergeLoop(site, logOpener));
     clockRecorder = new ClockRecorder(environment.getClock(), replica);
   }
 
@@ -189,7 +190,7 @@ public final class NodeServices {
 
   private static void alignStreams(StreamLog log, VersionVector applied, boolean skipsApplied) {
     applied
-        .listMissing(log.getFloors())
+        .listMissing(log.getLogStartOffsets())
         .forEach(gap -> log.restartStream(gap.streamId(), gap.startOffset()));
     if (skipsApplied) {
       log.getHeads()

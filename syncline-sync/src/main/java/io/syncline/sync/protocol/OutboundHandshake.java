@@ -1,6 +1,6 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.CompactVector;
@@ -9,6 +9,13 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.protocol.wire.Welcome;
 import io.syncline.sync.runtime.Address;
+import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ClockStepDetector;
+import io.syncline.sync.wire.Handshakes;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.ProtocolException;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

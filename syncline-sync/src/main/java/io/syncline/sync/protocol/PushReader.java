@@ -7,11 +7,13 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.Replica;
-import io.syncline.storage.capture.RestampedRange;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.outbox.RestampedRange;
 import io.syncline.sync.protocol.wire.Fragment;
 import io.syncline.sync.protocol.wire.Push;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.RestampCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -151,7 +153,7 @@ final class PushReader {
     int length =
         (int)
             Math.min(
-                RangeCodec.choosePieceBytes(encoded.getSize(), settings),
+                RangeCodec.chooseFragmentBytes(encoded.getSize(), settings),
                 encoded.getSize() - position);
     boolean isLast = position + length == encoded.getSize();
     Fragment.Builder fragment =

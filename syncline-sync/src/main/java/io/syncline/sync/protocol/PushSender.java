@@ -1,8 +1,8 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.Text;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.log.VersionVector;
@@ -10,6 +10,8 @@ import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Receipt;
 import io.syncline.sync.protocol.wire.Upload;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.wire.ClockStepDetector;
+import io.syncline.sync.wire.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

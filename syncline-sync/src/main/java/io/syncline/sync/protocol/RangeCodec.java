@@ -5,9 +5,9 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.syncline.core.Text;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.PackedEntries;
 import io.syncline.storage.log.Range;
@@ -16,6 +16,8 @@ import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Entries;
 import io.syncline.sync.security.Signer;
 import io.syncline.sync.security.VerifyingKey;
+import io.syncline.sync.wire.ProtocolException;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.List;
 
 /** Converts entries and signed ranges to and from their messages. Thread-safe. */
@@ -30,8 +32,8 @@ public final class RangeCodec {
   /** Small batches repeat many short fields. */
   private static final int MIN_MATCH_BYTES = 4;
 
-  private static final int MIN_PIECE_BYTES = 4 << 10;
-  private static final int PIECES_PER_TRANSFER = 32;
+  private static final int MIN_FRAGMENT_BYTES = 4 << 10;
+  private static final int FRAGMENTS_PER_TRANSFER = 32;
 
   private RangeCodec() {}
 
@@ -39,27 +41,28 @@ public final class RangeCodec {
    * Returns the size of the pieces in which {@code totalByteCount} bytes are stored or sent. An
    * interruption loses at most one piece, which is a small part of a small transfer too.
    */
-  public static int choosePieceBytes(long totalByteCount, SyncSettings settings) {
+  public static int chooseFragmentBytes(long totalByteCount, SyncSettings settings) {
     return divideTransfer(totalByteCount, settings.maxRangeBytes());
   }
 
   /**
-   * Like {@link #choosePieceBytes}, for the joined records of a device's backlog. They compress
+   * Like {@link #chooseFragmentBytes}, for the joined records of a device's backlog. They compress
    * better in larger pieces, which stay below the 512 KiB from which the collector handles an array
    * specially.
    */
-  public static int chooseBacklogPieceBytes(long totalByteCount, SyncSettings settings) {
+  public static int chooseBacklogFragmentBytes(long totalByteCount, SyncSettings settings) {
     return divideTransfer(totalByteCount, settings.maxRangeBytes() * 9 / 4);
   }
 
   private static int divideTransfer(long totalByteCount, int maxByteCount) {
     return (int)
-        Math.min(Math.max(MIN_PIECE_BYTES, totalByteCount / PIECES_PER_TRANSFER), maxByteCount);
+        Math.min(
+            Math.max(MIN_FRAGMENT_BYTES, totalByteCount / FRAGMENTS_PER_TRANSFER), maxByteCount);
   }
 
   /** Returns whether a batch travels and is stored as one entry, or else in fragments. */
   public static boolean isWholeEntry(long batchByteCount, SyncSettings settings) {
-    return batchByteCount <= Math.min(4 * MIN_PIECE_BYTES, settings.maxRangeBytes());
+    return batchByteCount <= Math.min(4 * MIN_FRAGMENT_BYTES, settings.maxRangeBytes());
   }
 
   public static Entries encodeEntries(List<Entry> entries) {

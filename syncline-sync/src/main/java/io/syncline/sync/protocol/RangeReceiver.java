@@ -1,6 +1,6 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.RangeConflictException;
 import io.syncline.storage.log.StreamIds;
@@ -9,6 +9,7 @@ import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.VerifyingKey;
+import io.syncline.sync.wire.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

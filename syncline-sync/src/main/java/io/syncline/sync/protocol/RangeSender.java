@@ -1,6 +1,6 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.PackedEntries;
@@ -9,6 +9,9 @@ import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.OwnEntry;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.ProtocolException;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -126,13 +129,14 @@ public final class RangeSender {
     remainingEditCount -= step.editCount;
     step.frames.forEach(link::sendBulkFrame);
     step.sentOffsets.forEach(this::markSent);
-    if (!step.unavailableFloors.isEmpty()) {
-      unsentIntervals.keySet().removeAll(step.unavailableFloors.keySet());
+    if (!step.unavailableLogStartOffsets.isEmpty()) {
+      unsentIntervals.keySet().removeAll(step.unavailableLogStartOffsets.keySet());
       link.send(
-          Message.newBuilder().setUnavailable(VectorCodec.encodeOffsets(step.unavailableFloors)));
+          Message.newBuilder()
+              .setUnavailable(VectorCodec.encodeOffsets(step.unavailableLogStartOffsets)));
     }
     isBehind = !isDrained() && step.isFull();
-    listener.onStep(step.unavailableFloors.keySet());
+    listener.onStep(step.unavailableLogStartOffsets.keySet());
     if (wasWritable) {
       startStep();
     }
@@ -155,7 +159,7 @@ public final class RangeSender {
     final List<CompressedRange.Builder> ranges = new ArrayList<>();
     final List<byte[]> frames = new ArrayList<>();
     final Map<Long, Long> sentOffsets = new TreeMap<>();
-    final Map<Long, Long> unavailableFloors = new TreeMap<>();
+    final Map<Long, Long> unavailableLogStartOffsets = new TreeMap<>();
     long byteCount;
     long editCount;
 
@@ -187,7 +191,7 @@ public final class RangeSender {
         List<Range> records =
             streamLog.getReader().listRecords(interval.skipTo(offset), maxRangeByteCount);
         if (records.isEmpty()) {
-          unavailableFloors.put(streamId, streamLog.getFloorOffset(streamId));
+          unavailableLogStartOffsets.put(streamId, streamLog.getLogStartOffset(streamId));
           return;
         }
         order.recordBytes(interval, records.stream().mapToLong(Range::countBytes).sum());

@@ -1,10 +1,11 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.storage.Replica;
-import io.syncline.storage.inspect.Digest;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.report.Digest;
 import io.syncline.sync.protocol.wire.DigestReply;
 import io.syncline.sync.protocol.wire.TableHash;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.TreeMap;
 
 /** Computes the digest by which two sites tell lag from divergence. Runs on a replica's worker. */

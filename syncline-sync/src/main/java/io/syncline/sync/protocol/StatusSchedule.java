@@ -13,7 +13,7 @@ public final class StatusSchedule {
   private final NodeServices services;
   private final UnaryOperator<Status> completion;
   private @Nullable Status reportedStatus;
-  private long tickCount;
+  private long heartbeatCount;
   private boolean isReading;
 
   /** {@code completion} adds what the replica does not know to each status. */
@@ -24,7 +24,7 @@ public final class StatusSchedule {
 
   /** Call once per heartbeat. Completes with the status if it is due. */
   public CompletableFuture<Optional<Status>> pollStatus() {
-    tickCount++;
+    heartbeatCount++;
     if (isReading) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -39,13 +39,13 @@ public final class StatusSchedule {
   /** Notes a status that was reported for another reason. */
   public void recordReport(Status status) {
     reportedStatus = status;
-    tickCount = 0;
+    heartbeatCount = 0;
   }
 
   private Optional<Status> selectIfDue(Status status) {
     SyncSettings settings = services.getSettings();
     if (status.equals(reportedStatus)
-        && tickCount * settings.heartbeatMillis() < settings.statusIntervalMillis()) {
+        && heartbeatCount * settings.heartbeatMillis() < settings.statusIntervalMillis()) {
       return Optional.empty();
     }
     recordReport(status);

@@ -1,7 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.time.Duration;
 
 /**
@@ -16,7 +16,7 @@ import java.time.Duration;
  * @param ownBatchRetentionMillis how long a site keeps its own batches at least
  * @param deviceHistoryMillis how long a device keeps row clocks and tombstones
  * @param depotHistoryMillis how long a depot other than headquarters keeps them
- * @param ringCount the number of gossip rings; a depot has about twice as many neighbours, and a
+ * @param ringCount the number of gossip rings; a depot has about twice as many neighbors, and a
  *     fleet of at most {@code 2 * ringCount + 1} depots is a full mesh
  * @param maxRangeBytes the size at which a range or a fragment of a batch ends
  * @param firstPartEditCount the edits that a device downloads and merges before the rest of a

@@ -1,7 +1,7 @@
 package io.syncline.sync.runtime;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 
 /** An unresolved host and a TCP port. Port 0 asks a listener to choose one. */
 public record Address(String host, int port) {

@@ -1,6 +1,6 @@
 package io.syncline.sync.runtime;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.merge.StorageExecutors;
 import java.nio.file.Path;
 import java.util.Optional;

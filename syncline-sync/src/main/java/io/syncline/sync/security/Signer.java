@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.security.SecurityProto.StoredSigner;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;

@@ -1,8 +1,8 @@
 package io.syncline.sync.security;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.util.Text;
 
 /** A site's permanent id, name and role, as certified by the fleet's authority. */
 public record SiteIdentity(int siteId, String name, Role role) {

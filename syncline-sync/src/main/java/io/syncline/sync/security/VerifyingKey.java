@@ -2,7 +2,7 @@ package io.syncline.sync.security;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** An Ed25519 public key. */

@@ -3,7 +3,7 @@ package io.syncline.sync.site;
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStream;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;

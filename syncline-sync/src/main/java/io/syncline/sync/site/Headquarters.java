@@ -1,18 +1,18 @@
 package io.syncline.sync.site;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.codec.Hash;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.Publication;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.Publication;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.Adoption;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.sync.control.Authority;
 import io.syncline.sync.control.AuthorityOperations;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.control.SkippedPredecessor;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -75,9 +75,9 @@ public final class Headquarters {
     }
   }
 
-  /** Enrols all of {@code requests} or none, and returns their credentials in the same order. */
+  /** Enrolls all of {@code requests} or none, and returns their credentials in the same order. */
   public CompletableFuture<List<CredentialsFile>> enrollSites(
-      List<EnrolmentRequest> requests, List<Address> depotAddresses) {
+      List<EnrollmentRequest> requests, List<Address> depotAddresses) {
     return operations.enrollSites(requests, depotAddresses);
   }
 

@@ -1,9 +1,9 @@
 package io.syncline.sync.site;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
@@ -66,7 +66,7 @@ public final class Site implements AutoCloseable {
     return controlStore;
   }
 
-  /** Returns the addresses given at enrolment, then those that other depots announced. */
+  /** Returns the addresses given at enrollment, then those that other depots announced. */
   public List<Address> getDepotAddresses() {
     return controlStore.getDepotAddresses();
   }

@@ -4,9 +4,9 @@ import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;

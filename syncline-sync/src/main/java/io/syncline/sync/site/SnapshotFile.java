@@ -1,7 +1,7 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.SnapshotRecovery;
 import io.syncline.sync.control.ControlStore;

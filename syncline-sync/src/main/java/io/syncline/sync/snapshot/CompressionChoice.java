@@ -1,6 +1,6 @@
 package io.syncline.sync.snapshot;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 
 /**
  * Decides whether a download asks for compressed chunks. On a very fast link the cores limit the

@@ -1,8 +1,8 @@
 package io.syncline.sync.snapshot;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop.Timer;

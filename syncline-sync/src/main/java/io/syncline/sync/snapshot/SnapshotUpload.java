@@ -1,7 +1,7 @@
 package io.syncline.sync.snapshot;
 
-import io.syncline.core.Text;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.EventLoop.Timer;

@@ -1,6 +1,6 @@
 package io.syncline.sync.transport;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.syncline.sync.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.Transport;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;

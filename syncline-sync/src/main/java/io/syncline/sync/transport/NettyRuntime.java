@@ -4,7 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.FileWatch;

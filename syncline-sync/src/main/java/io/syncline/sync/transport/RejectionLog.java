@@ -1,6 +1,6 @@
 package io.syncline.sync.transport;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -2,7 +2,7 @@ package io.syncline.sync.transport;
 
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;

@@ -4,7 +4,7 @@ import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.schema.Publication;
+import io.syncline.core.migration.Publication;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.ControlFrame;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.codec.Hash;
-import io.syncline.core.schema.Migration;
-import io.syncline.core.schema.Publication;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.Publication;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.Vote;

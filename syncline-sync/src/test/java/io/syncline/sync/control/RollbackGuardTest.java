@@ -3,8 +3,8 @@ package io.syncline.sync.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Uptime;
+import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
 import io.syncline.sync.site.ControlFleet;
 import io.syncline.sync.site.ControlFleetTestBase;
 import io.syncline.sync.site.ControlNode;

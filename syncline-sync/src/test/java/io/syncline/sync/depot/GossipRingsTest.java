@@ -26,7 +26,7 @@ class GossipRingsTest {
   void givesShortPathsAndABoundedDegree() {
     Map<Integer, Set<Integer>> links = connectDepots(500, depotId -> true);
 
-    assertThat(links.values()).allMatch(neighbours -> neighbours.size() <= 2 * RING_COUNT);
+    assertThat(links.values()).allMatch(neighbors -> neighbors.size() <= 2 * RING_COUNT);
     assertThat(measureDistances(links, 1).values())
         .hasSize(500)
         .allMatch(distance -> distance <= 6);
@@ -60,9 +60,9 @@ class GossipRingsTest {
     Deque<Integer> frontier = new ArrayDeque<>(List.of(originId));
     while (!frontier.isEmpty()) {
       int depotId = frontier.remove();
-      for (int neighbourId : links.get(depotId)) {
-        if (distances.putIfAbsent(neighbourId, distances.get(depotId) + 1) == null) {
-          frontier.add(neighbourId);
+      for (int neighborId : links.get(depotId)) {
+        if (distances.putIfAbsent(neighborId, distances.get(depotId) + 1) == null) {
+          frontier.add(neighborId);
         }
       }
     }

@@ -3,20 +3,17 @@ package io.syncline.sync.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Clock;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.client.LoopbackFleet;
 import io.syncline.sync.control.ControlService;
-import io.syncline.sync.device.LoopbackFleet;
-import io.syncline.sync.protocol.Link;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.SyncSettings;
-import io.syncline.sync.protocol.TrafficCounters;
-import io.syncline.sync.protocol.VectorCodec;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Push;
@@ -27,6 +24,9 @@ import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.TrafficCounters;
+import io.syncline.sync.wire.VectorCodec;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -107,7 +107,7 @@ class InvalidInputTest {
   }
 
   @Test
-  void refusesADeviceAsANeighbour() {
+  void refusesADeviceAsANeighbor() {
     assertThat(
             exchangeFrames(createHello().setMode(Hello.Mode.GOSSIP).build())
                 .getRefusal()

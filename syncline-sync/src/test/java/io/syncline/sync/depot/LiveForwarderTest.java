@@ -2,7 +2,7 @@ package io.syncline.sync.depot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.runtime.EventLoop;

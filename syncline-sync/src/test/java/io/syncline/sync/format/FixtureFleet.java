@@ -1,11 +1,11 @@
 package io.syncline.sync.format;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;

@@ -2,13 +2,13 @@ package io.syncline.sync.format;
 
 import static io.syncline.sync.Polling.waitUntil;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Futures;
@@ -168,7 +168,7 @@ final class FixtureGenerator {
   private CredentialsFile enrollSite(String name, Role role) {
     return Futures.awaitResult(
             headquarters.enrollSites(
-                List.of(new EnrolmentRequest(name, role)),
+                List.of(new EnrollmentRequest(name, role)),
                 List.of(FixtureFleet.HEADQUARTERS_ADDRESS)))
         .get(0);
   }

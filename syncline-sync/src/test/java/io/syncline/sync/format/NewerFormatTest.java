@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.batch.Batch;
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.join.JoinOptions;

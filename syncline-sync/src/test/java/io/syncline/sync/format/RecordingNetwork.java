@@ -1,6 +1,6 @@
 package io.syncline.sync.format;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.ConnectionHandler;

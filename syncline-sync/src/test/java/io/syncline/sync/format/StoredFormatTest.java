@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Migration;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.control.CredentialsFile;

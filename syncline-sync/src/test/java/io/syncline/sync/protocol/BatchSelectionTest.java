@@ -3,11 +3,11 @@ package io.syncline.sync.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Clock;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.Interval;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.Range;
@@ -14,6 +14,8 @@ import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Welcome;
 import io.syncline.sync.security.VerifyingKey;
+import io.syncline.sync.wire.Handshakes;
+import io.syncline.sync.wire.VectorCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

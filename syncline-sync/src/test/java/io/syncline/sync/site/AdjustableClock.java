@@ -1,6 +1,6 @@
 package io.syncline.sync.site;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.util.concurrent.TimeUnit;
 
 /** The system clock with a settable error. */

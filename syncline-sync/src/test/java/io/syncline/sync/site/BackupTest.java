@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.MigrationWorkflow;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.publish.MigrationWorkflow;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;

@@ -2,9 +2,9 @@ package io.syncline.sync.site;
 
 import static io.syncline.sync.Polling.waitUntil;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Address;
@@ -59,7 +59,7 @@ public final class ControlFleet implements AutoCloseable {
   }
 
   public CredentialsFile enrollSite(String name, Role role, Address... addresses) {
-    List<EnrolmentRequest> requests = List.of(new EnrolmentRequest(name, role));
+    List<EnrollmentRequest> requests = List.of(new EnrollmentRequest(name, role));
     return awaitResult(headquarters.getHeadquarters().enrollSites(requests, List.of(addresses)))
         .get(0);
   }

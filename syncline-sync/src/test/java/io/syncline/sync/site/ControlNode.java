@@ -2,9 +2,9 @@ package io.syncline.sync.site;
 
 import static io.syncline.sync.Polling.waitUntil;
 
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.runtime.Address;

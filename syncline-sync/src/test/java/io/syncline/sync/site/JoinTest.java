@@ -57,7 +57,7 @@ class JoinTest extends ControlFleetTestBase {
   }
 
   @Test
-  void joinsAtDepotThatLacksEnrolmentRecord() {
+  void joinsAtDepotThatLacksEnrollmentRecord() {
     ControlNode depot = fleet.addVoter("depot");
     headquarters.stopServing();
     CredentialsFile credentials =

@@ -2,8 +2,8 @@ package io.syncline.sync.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.SkippedPredecessor;

@@ -2,7 +2,7 @@ package io.syncline.sync.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,7 +1,7 @@
 package io.syncline.sim.bench.workload;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.syncline.sim.bench.workload;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 
 /** A non-key column and the schema versions that add, rename, convert and drop it. */
 public record ColumnSpec(

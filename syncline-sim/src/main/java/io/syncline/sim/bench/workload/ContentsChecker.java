@@ -1,9 +1,9 @@
 package io.syncline.sim.bench.workload;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import io.syncline.storage.sqlite.StorageException;

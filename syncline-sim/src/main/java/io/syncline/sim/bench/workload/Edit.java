@@ -1,7 +1,7 @@
 package io.syncline.sim.bench.workload;
 
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 
 /**
  * One row-level change. Its values are derived from {@code valueSeed}.

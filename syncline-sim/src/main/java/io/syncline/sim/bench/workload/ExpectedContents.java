@@ -2,7 +2,7 @@ package io.syncline.sim.bench.workload;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;

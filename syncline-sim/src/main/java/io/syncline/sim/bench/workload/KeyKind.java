@@ -1,6 +1,6 @@
 package io.syncline.sim.bench.workload;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.UUID;

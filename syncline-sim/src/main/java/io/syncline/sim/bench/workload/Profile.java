@@ -4,7 +4,7 @@ import static io.syncline.sim.bench.workload.ColumnSpec.createAdded;
 import static io.syncline.sim.bench.workload.ColumnSpec.createConstant;
 import static io.syncline.sim.bench.workload.ColumnSpec.createUpdated;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.workload.TableSpec.IndexSpec;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.syncline.sim.bench.workload;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.ChainHead;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.ReplicaSchema;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.syncline.sim.bench.workload;
 
-import io.syncline.core.Text;
-import io.syncline.core.row.Value;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,7 +1,7 @@
 package io.syncline.sim.bench.workload;
 
-import io.syncline.core.Clock;
-import io.syncline.core.row.Value;
+import io.syncline.core.time.Clock;
+import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

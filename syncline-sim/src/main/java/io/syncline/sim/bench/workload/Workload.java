@@ -1,6 +1,6 @@
 package io.syncline.sim.bench.workload;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

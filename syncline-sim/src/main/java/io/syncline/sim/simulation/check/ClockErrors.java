@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation.check;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,8 +1,8 @@
 package io.syncline.sim.simulation.check;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.workload.ItemEdit;

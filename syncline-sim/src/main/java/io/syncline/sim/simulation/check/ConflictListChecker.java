@@ -1,7 +1,7 @@
 package io.syncline.sim.simulation.check;
 
-import io.syncline.core.Text;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.util.Text;
 import io.syncline.sim.model.ConflictModel;
 import io.syncline.sim.model.ConflictModel.Expectation;
 import io.syncline.sim.model.ConflictModel.RowEdit;

@@ -1,13 +1,13 @@
 package io.syncline.sim.simulation.check;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.row.Value;
 import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
@@ -21,8 +21,8 @@ import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.device.SyncResult;
-import io.syncline.sync.protocol.ClockSkewException;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.wire.ClockSkewException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.BitSet;

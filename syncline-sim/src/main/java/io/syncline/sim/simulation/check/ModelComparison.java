@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation.check;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.model.DerivedColumn;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.ReferenceModel;

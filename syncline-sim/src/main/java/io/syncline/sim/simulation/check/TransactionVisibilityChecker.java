@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation.check;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
 import java.util.BitSet;

@@ -166,7 +166,7 @@ final class MembershipFaults implements FaultGroup {
         context.random.nextInt(3) == 0 && fleet.getDepots().size() > 1 ? Role.DEPOT : Role.DEVICE;
     String name = "new-" + role + ++joinCount;
     context.observeOperation(
-        "enrol " + name,
+        "enroll " + name,
         fleet
             .enrollSite(name, role)
             .thenAccept(

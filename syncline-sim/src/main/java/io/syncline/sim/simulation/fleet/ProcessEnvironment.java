@@ -1,7 +1,7 @@
 package io.syncline.sim.simulation.fleet;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Uptime;
+import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.sqlite.CommitObserver;

@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation.fleet;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package io.syncline.sim.simulation.fleet;
 
-import io.syncline.core.schema.Migration;
+import io.syncline.core.migration.Migration;
 import io.syncline.sim.simulation.runtime.Scheduler;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.MigrationPlanner;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
@@ -113,7 +113,7 @@ public final class SimulatedFleet implements AutoCloseable {
     return headquarters;
   }
 
-  /** Enrols, joins and starts a site. */
+  /** Enrolls, joins and starts a site. */
   public SimulatedSite addSite(String name, Role role) {
     SimulatedSite site = addHost(name, awaitResult(enrollSite(name, role)));
     startSite(site);
@@ -163,7 +163,7 @@ public final class SimulatedFleet implements AutoCloseable {
         .callSite(
             (environment, site) ->
                 new Headquarters(environment, site)
-                    .enrollSites(List.of(new EnrolmentRequest(name, role)), addresses)
+                    .enrollSites(List.of(new EnrollmentRequest(name, role)), addresses)
                     .thenApply(files -> files.get(0)));
   }
 

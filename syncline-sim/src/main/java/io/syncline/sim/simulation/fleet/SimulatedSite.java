@@ -1,13 +1,13 @@
 package io.syncline.sim.simulation.fleet;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.device.DeviceNode;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;

@@ -1,10 +1,10 @@
 package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.SynclineException;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.device.DeviceNode;
-import io.syncline.sync.device.SyncListener;
 import io.syncline.sync.join.JoinOptions;
 import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.protocol.SyncSettings;

@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation.runtime;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Transport;

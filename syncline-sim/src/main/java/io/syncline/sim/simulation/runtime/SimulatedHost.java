@@ -1,7 +1,7 @@
 package io.syncline.sim.simulation.runtime;
 
-import io.syncline.core.Clock;
-import io.syncline.core.Uptime;
+import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
 import java.util.ArrayDeque;
 import java.util.Queue;
 

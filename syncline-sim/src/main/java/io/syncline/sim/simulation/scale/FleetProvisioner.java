@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation.scale;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
@@ -8,7 +8,7 @@ import io.syncline.storage.Replica;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrolmentRequest;
+import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.security.Role;
@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Enrols a large fleet and creates its sites' directories without joining.
+ * Enrolls a large fleet and creates its sites' directories without joining.
  *
  * <p>A join verifies every control record, which costs time quadratic in the fleet's size. Here the
  * records are verified once, and each site gets a link to that {@code control.db} and a snapshot of
@@ -40,11 +40,11 @@ final class FleetProvisioner {
     snapshotFile = fleet.getRootDirectory().resolve("snapshot.db");
   }
 
-  /** Enrols {@code count} sites of {@code role} at headquarters. */
+  /** Enrolls {@code count} sites of {@code role} at headquarters. */
   List<CredentialsFile> enrollSites(Role role, int count) {
-    List<EnrolmentRequest> requests =
+    List<EnrollmentRequest> requests =
         IntStream.rangeClosed(1, count)
-            .mapToObj(number -> new EnrolmentRequest(role.toString() + number, role))
+            .mapToObj(number -> new EnrollmentRequest(role.toString() + number, role))
             .toList();
     SimulatedSite headquarters = fleet.getHeadquarters();
     return count == 0

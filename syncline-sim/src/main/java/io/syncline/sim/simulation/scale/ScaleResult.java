@@ -15,7 +15,7 @@ public record ScaleResult(
     int depotCount,
     int deviceCount,
     boolean isFullMesh,
-    int maxNeighbourCount,
+    int maxNeighborCount,
     double crossingsPerEntry,
     double rangeBytesPerBatch,
     double announcementBytesPerBatch,

@@ -1,6 +1,6 @@
 package io.syncline.sim.simulation.workload;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.syncline.storage.page.btree;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import java.util.Arrays;
 
 /** Encodes one record at a time. Not thread-safe. */

@@ -1,6 +1,6 @@
 package io.syncline.storage.page.btree;
 
-import io.syncline.core.row.Value;
+import io.syncline.core.value.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.Objects;
 

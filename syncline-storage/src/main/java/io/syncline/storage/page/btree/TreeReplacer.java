@@ -1,6 +1,6 @@
 package io.syncline.storage.page.btree;
 
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 import io.syncline.storage.page.file.BigEndian;
 import io.syncline.storage.page.file.IntList;
 import io.syncline.storage.page.file.PageStore;

@@ -1,7 +1,7 @@
 package io.syncline.storage.page.file;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.Text;
+import io.syncline.core.util.Text;
 
 /** The page writer committed nothing, so the caller can write the same rows with SQL. */
 public class PageWriteAbortedException extends SynclineException {

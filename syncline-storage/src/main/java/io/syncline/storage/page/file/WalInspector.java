@@ -1,7 +1,7 @@
 package io.syncline.storage.page.file;
 
-import io.syncline.core.Clock;
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.io.File;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.syncline.storage.page.file;
 
-import io.syncline.core.Clock;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.concurrent.TimeUnit;

@@ -1,0 +1,159 @@
+package io.syncline.cli.input;
+
+import io.syncline.cli.output.TextFormat;
+import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * Reads the sites of a bulk enrollment. The header is the first row with a cell {@code name}; the
+ * columns {@code role} and {@code depot} are optional, and other columns are ignored.
+ */
+public final class EnrollmentCsv {
+  private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
+  private static final long MAX_FILE_BYTES = 16 << 20;
+  private static final int MAX_REPORTED_ERROR_COUNT = 20;
+
+  private final Role defaultRole;
+  private final List<Address> defaultDepots;
+
+  /** The defaults apply to a missing column and to an empty cell. */
+  public EnrollmentCsv(Role defaultRole, List<Address> defaultDepots) {
+    this.defaultRole = defaultRole;
+    this.defaultDepots = defaultDepots;
+  }
+
+  /** Returns every site of {@code file}, or fails with the invalid rows. */
+  public List<EnrollmentRow> readRows(Path file) throws IOException {
+    String text = readText(file);
+    String syntaxError = "";
+    for (String delimiter : DELIMITERS) {
+      try {
+        List<List<String>> records = splitRecords(text, delimiter);
+        for (int index = 0; index < records.size(); index++) {
+          if (!findColumns(records.get(index), "name").isEmpty()) {
+            return parseRows(file, records, index);
+          }
+        }
+      } catch (UncheckedIOException exception) {
+        syntaxError = " (" + exception.getMessage() + ")";
+      }
+    }
+    throw new SynclineException(
+        Text.format(
+            "%s is not CSV with a column 'name'%s; start it with the header name,role,depot",
+            file, syntaxError));
+  }
+
+  private static String readText(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new SynclineException(file + " is a directory; pass a CSV file");
+    } else if (Files.size(file) > MAX_FILE_BYTES) {
+      throw new SynclineException(
+          Text.format("%s is larger than %d bytes; split it", file, MAX_FILE_BYTES));
+    }
+    String text = TextInput.readText(Files.newInputStream(file), file.toString());
+    // NFKC also turns a spreadsheet's non-breaking spaces into spaces.
+    return Normalizer.normalize(text, Normalizer.Form.NFKC);
+  }
+
+  private static List<List<String>> splitRecords(String text, String delimiter) throws IOException {
+    CSVFormat format =
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(delimiter)
+            .setIgnoreSurroundingSpaces(true)
+            .setTrim(true)
+            .get();
+    try (CSVParser parser = CSVParser.parse(text, format)) {
+      return parser.stream().map(CSVRecord::toList).toList();
+    }
+  }
+
+  private List<EnrollmentRow> parseRows(Path file, List<List<String>> records, int headerIndex) {
+    List<String> header = records.get(headerIndex);
+    Map<String, EnrollmentRow> rowsByName = new LinkedHashMap<>();
+    List<String> errors = new ArrayList<>();
+    for (int index = headerIndex + 1; index < records.size(); index++) {
+      List<String> cells = records.get(index);
+      try {
+        if (!cells.equals(header) && !cells.stream().allMatch(String::isEmpty)) {
+          addRow(rowsByName, parseRow(header, cells));
+        }
+      } catch (SynclineException exception) {
+        errors.add("  row " + (index + 1) + ": " + exception.getMessage());
+      }
+    }
+    if (!errors.isEmpty()) {
+      throw new SynclineException(
+          Text.format(
+              "%s has %s, so nothing was enrolled:\n%s",
+              file,
+              TextFormat.formatCount(errors.size(), "invalid row"),
+              errors.stream().limit(MAX_REPORTED_ERROR_COUNT).collect(Collectors.joining("\n"))));
+    } else if (rowsByName.isEmpty()) {
+      throw new SynclineException(file + " has no row below its header; add one row per site");
+    }
+    return List.copyOf(rowsByName.values());
+  }
+
+  /** Names that differ only in case would share one credentials file on Windows. */
+  private static void addRow(Map<String, EnrollmentRow> rowsByName, EnrollmentRow row) {
+    if (rowsByName.putIfAbsent(row.name().toLowerCase(Locale.ROOT), row) != null) {
+      throw new SynclineException("the name " + row.name() + " is repeated; remove one row");
+    }
+  }
+
+  private EnrollmentRow parseRow(List<String> header, List<String> cells) {
+    if (cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
+      throw new SynclineException(
+          Text.format(
+              "%d cells under %d columns; quote a cell that contains the delimiter",
+              cells.size(), header.size()));
+    }
+    String role = readCells(header, cells, "role");
+    List<Address> depots =
+        Pattern.compile("[\\s,;]+")
+            .splitAsStream(readCells(header, cells, "depot"))
+            .filter(address -> !address.isEmpty())
+            .map(Address::parse)
+            .toList();
+    return new EnrollmentRow(
+        readCells(header, cells, "name"),
+        role.isEmpty() ? defaultRole : EnrollmentRow.parseRole(role),
+        depots.isEmpty() ? defaultDepots : depots);
+  }
+
+  /** Joins the cells of every column called {@code columnName} with spaces. */
+  private static String readCells(List<String> header, List<String> cells, String columnName) {
+    return findColumns(header, columnName).stream()
+        .filter(index -> index < cells.size())
+        .map(cells::get)
+        .collect(Collectors.joining(" "))
+        .strip();
+  }
+
+  private static List<Integer> findColumns(List<String> header, String columnName) {
+    return IntStream.range(0, header.size())
+        .filter(index -> header.get(index).matches("(?i)" + columnName + "s?"))
+        .boxed()
+        .toList();
+  }
+}

@@ -1,8 +1,0 @@
-package io.syncline.core;
-
-/** The release of this build, which sites report to each other. */
-public final class Release {
-  public static final String NUMBER = "0.2.0";
-
-  private Release() {}
-}

@@ -1,9 +1,0 @@
-package io.syncline.core;
-
-/**
- * A reading of a clock that cannot be set. It stands still while a virtual machine is paused, and
- * on some platforms during sleep, so a difference is a lower bound on the elapsed time.
- *
- * @param originId equal for two readings, of any processes, that certainly count from one origin
- */
-public record Uptime(long originId, long millis) {}

@@ -1,0 +1,117 @@
+package io.syncline.core.migration;
+
+import io.syncline.core.codec.Hash;
+import io.syncline.core.schema.Catalog;
+import java.util.List;
+
+/**
+ * One schema version: the steps that every site runs and the catalog that results. The edits of the
+ * file's residual statements are not part of it. Immutable; the signature is added by the record
+ * that carries it.
+ */
+public final class Migration {
+  /** The site id of headquarters, which publishes every migration. */
+  public static final int AUTHOR_SITE_ID = 1;
+
+  /** The limit on {@link #encode}. */
+  public static final int MAX_ENCODED_BYTES = 1 << 20;
+
+  private final Header header;
+  private final List<MigrationStep> steps;
+  private final ResidualEffects residualEffects;
+  private final Catalog catalog;
+  private final byte[] encoded;
+  private final Hash hash;
+
+  /** Creates a migration that only runs the DDL in {@code statements}. */
+  public Migration(Header header, List<String> statements, Catalog catalog) {
+    this(
+        header,
+        statements.stream().<MigrationStep>map(MigrationStep.ExecuteSql::new).toList(),
+        catalog,
+        ResidualEffects.NONE);
+  }
+
+  /** Creates the migration to {@code catalog}'s version. */
+  public Migration(
+      Header header, List<MigrationStep> steps, Catalog catalog, ResidualEffects residualEffects) {
+    this(
+        header,
+        steps,
+        catalog,
+        residualEffects,
+        MigrationCodec.encodeMigration(header, steps, catalog, residualEffects));
+  }
+
+  Migration(
+      Header header,
+      List<MigrationStep> steps,
+      Catalog catalog,
+      ResidualEffects residualEffects,
+      byte[] encoded) {
+    this.header = header;
+    this.steps = List.copyOf(steps);
+    this.residualEffects = residualEffects;
+    this.catalog = catalog;
+    this.encoded = encoded;
+    this.hash = Hash.compute(encoded);
+  }
+
+  /** Reads what {@link #encode} wrote, or throws {@code MalformedDataException}. */
+  public static Migration decode(byte[] encoded) {
+    return MigrationCodec.decodeMigration(encoded.clone());
+  }
+
+  public byte[] encode() {
+    return encoded.clone();
+  }
+
+  public int getVersion() {
+    return catalog.getVersion();
+  }
+
+  public String getName() {
+    return header.name();
+  }
+
+  public Header getHeader() {
+    return header;
+  }
+
+  public List<MigrationStep> getSteps() {
+    return steps;
+  }
+
+  public ResidualEffects getResidualEffects() {
+    return residualEffects;
+  }
+
+  /** Returns the SQL of each step. */
+  public List<String> getStatements() {
+    return steps.stream().map(MigrationStep::sql).toList();
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns the hash of this version, which covers all earlier ones. */
+  public Hash getHash() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return "V" + getVersion() + "__" + getName();
+  }
+
+  /**
+   * The origin of a migration.
+   *
+   * @param isAdopted whether the version came from an existing database and not from a file
+   * @param sourceHash identifies the file's statements, ignoring comments and whitespace
+   * @param previousHash the preceding version's hash; zero for version 1
+   */
+  public record Header(
+      String name, long createdAtMillis, boolean isAdopted, Hash sourceHash, Hash previousHash) {}
+}

@@ -1,0 +1,32 @@
+package io.syncline.core.migration;
+
+import io.syncline.core.row.RowKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the statements that only headquarters ran have used. Sites list the late edits that those
+ * statements missed.
+ *
+ * @param clock at least the clock of the statements' edits; a site's clock passes it on migrating
+ * @param appliedClocks by site id, the clock of the last edit that headquarters had when they ran
+ */
+public record ResidualEffects(List<TableUse> tables, long clock, Map<Integer, Long> appliedClocks) {
+  public static final ResidualEffects NONE = new ResidualEffects(List.of(), 0, Map.of());
+
+  /** Returns whether the statements ran without the edit at {@code editClock} of {@code siteId}. */
+  public boolean isLate(int siteId, long editClock) {
+    return editClock > appliedClocks.getOrDefault(siteId, 0L);
+  }
+
+  /**
+   * A table that the statements read or wrote. They miss every late INSERT and DELETE in it.
+   *
+   * @param columnIds the columns that they read or wrote; the sources of these are implied
+   * @param keys the rows that they inserted or deleted
+   * @param hasUnlistedKeys whether those rows were too many for {@code keys}, so every row counts
+   */
+  public record TableUse(
+      int tableId, Set<Integer> columnIds, Set<RowKey> keys, boolean hasUnlistedKeys) {}
+}

@@ -1,0 +1,5 @@
+/** SQL values and their encoding. */
+@NullMarked
+package io.syncline.core.value;
+
+import org.jspecify.annotations.NullMarked;

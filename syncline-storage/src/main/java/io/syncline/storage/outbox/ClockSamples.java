@@ -1,0 +1,225 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.clock.ClockCorrection;
+import io.syncline.core.clock.ClockEvent;
+import io.syncline.core.clock.ClockEvent.Kind;
+import io.syncline.core.clock.ClockHistory;
+import io.syncline.core.clock.ClockSample;
+import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
+import io.syncline.core.util.Text;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Stores what a site has observed about its wall clock, for {@link ClockHistory}. */
+final class ClockSamples {
+  private static final String SELECT_SQL =
+      "SELECT sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis"
+          + " FROM _syncline_clock_event ";
+  private static final String CREATE_EVENT_TABLE_SQL =
+      """
+      CREATE TABLE _syncline_clock_event(
+        id INTEGER PRIMARY KEY, sequence INTEGER NOT NULL, kind TEXT NOT NULL,
+        wall_millis INTEGER NOT NULL, origin_id INTEGER NOT NULL, uptime_millis INTEGER NOT NULL,
+        offset_millis INTEGER NOT NULL)""";
+
+  private final Database database;
+  private final Clock clock;
+
+  /** This instance's previous sample. It is stored only once a step follows it. */
+  private @Nullable ClockEvent lastReading;
+
+  /** The id of the newest stored event when {@link #lastReading} was taken. */
+  private long lastEventId;
+
+  ClockSamples(Database database, Clock clock) {
+    this.database = database;
+    this.clock = clock;
+  }
+
+  static void createTables(Database database) {
+    database.executeScript(CREATE_EVENT_TABLE_SQL);
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_clock_refusal(
+          id INTEGER PRIMARY KEY CHECK (id = 1),
+          wall_millis INTEGER NOT NULL, offset_millis INTEGER NOT NULL)""");
+  }
+
+  /**
+   * Version 1 stored no uptimes, but each step with its size and a wall time after it. A step
+   * becomes two readings with one uptime; every other event gets an uptime origin of its own.
+   */
+  static void upgradeFromVersion1(Database database) {
+    database.executeScript(
+        Text.format(
+            """
+            CREATE TEMP TABLE _syncline_old_event AS SELECT id, sequence, kind, amount_millis,
+              iif(kind = 'STEP', min(wall_millis, coalesce((SELECT %s FROM %s AS edit
+                WHERE edit.sequence > event.sequence AND %s ORDER BY edit.sequence LIMIT 1),
+                wall_millis)), wall_millis) AS wall_millis
+              FROM _syncline_clock_event AS event;
+            DROP TABLE _syncline_clock_event;
+            %s;
+            INSERT INTO _syncline_clock_event
+              SELECT 2 * id, sequence, 'READING', wall_millis - amount_millis, id, 0, 0
+                FROM _syncline_old_event WHERE kind = 'STEP'
+              UNION ALL SELECT 2 * id + 1, sequence, iif(kind = 'STEP', 'READING', kind),
+                wall_millis, id, 0, iif(kind IN ('STEP', 'READING'), 0, amount_millis)
+                FROM _syncline_old_event;
+            DROP TABLE _syncline_old_event""",
+            OutboxSql.WALL_MILLIS,
+            OutboxSql.TABLE,
+            RecordKind.IS_START_SQL,
+            CREATE_EVENT_TABLE_SQL));
+  }
+
+  /**
+   * Writes only if the wall clock stepped, the machine restarted, or the clock is behind an edit
+   * that this instance has not seen.
+   */
+  void recordSample() {
+    long eventId = getLastEventId();
+    long sequence = getLastSequence(); // Read first: these edits certainly precede the sample.
+    ClockEvent previous = lastReading;
+    long lastEditMillis =
+        previous == null || sequence != previous.sequence() ? getLastEditMillis() : 0;
+    ClockSample sample = ClockSample.read(clock);
+    boolean isContinuous =
+        Optional.ofNullable(previous)
+            .or(() -> findLastEvent(""))
+            .filter(event -> event.sample().isContinuedBy(sample))
+            .isPresent();
+    if (isContinuous && sample.wallMillis() >= lastEditMillis) {
+      lastReading = new ClockEvent(sequence, Kind.READING, sample, 0);
+      lastEventId = eventId;
+    } else {
+      database.runInTransaction(() -> recordEvent(Kind.READING, 0));
+    }
+  }
+
+  /** Stores a sample of the present time. Needs the write lock, so that every edit precedes it. */
+  void recordEvent(Kind kind, long offsetMillis) {
+    ClockEvent event =
+        new ClockEvent(getLastSequence(), kind, ClockSample.read(clock), offsetMillis);
+    // After another process has stored an event, the earlier reading would be out of order.
+    if (lastReading != null
+        && lastEventId == getLastEventId()
+        && !lastReading.sample().isContinuedBy(event.sample())) {
+      insertEvent(lastReading);
+    } else if (findLastEvent("").filter(last -> isRepetition(last, event)).isPresent()) {
+      lastEventId = getLastEventId();
+      insertEvent(event);
+      database.execute("DELETE FROM _syncline_clock_event WHERE id = ?", lastEventId);
+      return;
+    }
+    insertEvent(event);
+  }
+
+  Optional<ClockEvent> findLastCheck() {
+    return findLastEvent("WHERE kind <> 'READING'");
+  }
+
+  void setRefusal(long offsetMillis) {
+    database.execute(
+        "REPLACE INTO _syncline_clock_refusal VALUES(1, ?, ?)",
+        clock.getEpochMillis(),
+        offsetMillis);
+  }
+
+  void clearRefusal() {
+    database.execute("DELETE FROM _syncline_clock_refusal WHERE id = 1");
+  }
+
+  Optional<ClockRefusal> findRefusal() {
+    return database.queryFirst(
+        "SELECT wall_millis, offset_millis FROM _syncline_clock_refusal",
+        row -> new ClockRefusal(row.getLong(0), row.getLong(1)));
+  }
+
+  /** Removes events that cannot affect an edit after {@code sequence}. */
+  void removeThrough(long sequence) {
+    database.execute(
+        """
+        DELETE FROM _syncline_clock_event WHERE (sequence, id) < (
+          SELECT sequence, id FROM _syncline_clock_event WHERE kind = ? AND sequence <= ?
+          ORDER BY sequence DESC, id DESC LIMIT 1)""",
+        Kind.ACCEPTANCE.name(),
+        sequence);
+  }
+
+  void clear() {
+    database.execute("DELETE FROM _syncline_clock_event");
+    clearRefusal();
+  }
+
+  /** Applies the stored events and the present time to the outbox. Needs a read snapshot. */
+  List<ClockCorrection> computeCorrections(EditTimes editTimes) {
+    editTimes.readNewTimes(database);
+    List<ClockEvent> events =
+        database.queryList(SELECT_SQL + "ORDER BY sequence, id", ClockSamples::readEvent);
+    events.add(new ClockEvent(getLastSequence(), Kind.READING, ClockSample.read(clock), 0));
+    return new RestampedRanges(database)
+        .overrideCorrections(editTimes.createHistory(events).computeCorrections());
+  }
+
+  long getLastSequence() {
+    return database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE);
+  }
+
+  long getLastEditMillis() {
+    return database.queryLong(
+        Text.format(
+            "SELECT %s FROM %s WHERE %s ORDER BY sequence DESC LIMIT 1",
+            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL));
+  }
+
+  /** Returns the later of the wall times of the last edit and the last event. */
+  long getLastReadingMillis() {
+    return Math.max(
+        getLastEditMillis(),
+        findLastEvent("").map(event -> event.sample().wallMillis()).orElse(0L));
+  }
+
+  /** A retry without an edit or a step in between adds nothing to the previous check. */
+  private static boolean isRepetition(ClockEvent previous, ClockEvent event) {
+    return previous.kind() == event.kind()
+        && previous.sequence() == event.sequence()
+        && previous.sample().isContinuedBy(event.sample());
+  }
+
+  private long getLastEventId() {
+    return database.queryLong("SELECT max(id) FROM _syncline_clock_event");
+  }
+
+  private Optional<ClockEvent> findLastEvent(String whereClause) {
+    return database.queryFirst(
+        SELECT_SQL + whereClause + " ORDER BY id DESC LIMIT 1", ClockSamples::readEvent);
+  }
+
+  private static ClockEvent readEvent(Statement row) {
+    return new ClockEvent(
+        row.getLong(0),
+        Kind.valueOf(row.getString(1)),
+        new ClockSample(row.getLong(2), new Uptime(row.getLong(3), row.getLong(4))),
+        row.getLong(5));
+  }
+
+  private void insertEvent(ClockEvent event) {
+    database.execute(
+        "INSERT INTO _syncline_clock_event VALUES(NULL, ?, ?, ?, ?, ?, ?)",
+        event.sequence(),
+        event.kind().name(),
+        event.sample().wallMillis(),
+        event.sample().uptime().originId(),
+        event.sample().uptime().millis(),
+        event.offsetMillis());
+    lastReading = new ClockEvent(event.sequence(), Kind.READING, event.sample(), 0);
+    lastEventId = getLastEventId();
+  }
+}

@@ -1,0 +1,123 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.clock.EditStamper;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Unsealed edits in commit order, with strictly increasing timestamps. The exception is a site that
+ * has a timestamp from the future: only the edits of rows with such a timestamp follow it.
+ */
+public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
+  private static final Comparator<Cell> COLUMN_ORDER = Comparator.comparingInt(Cell::columnId);
+
+  private final WriteReader reader;
+  private final CommitPoints.Cursor commitPoints;
+  private final EditStamper stamper;
+  private final ReadPosition position;
+  private final int siteId;
+  private BiFunction<Table, RowKey, @Nullable RowState> rowClocks = (table, key) -> null;
+  private @Nullable CapturedWrite nextWrite;
+
+  EditCursor(
+      WriteReader reader, CommitPoints.Cursor commitPoints, ReadPosition position, int siteId) {
+    this.reader = reader;
+    this.commitPoints = commitPoints;
+    this.position = position;
+    stamper = new EditStamper(position.corrections);
+    stamper.observeClock(position.clock);
+    this.siteId = siteId;
+    nextWrite = readEditWrite(reader);
+  }
+
+  /** Sets how to find the stored clock of a row, and returns this cursor. */
+  public EditCursor setRowClocks(BiFunction<Table, RowKey, @Nullable RowState> lookup) {
+    rowClocks = lookup;
+    return this;
+  }
+
+  @Override
+  public boolean hasNext() {
+    return nextWrite != null;
+  }
+
+  /** Returns whether there is a next edit and it was made at {@code schemaVersion}. */
+  public boolean hasNextInVersion(int schemaVersion) {
+    return nextWrite != null
+        && commitPoints.findPrecedingPoint(nextWrite.sequence()).schemaVersion() == schemaVersion;
+  }
+
+  @Override
+  public UnsealedEdit next() {
+    CapturedWrite write = nextWrite;
+    if (write == null) {
+      throw new NoSuchElementException("no unsealed edit remains");
+    }
+    CommitPoints.Point point = commitPoints.findPrecedingPoint(write.sequence());
+    Timestamp timestamp = new Timestamp(stampWrite(write, point.clock()), siteId);
+    position.sequence = write.sequence();
+
+    nextWrite = readEditWrite(reader);
+    boolean isCommitPoint =
+        nextWrite == null
+            || commitPoints.findPrecedingPoint(nextWrite.sequence()).sequence() != point.sequence();
+    return new UnsealedEdit(
+        write.sequence(),
+        point.schemaVersion(),
+        write.table().getId(),
+        toChange(write, timestamp),
+        isCommitPoint);
+  }
+
+  private long stampWrite(CapturedWrite write, long seenClock) {
+    boolean hasSeenFuture = seenClock >= position.futureClock;
+    stamper.observeClock(hasSeenFuture ? 0 : seenClock);
+    position.clock = stamper.stampEdit(write.sequence(), write.wallMillis());
+    RowState stored = hasSeenFuture ? rowClocks.apply(write.table(), write.key()) : null;
+    // The distance in the outbox keeps several edits of one row in order.
+    return stored == null
+        ? position.clock
+        : Math.max(
+            position.clock, stored.getMaxClock() + 1 + write.sequence() - position.firstSequence);
+  }
+
+  private static @Nullable CapturedWrite readEditWrite(WriteReader reader) {
+    CapturedWrite write = reader.readWrite();
+    while (write != null && !write.isEdit()) {
+      write = reader.readWrite();
+    }
+    return write;
+  }
+
+  private static RowState toChange(CapturedWrite write, Timestamp timestamp) {
+    if (write.kind() == RecordKind.DELETE_END) {
+      return RowState.ofDelete(write.key(), timestamp);
+    }
+    List<Cell> cells = new ArrayList<>(write.values().size());
+    for (ColumnValue value : write.values()) {
+      cells.add(new Cell(value.columnId(), timestamp, value.value()));
+    }
+    if (write.kind() == RecordKind.INSERT_END) {
+      return RowState.ofInsert(write.key(), timestamp, cells);
+    }
+    cells.sort(COLUMN_ORDER);
+    return RowState.ofUpdate(write.key(), cells);
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+}

@@ -1,0 +1,83 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.value.Value;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What one row holds if exactly the writes with an end record took place. */
+final class ExpectedRow {
+  private final Map<Integer, Value> knownValues = new HashMap<>();
+
+  /** Values that unfinished updates tried to write. Each differed from the value at that time. */
+  private final Map<Integer, Set<Value>> attemptedValues = new HashMap<>();
+
+  /** Columns in which a later write found the value of an unfinished update. */
+  private final Set<Integer> missedColumnIds = new HashSet<>();
+
+  private boolean isStarted;
+  private boolean exists;
+  private boolean hasMissedDelete;
+
+  /** Takes the row's starts and ends in sequence order. */
+  void applyWrite(CapturedWrite write) {
+    boolean isKeyFree = write.kind() == RecordKind.INSERT_START && write.priorValues() == null;
+    if (!isStarted) {
+      isStarted = true;
+      exists = !isKeyFree;
+    }
+    hasMissedDelete |= exists && isKeyFree;
+    if (write.kind().isStart()) {
+      applyStart(write);
+      return;
+    } else if (write.kind() != RecordKind.UPDATE_END) {
+      exists = write.kind() == RecordKind.INSERT_END;
+      hasMissedDelete = false;
+      knownValues.clear();
+    }
+    write.values().forEach(value -> knownValues.put(value.columnId(), value.value()));
+  }
+
+  private void applyStart(CapturedWrite start) {
+    if (start.priorValues() != null) {
+      for (ColumnValue prior : start.priorValues()) {
+        if (isAttempted(prior) && !knownValues.containsKey(prior.columnId())) {
+          missedColumnIds.add(prior.columnId());
+        } else if (!missedColumnIds.contains(prior.columnId())) {
+          knownValues.putIfAbsent(prior.columnId(), prior.value());
+        }
+      }
+    }
+    for (ColumnValue value : start.values()) {
+      attemptedValues.computeIfAbsent(value.columnId(), id -> new HashSet<>()).add(value.value());
+    }
+  }
+
+  boolean isExpectedToExist() {
+    return exists;
+  }
+
+  /** Returns whether a stored row can only come from an insert that has no end record. */
+  boolean isInsertMissing() {
+    return !exists || hasMissedDelete;
+  }
+
+  /** Returns those of the row's {@code storedValues} that no recorded edit accounts for. */
+  List<ColumnValue> findUnrecordedValues(List<ColumnValue> storedValues) {
+    return storedValues.stream()
+        .filter(
+            stored ->
+                knownValues.containsKey(stored.columnId())
+                    ? !stored.value().equals(knownValues.get(stored.columnId()))
+                    : isAttempted(stored) || missedColumnIds.contains(stored.columnId()))
+        .toList();
+  }
+
+  private boolean isAttempted(ColumnValue value) {
+    return attemptedValues.getOrDefault(value.columnId(), Set.of()).contains(value.value());
+  }
+}

@@ -1,0 +1,367 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.clock.ClockCorrection;
+import io.syncline.core.clock.ClockEvent;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local edits that are not sealed yet. Triggers store values and raw wall times; timestamps are
+ * derived on reading, so that restamping never rewrites an edit. An edit's timestamp is later than
+ * every clock value that was received or sealed before the edit was made.
+ *
+ * <p>Confined to the thread of its {@link Database}.
+ */
+public final class Outbox {
+  /** Marks the end of the outbox as a commit point. Run it last in a transaction, or alone. */
+  public static final String RECORD_COMMIT_POINT_SQL = CommitPoints.RECORD_SQL;
+
+  private final Database database;
+  private final int siteId;
+  private final Clock clock;
+  private final CommitPoints commitPoints;
+  private final ClockSamples clockSamples;
+  private final RestampedRanges restampedRanges;
+  private final RestampLog restampLog;
+
+  /** The corrections of the latest read or revalidation, which a seal then makes final. */
+  private List<ClockCorrection> corrections = List.of();
+
+  public Outbox(Database database, int siteId, Clock clock) {
+    this.database = database;
+    this.siteId = siteId;
+    this.clock = clock;
+    commitPoints = new CommitPoints(database);
+    clockSamples = new ClockSamples(database, clock);
+    restampedRanges = new RestampedRanges(database);
+    restampLog = new RestampLog(database, restampedRanges);
+  }
+
+  public static void createTables(Database database) {
+    // No constraint: under OR IGNORE, a violated one would discard the record silently.
+    database.executeScript(
+        Text.format(
+            """
+        CREATE TABLE %s(sequence INTEGER PRIMARY KEY, operation, %s);
+        CREATE TABLE _syncline_outbox_state(reconciled_sequence INTEGER NOT NULL);
+        INSERT INTO _syncline_outbox_state VALUES(0)""",
+            OutboxSql.TABLE, OutboxSql.listSlots(RecordKind.SLOT_COUNT)));
+    CommitPoints.createTable(database);
+    ClockSamples.createTables(database);
+    RestampLog.createTable(database);
+    RestampedRanges.createTable(database);
+  }
+
+  /** Converts the clock evidence of a file with format version 1. */
+  public static void upgradeClockTables(Database database) {
+    ClockSamples.upgradeFromVersion1(database);
+    RestampedRanges.createTable(database);
+  }
+
+  /** Returns a number that grows with every attempted local write and is never reused. O(1). */
+  public long getLastSequence() {
+    return clockSamples.getLastSequence();
+  }
+
+  /** Returns whether there is neither an edit nor a write for {@link #reconcileRows} to examine. */
+  public boolean isEmpty() {
+    return database.callInSnapshot(() -> getRemovedSequence() == getLastSequence());
+  }
+
+  /** Returns the number of records after {@code sequence}; an edit has two or more. O(1). */
+  public long countRecordsAfter(long sequence) {
+    return getLastSequence() - Math.max(sequence, getRemovedSequence());
+  }
+
+  /** Returns the number of unsealed row-level edits. A key change counts as two. */
+  public long getEditCount() {
+    return database.queryLong(OutboxSql.COUNT_EDITS);
+  }
+
+  /**
+   * Stores the edit count if many records follow the previous checkpoint, so that later counts do
+   * not read them again. Never waits for the write lock. Call it outside a transaction.
+   */
+  public void checkpointEditCount() {
+    new EditCountCheckpoint(database).advanceCheckpoint();
+  }
+
+  /** Returns the uncorrected wall time of the latest unsealed write, or 0. */
+  public long getLastEditMillis() {
+    return clockSamples.getLastEditMillis();
+  }
+
+  /**
+   * Appends the edits that the triggers missed or recorded out of order. It compares the outbox
+   * with the tables, so it must be the first step of each transaction that merges, seals or
+   * migrates.
+   *
+   * @return the number of appended edits
+   */
+  public int reconcileRows(Catalog catalog) {
+    long reconciledSequence =
+        database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
+    if (reconciledSequence == getLastSequence()) {
+      return 0;
+    }
+    // Appended edits take the last wall time, so that wall times do not run backward.
+    EditAppender appender = new EditAppender(database, getLastEditMillis());
+    int appendedCount =
+        new Reconciler(database, catalog, reconciledSequence, appender).repairRows();
+    if (appendedCount > 0) {
+      commitPoints.removeAfter(
+          reconciledSequence); // A repair belongs to one of those transactions.
+    }
+    markReconciled();
+    try (EditCursor edits = openCursor(createPosition(null), Long.MAX_VALUE, catalog)) {
+      if (edits.hasNext()) {
+        return appendedCount;
+      }
+    }
+    removeRecords(getLastSequence(), 0); // Writes that changed nothing; no seal would remove them.
+    return appendedCount;
+  }
+
+  /**
+   * Returns every edit. Use it inside a transaction or a snapshot. The last edit, and the last one
+   * of each schema version, are commit points.
+   */
+  public EditCursor readEdits(Catalog catalog) {
+    return readEdits(createPosition(null), Long.MAX_VALUE, catalog);
+  }
+
+  /**
+   * Returns the edits between {@code position}, which the cursor advances, and {@code maxSequence}.
+   *
+   * @param position created or revalidated in the current transaction or snapshot
+   * @param maxSequence a sequence that lies between transactions
+   */
+  public EditCursor readEdits(ReadPosition position, long maxSequence, Catalog catalog) {
+    if (position.corrections.isEmpty()) {
+      position.corrections = clockSamples.computeCorrections(position.editTimes);
+      position.futureClock = findFutureClock();
+    }
+    corrections = position.corrections;
+    return openCursor(position, maxSequence, catalog);
+  }
+
+  /**
+   * Returns the position before the oldest edit.
+   *
+   * @param previous a position last used in a committed transaction, whose wall times the new one
+   *     takes over instead of reading them again; or null
+   */
+  public ReadPosition createPosition(@Nullable ReadPosition previous) {
+    long firstSequence = getFirstSequence();
+    EditTimes editTimes = previous != null ? previous.editTimes : new EditTimes();
+    editTimes.removeBefore(firstSequence);
+    return new ReadPosition(firstSequence, editTimes);
+  }
+
+  /**
+   * Returns whether the edits before {@code position} are all still unsealed, with the timestamps
+   * under which they were read. It reads only the records that were written since.
+   */
+  public boolean revalidatePosition(ReadPosition position) {
+    if (position.firstSequence != getFirstSequence() || position.futureClock != findFutureClock()) {
+      return false;
+    }
+    corrections = clockSamples.computeCorrections(position.editTimes);
+    if (!position.hasSameTimestamps(corrections)) {
+      return false;
+    }
+    position.corrections = corrections;
+    return true;
+  }
+
+  /**
+   * Removes sealed edits, in the transaction that read or revalidated them.
+   *
+   * @param sequence a commit point
+   * @param lastClock the clock value of the last sealed edit
+   */
+  public void removeThrough(long sequence, long lastClock) {
+    restampLog.recordSeal(corrections, sequence, clock.getEpochMillis());
+    removeRecords(sequence, lastClock);
+  }
+
+  /** Discards all edits and clock evidence, for a copy of the file that becomes another site. */
+  public void clear() {
+    removeRecords(getLastSequence(), 0);
+    markReconciled();
+    clockSamples.clear();
+    restampLog.clear();
+  }
+
+  /** Makes later edits follow {@code receivedClock}. Call it inside each merge transaction. */
+  public void recordReceivedClock(long receivedClock) {
+    commitPoints.recordClock(getLastSequence(), receivedClock);
+  }
+
+  /**
+   * Appends an edit that no trigger saw, at the present time. The table already holds its values.
+   */
+  public void recordEdit(Table table, RowState change) {
+    new EditAppender(database, clock.getEpochMillis()).appendEdit(table, change);
+  }
+
+  /**
+   * Appends an edit that was computed at {@code wallMillis}. It is dated no earlier than the stored
+   * readings of the clock, since that would be evidence of a backward step.
+   */
+  public void recordEdit(Table table, RowState change, long wallMillis) {
+    long minMillis = Math.min(clockSamples.getLastReadingMillis(), clock.getEpochMillis());
+    new EditAppender(database, Math.max(wallMillis, minMillis)).appendEdit(table, change);
+  }
+
+  /**
+   * Returns whether {@link #reconcileRows} would append nothing for the writes after {@code
+   * sequence}.
+   */
+  public boolean isCompleteAfter(long sequence, Catalog catalog) {
+    return new Reconciler(database, catalog, sequence, null).repairRows() == 0;
+  }
+
+  /**
+   * Passes to {@code writer} what {@link #reconcileRows} and {@link #recordReceivedClock} write for
+   * a complete outbox.
+   */
+  public void recordPageMerge(long receivedClock, InternalRowWriter writer) {
+    long lastSequence = getLastSequence();
+    writer.putRow("_syncline_outbox_state", lastSequence);
+    commitPoints.recordClock(lastSequence, receivedClock, writer);
+  }
+
+  /** Sets the version of later edits. Call it inside each migration transaction. */
+  public void recordSchemaVersion(int schemaVersion) {
+    commitPoints.recordSchemaVersion(schemaVersion);
+  }
+
+  /**
+   * Compares the wall clock with the uptime, and stores a step if there was one. Without a step it
+   * is two point reads, so call it often.
+   */
+  public void recordClockSample() {
+    clockSamples.recordSample();
+  }
+
+  /**
+   * Records a failed clock check.
+   *
+   * @param offsetMillis this site's clock minus the depot's
+   * @param isDepotClockTrusted false if the depot's clock has not agreed with its peers; the
+   *     refusal is then reported but moves no edit
+   */
+  public void recordClockRefusal(long offsetMillis, boolean isDepotClockTrusted) {
+    database.runInTransaction(
+        () -> {
+          clockSamples.setRefusal(offsetMillis);
+          if (isDepotClockTrusted) {
+            clockSamples.recordEvent(ClockEvent.Kind.REFUSAL, offsetMillis);
+          }
+        });
+  }
+
+  /**
+   * Records a passed clock check. Call it before sealing.
+   *
+   * @param offsetMillis this site's clock minus the depot's
+   */
+  public void recordClockAccepted(long offsetMillis) {
+    database.runInTransaction(
+        () -> {
+          clockSamples.clearRefusal();
+          clockSamples.recordEvent(ClockEvent.Kind.ACCEPTANCE, offsetMillis);
+          clockSamples.removeThrough(getRemovedSequence());
+        });
+  }
+
+  /** Returns the latest passed check, or refusal by a verified depot. */
+  public Optional<ClockEvent> findLastClockCheck() {
+    return clockSamples.findLastCheck();
+  }
+
+  /** Returns the latest received or sealed time, if no accepted clock can have reached it yet. */
+  public Optional<Instant> findFutureTime() {
+    long millis = Timestamp.toEpochMillis(commitPoints.getLastClock());
+    return millis > getMaxPresentMillis()
+        ? Optional.of(Instant.ofEpochMilli(millis))
+        : Optional.empty();
+  }
+
+  public RestampedRanges getRestampedRanges() {
+    return restampedRanges;
+  }
+
+  public Optional<ClockRefusal> findClockRefusal() {
+    return clockSamples.findRefusal();
+  }
+
+  /** Returns the latest restampings, newest first. */
+  public List<Restamping> listRestampings() {
+    return restampLog.listEntries();
+  }
+
+  private EditCursor openCursor(ReadPosition position, long maxSequence, Catalog catalog) {
+    CommitPoints.Cursor points = commitPoints.openCursor(position.sequence);
+    return new EditCursor(
+        new WriteReader(database, catalog, position.sequence, maxSequence, points.createCopy()),
+        points,
+        position,
+        siteId);
+  }
+
+  private long findFutureClock() {
+    return findFutureTime().isEmpty()
+        ? Long.MAX_VALUE
+        : commitPoints.findClockAbove(Timestamp.toClock(getMaxPresentMillis()));
+  }
+
+  /** Two accepted clocks differ by up to twice the limit. */
+  private long getMaxPresentMillis() {
+    return clock.getEpochMillis() + 2 * Clock.MAX_SKEW_MILLIS;
+  }
+
+  private long getFirstSequence() {
+    return database.queryLong("SELECT " + OutboxSql.FIRST_SEQUENCE);
+  }
+
+  /** Returns the sequence that precedes the first record. */
+  private long getRemovedSequence() {
+    return database.queryLong(
+        Text.format(
+            "SELECT coalesce((SELECT sequence - 1 FROM %s WHERE operation <> 0 LIMIT 1), %s)",
+            OutboxSql.TABLE, OutboxSql.LAST_SEQUENCE));
+  }
+
+  private void markReconciled() {
+    database.execute(
+        "UPDATE _syncline_outbox_state SET reconciled_sequence = ?", getLastSequence());
+  }
+
+  private void removeRecords(long sequence, long lastClock) {
+    if (sequence == getLastSequence()) {
+      database.execute("DELETE FROM " + OutboxSql.TABLE); // Frees pages without visiting rows.
+      database.execute(
+          "INSERT INTO " + OutboxSql.TABLE + "(sequence, operation) VALUES(?, ?)",
+          sequence,
+          RecordKind.CONTINUATION.code);
+    } else {
+      database.execute("DELETE FROM " + OutboxSql.TABLE + " WHERE sequence <= ?", sequence);
+    }
+    commitPoints.collapseThrough(sequence, lastClock);
+    clockSamples.removeThrough(sequence);
+  }
+}

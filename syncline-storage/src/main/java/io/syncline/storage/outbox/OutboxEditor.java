@@ -1,0 +1,191 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.KeyFormat;
+import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.sqlite.Affinities;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Reads unsealed edits with their positions and removes some, for a repair. */
+public final class OutboxEditor {
+  private final Database database;
+  private final Catalog catalog;
+
+  /** During {@link #convertValues}, the table to which the following cell records belong. */
+  private int startedTableId;
+
+  /** The kinds of row-level edit. */
+  public enum Operation {
+    INSERT,
+    UPDATE,
+    DELETE
+  }
+
+  /**
+   * An edit without a timestamp.
+   *
+   * @param afterSequence the sequence before its records; for a delete, also before those of the
+   *     writes that it caused
+   * @param values the written values by column id
+   * @param parentTableId the table of the delete that caused it, or 0
+   */
+  public record Write(
+      long afterSequence,
+      long lastSequence,
+      long wallMillis,
+      Operation operation,
+      Table table,
+      RowKey key,
+      Map<Integer, Value> values,
+      int parentTableId) {}
+
+  private record OpenDelete(long afterSequence, CapturedWrite start) {}
+
+  public OutboxEditor(Database database, Catalog catalog) {
+    this.database = database;
+    this.catalog = catalog;
+  }
+
+  /** Passes the edits between two sequences to {@code consumer}, in the order of their ends. */
+  public void forEachWrite(long afterSequence, long lastSequence, Consumer<Write> consumer) {
+    Deque<OpenDelete> openDeletes = new ArrayDeque<>();
+    CommitPoints.Cursor points = new CommitPoints(database).openCursor(afterSequence);
+    try (WriteReader reader =
+        new WriteReader(database, catalog, afterSequence, lastSequence, points)) {
+      long previousSequence = afterSequence;
+      long startSequence = afterSequence;
+      for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
+        if (!openDeletes.isEmpty()
+            && openDeletes.element().start.wallMillis() != write.wallMillis()) {
+          openDeletes.clear(); // SQLite reads the clock once per statement.
+        }
+        if (write.kind() == RecordKind.DELETE_START) {
+          openDeletes.push(new OpenDelete(previousSequence, write));
+        } else if (write.kind() == RecordKind.DELETE_END
+            && !openDeletes.isEmpty()
+            && openDeletes.element().start.hasSameRow(write)) {
+          startSequence = openDeletes.pop().afterSequence;
+        }
+        if (write.isEdit()) {
+          int parentTableId =
+              openDeletes.isEmpty() ? 0 : openDeletes.element().start.table().getId();
+          consumer.accept(describeWrite(write, startSequence, parentTableId));
+        }
+        startSequence = write.kind().isStart() ? previousSequence : write.sequence();
+        previousSequence = write.sequence();
+      }
+    }
+  }
+
+  /**
+   * Turns the records between two sequences into placeholders. A placeholder at each end of the
+   * outbox then makes every process discard what it has cached about it.
+   */
+  public void removeWrites(long afterSequence, long lastSequence) {
+    database.execute(
+        "UPDATE " + OutboxSql.TABLE + " SET operation = ? WHERE sequence > ? AND sequence <= ?",
+        RecordKind.CONTINUATION.code,
+        afterSequence,
+        lastSequence);
+    database.execute(
+        Text.format(
+            "INSERT INTO %s(sequence, operation) VALUES (%s - 1, ?1), (%s + 1, ?1)",
+            OutboxSql.TABLE, OutboxSql.FIRST_SEQUENCE, OutboxSql.LAST_SEQUENCE),
+        RecordKind.CONTINUATION.code);
+  }
+
+  /** Gives the recorded values of {@code table} the affinities of its published columns. */
+  public void convertValues(Table table) {
+    CommitPoints.Cursor points = new CommitPoints(database).openCursor(0);
+    database.forEachRow(
+        "SELECT sequence, operation FROM "
+            + OutboxSql.TABLE
+            + " WHERE operation <> 0 ORDER BY sequence",
+        row -> {
+          long sequence = row.getLong(0);
+          RecordKind kind = RecordKind.fromOperation(row.getLong(1));
+          int slotIndex = kind.isStart() ? 1 : 0;
+          int schemaVersion = points.findPrecedingPoint(sequence).schemaVersion();
+          for (Column column :
+              listColumns(table, kind, RecordKind.getId(row.getLong(1)), schemaVersion)) {
+            convertSlot(
+                sequence + slotIndex / RecordKind.SLOT_COUNT,
+                slotIndex % RecordKind.SLOT_COUNT,
+                column);
+            slotIndex++;
+          }
+        });
+  }
+
+  /** Returns the columns of {@code table} whose values a record has, in order. */
+  private List<Column> listColumns(Table table, RecordKind kind, int id, int schemaVersion) {
+    if (kind == RecordKind.CELL || kind == RecordKind.PRIOR_CELL) {
+      return startedTableId == table.getId()
+          ? Stream.ofNullable(table.findColumn(id)).toList()
+          : List.of();
+    }
+    startedTableId = id;
+    List<Column> columns = new ArrayList<>();
+    if (id == table.getId()) {
+      columns.addAll(
+          kind == RecordKind.PRIOR_ROW ? List.of() : table.getKeyColumnsAt(schemaVersion));
+      columns.addAll(
+          kind == RecordKind.PRIOR_ROW || kind == RecordKind.INSERT_END
+              ? table.getCellColumnsAt(schemaVersion)
+              : List.of());
+    }
+    return columns;
+  }
+
+  private void convertSlot(long sequence, int slotIndex, Column column) {
+    Value value =
+        database
+            .queryFirst(
+                Text.format("SELECT v%d FROM %s WHERE sequence = ?", slotIndex, OutboxSql.TABLE),
+                row -> row.getValue(0),
+                sequence)
+            .orElseThrow();
+    Value converted = Affinities.convertValue(database, value, column.affinity());
+    // An integer in a formatted key was captured before that migration.
+    if (!converted.equals(value) && column.keyFormat().equals(KeyFormat.PLAIN)) {
+      database.execute(
+          Text.format("UPDATE %s SET v%d = ? WHERE sequence = ?", OutboxSql.TABLE, slotIndex),
+          converted,
+          sequence);
+    }
+  }
+
+  private static Write describeWrite(CapturedWrite end, long afterSequence, int parentTableId) {
+    Map<Integer, Value> values = new HashMap<>();
+    end.values().forEach(cell -> values.put(cell.columnId(), cell.value()));
+    Operation operation =
+        switch (end.kind()) {
+          case INSERT_END -> Operation.INSERT;
+          case DELETE_END -> Operation.DELETE;
+          default -> Operation.UPDATE;
+        };
+    return new Write(
+        afterSequence,
+        end.sequence(),
+        end.wallMillis(),
+        operation,
+        end.table(),
+        end.key(),
+        values,
+        parentTableId);
+  }
+}

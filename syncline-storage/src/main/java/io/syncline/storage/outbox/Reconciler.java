@@ -1,0 +1,200 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.storage.capture.CapturedTable;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repairs the outbox from the tables. A write whose end record directly follows its start record is
+ * exact. Any other write was ignored, lost its AFTER trigger, or had other writes nested in it, so
+ * its row is compared with what the outbox predicts, and the difference is appended as an edit.
+ */
+final class Reconciler {
+  /** Bounds memory: more rows are repaired in several passes. */
+  private static final int MAX_CANDIDATE_ROW_COUNT = 50_000;
+
+  private static final int SCAN_ROW_COUNT = 1_000_000;
+
+  private record RowId(int tableId, RowKey key) {}
+
+  private final Database database;
+  private final Catalog catalog;
+  private final long afterSequence;
+  private final @Nullable EditAppender appender;
+
+  /** Without an {@code appender}, repairs are only counted. */
+  Reconciler(
+      Database database, Catalog catalog, long afterSequence, @Nullable EditAppender appender) {
+    this.database = database;
+    this.catalog = catalog;
+    this.afterSequence = afterSequence;
+    this.appender = appender;
+  }
+
+  /** Returns the number of appended edits. */
+  int repairRows() {
+    if (areAllWritesExact()) {
+      return 0;
+    }
+    int appendedCount = 0;
+    for (long sequence = afterSequence; sequence != Long.MAX_VALUE; ) {
+      Map<RowId, ExpectedRow> candidateRows = new LinkedHashMap<>();
+      sequence = collectCandidateRows(sequence, candidateRows);
+      replayWrites(candidateRows);
+      for (Map.Entry<RowId, ExpectedRow> candidate : candidateRows.entrySet()) {
+        appendedCount += repairRow(candidate.getKey(), candidate.getValue()) ? 1 : 0;
+      }
+    }
+    return appendedCount;
+  }
+
+  /** Checks that starts and ends alternate, reading one digit per record and no values. */
+  private boolean areAllWritesExact() {
+    long lastSequence = database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE);
+    RecordKind openKind = null;
+    for (long sequence = afterSequence; sequence < lastSequence; sequence += SCAN_ROW_COUNT) {
+      for (byte digit : readKindDigits(sequence)) {
+        RecordKind kind = RecordKind.fromOperation(digit - '0');
+        if (kind == RecordKind.PRIOR_CELL
+            || (kind.isStart() && openKind != null)
+            || (kind.isEnd() && kind.getStartKind() != openKind)) {
+          return false;
+        } else if (kind.isStart() || kind.isEnd()) {
+          openKind = kind.isStart() ? kind : null;
+        }
+      }
+    }
+    return openKind == null;
+  }
+
+  private byte[] readKindDigits(long sequence) {
+    return database
+        .queryFirst(
+            Text.format(
+                "SELECT group_concat(%s, '') FROM %s WHERE sequence BETWEEN ? AND ?",
+                RecordKind.KIND_SQL, OutboxSql.TABLE),
+            row -> row.getBytes(0),
+            sequence + 1,
+            sequence + SCAN_ROW_COUNT)
+        .orElseThrow();
+  }
+
+  /** Returns the sequence to continue after, or {@code Long.MAX_VALUE} at the end. */
+  private long collectCandidateRows(long sequence, Map<RowId, ExpectedRow> candidateRows) {
+    try (WriteReader reader = new WriteReader(database, catalog, sequence)) {
+      CapturedWrite previous = null;
+      CapturedWrite write = reader.readWrite();
+      while (write != null) {
+        CapturedWrite next = reader.readWrite();
+        if (write.kind().isStart() ? !isExactStart(write, next) : !isPair(previous, write)) {
+          candidateRows.putIfAbsent(
+              new RowId(write.table().getId(), write.key()), new ExpectedRow());
+          if (candidateRows.size() == MAX_CANDIDATE_ROW_COUNT) {
+            return write.sequence();
+          }
+        }
+        previous = write;
+        write = next;
+      }
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private static boolean isExactStart(CapturedWrite start, @Nullable CapturedWrite next) {
+    if (next == null) {
+      return false;
+    }
+    boolean hasPriorValues = start.priorValues() != null && !start.priorValues().isEmpty();
+    return isPair(start, next) && !(start.kind() == RecordKind.UPDATE_START && hasPriorValues);
+  }
+
+  private static boolean isPair(@Nullable CapturedWrite start, CapturedWrite end) {
+    return start != null
+        && end.kind().isEnd()
+        && end.kind().getStartKind() == start.kind()
+        && end.hasSameRow(start);
+  }
+
+  private void replayWrites(Map<RowId, ExpectedRow> candidateRows) {
+    try (WriteReader reader = new WriteReader(database, catalog, afterSequence)) {
+      for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
+        ExpectedRow row = candidateRows.get(new RowId(write.table().getId(), write.key()));
+        if (row != null) {
+          row.applyWrite(write);
+        }
+      }
+    }
+  }
+
+  /** Returns whether an edit was appended. */
+  private boolean repairRow(RowId rowId, ExpectedRow expected) {
+    Table table = catalog.getTable(rowId.tableId);
+    List<Value> key = KeyVersions.toStoredValues(table, rowId.key);
+    Optional<List<ColumnValue>> stored;
+    try {
+      stored =
+          database.queryFirst(
+              CapturedTable.createSelectRowSql(table), row -> readCells(table, row), key.toArray());
+    } catch (StorageException e) {
+      if (e.isStatementError()) {
+        return false; // The table was altered outside a migration, which is reported as drift.
+      }
+      throw e;
+    }
+    if (stored.isEmpty()) {
+      if (expected.isExpectedToExist()) {
+        appendEdit(RecordKind.DELETE_END, table, key, List.of());
+      }
+      return expected.isExpectedToExist();
+    } else if (expected.isInsertMissing()) {
+      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+      return true;
+    }
+    List<ColumnValue> unrecordedValues = expected.findUnrecordedValues(stored.get());
+    if (unrecordedValues.isEmpty()) {
+      return false;
+    }
+    // Only an insert may write the spelling of an ambiguous key.
+    boolean isKeyRespelled =
+        table.getKeyColumns().stream()
+            .anyMatch(
+                column ->
+                    unrecordedValues.stream().anyMatch(value -> value.columnId() == column.id()));
+    if (isKeyRespelled) {
+      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+    } else {
+      appendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
+    }
+    return true;
+  }
+
+  private static List<ColumnValue> readCells(Table table, Statement row) {
+    List<ColumnValue> values = new ArrayList<>();
+    table
+        .getCellColumns()
+        .forEach(column -> values.add(new ColumnValue(column.id(), row.getValue(values.size()))));
+    return values;
+  }
+
+  private void appendEdit(RecordKind kind, Table table, List<Value> key, List<ColumnValue> values) {
+    if (appender != null) {
+      appender.appendEdit(kind, table, key, values);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.clock.ClockCorrection;
+import io.syncline.core.clock.ClockSample;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The most recent restampings, kept for status reports and as {@link RestampedRanges}. */
+final class RestampLog {
+  private static final int MAX_ENTRY_COUNT = 100;
+
+  private final Database database;
+  private final RestampedRanges ranges;
+
+  RestampLog(Database database, RestampedRanges ranges) {
+    this.database = database;
+    this.ranges = ranges;
+  }
+
+  static void createTable(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE _syncline_restamping(
+          id INTEGER PRIMARY KEY, seal_millis INTEGER NOT NULL, edit_count INTEGER NOT NULL,
+          error_millis INTEGER)""");
+  }
+
+  /** Logs the corrected edits up to {@code sealedSequence}, which are still in the outbox. */
+  void recordSeal(List<ClockCorrection> corrections, long sealedSequence, long sealMillis) {
+    long editCount = 0;
+    long maxErrorMillis = 0;
+    long afterSequence = 0;
+    for (ClockCorrection correction : corrections) {
+      long lastSequence = Math.min(sealedSequence, correction.lastSequence());
+      long errorMillis = correction.errorMillis();
+      long rangeEditCount =
+          Math.abs(errorMillis) < ClockSample.MIN_STEP_MILLIS
+              ? 0
+              : database.queryLong(OutboxSql.COUNT_EDITS_IN_RANGE, afterSequence, lastSequence);
+      if (rangeEditCount > 0) {
+        editCount += rangeEditCount;
+        maxErrorMillis =
+            Math.abs(errorMillis) > Math.abs(maxErrorMillis) ? errorMillis : maxErrorMillis;
+        ranges.recordSeal(afterSequence, lastSequence, errorMillis);
+      }
+      afterSequence = lastSequence;
+    }
+    if (editCount > 0) {
+      database.execute(
+          "INSERT INTO _syncline_restamping VALUES(NULL, ?, ?, ?)",
+          sealMillis,
+          editCount,
+          maxErrorMillis);
+      database.execute(
+          "DELETE FROM _syncline_restamping WHERE id <= last_insert_rowid() - ?", MAX_ENTRY_COUNT);
+    }
+  }
+
+  List<Restamping> listEntries() {
+    return database.queryList(
+        "SELECT seal_millis, edit_count, error_millis FROM _syncline_restamping ORDER BY id DESC",
+        row ->
+            new Restamping(
+                row.getLong(0),
+                row.getLong(1),
+                row.isNull(2) ? OptionalLong.empty() : OptionalLong.of(row.getLong(2))));
+  }
+
+  void clear() {
+    database.execute("DELETE FROM _syncline_restamping");
+    ranges.clear();
+  }
+}

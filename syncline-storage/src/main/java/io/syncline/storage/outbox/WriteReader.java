@@ -1,0 +1,199 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.RealValue;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.JulianDay;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes outbox rows into the starts and ends of writes, in sequence order. */
+final class WriteReader implements AutoCloseable {
+  private final RecordCursor records;
+  private final Catalog catalog;
+  private final CommitPoints.Cursor commitPoints;
+  private final Map<Long, List<Column>> cellColumnsByTableAndVersion = new HashMap<>();
+
+  /** Updates of the current statement that have not ended, outermost first. */
+  private final List<CapturedWrite> openUpdates = new ArrayList<>();
+
+  private long lastSequence;
+  private long wallMillis;
+  private int lastKeyTableId;
+  private List<Value> lastKeyValues = List.of();
+  private RowKey lastKey = RowKey.MINIMUM;
+
+  /** Reads to the end of the outbox. */
+  WriteReader(Database database, Catalog catalog, long afterSequence) {
+    this(
+        database,
+        catalog,
+        afterSequence,
+        Long.MAX_VALUE,
+        new CommitPoints(database).openCursor(afterSequence));
+  }
+
+  WriteReader(
+      Database database,
+      Catalog catalog,
+      long afterSequence,
+      long maxSequence,
+      CommitPoints.Cursor commitPoints) {
+    this.catalog = catalog;
+    this.commitPoints = commitPoints;
+    records = new RecordCursor(database, afterSequence, maxSequence);
+  }
+
+  /** Returns the next start or end, or null after the last. */
+  @Nullable CapturedWrite readWrite() {
+    for (RecordKind kind = records.getKind(); kind != null; kind = records.getKind()) {
+      if (kind.isEnd()) {
+        return readEnd(kind, catalog.getTable(records.getId()));
+      } else if (!kind.isStart()) {
+        // A placeholder, or a cell of a key change, whose insert has every column.
+        records.advanceRow();
+        continue;
+      }
+      CapturedWrite start = readStart(kind, catalog.getTable(records.getId()));
+      if (start != null) {
+        return start;
+      }
+    }
+    return null;
+  }
+
+  /** Returns null for a NULL key, which SQLite then refused or replaced by its default. */
+  private @Nullable CapturedWrite readStart(RecordKind kind, Table table) {
+    long startMillis = toEpochMillis(records.readValue());
+    if (startMillis != wallMillis) {
+      openUpdates.clear(); // SQLite reads the clock once per statement.
+      wallMillis = startMillis;
+    }
+    List<Value> keyValues = readKey(table);
+    finishRecord();
+    List<ColumnValue> values = List.of();
+    List<ColumnValue> priorValues = null;
+    if (kind == RecordKind.UPDATE_START) {
+      values = new ArrayList<>(4);
+      priorValues = new ArrayList<>(0);
+      readUpdatedCells(values, priorValues);
+    } else if (isAt(RecordKind.PRIOR_ROW)) {
+      priorValues = readCells(table);
+      finishRecord();
+    }
+    if (keyValues.contains(Value.NULL)) {
+      return null;
+    }
+    RowKey key = toRowKey(table, keyValues);
+    CapturedWrite start =
+        new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, priorValues);
+    if (kind == RecordKind.UPDATE_START) {
+      openUpdates.add(start);
+    }
+    return start;
+  }
+
+  private void readUpdatedCells(List<ColumnValue> values, List<ColumnValue> priorValues) {
+    while (isAt(RecordKind.CELL) || isAt(RecordKind.PRIOR_CELL)) {
+      Value value = records.readValue();
+      // SQL cannot tell 0.0 from -0.0 without optional functions, so the trigger records both.
+      boolean isUnchanged =
+          value instanceof RealValue real && real.value() == 0 && value.equals(records.readValue());
+      if (!isUnchanged) {
+        (isAt(RecordKind.CELL) ? values : priorValues).add(new ColumnValue(records.getId(), value));
+      }
+      finishRecord();
+    }
+  }
+
+  private CapturedWrite readEnd(RecordKind kind, Table table) {
+    RowKey key = toRowKey(table, readKey(table));
+    List<ColumnValue> values =
+        switch (kind) {
+          case INSERT_END -> readCells(table);
+          case UPDATE_END -> closeUpdate(table, key);
+          default -> List.of();
+        };
+    finishRecord();
+    return new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, null);
+  }
+
+  /** Returns the cells of the row's innermost open update. Updates nested in it never end. */
+  private List<ColumnValue> closeUpdate(Table table, RowKey key) {
+    for (int index = openUpdates.size() - 1; index >= 0; index--) {
+      CapturedWrite start = openUpdates.get(index);
+      if (start.table().getId() == table.getId() && start.key().equals(key)) {
+        while (openUpdates.size() > index) {
+          openUpdates.remove(openUpdates.size() - 1);
+        }
+        return start.values();
+      }
+    }
+    return List.of();
+  }
+
+  /** An end repeats the key of its start, so the previous encoding is usually reusable. */
+  private RowKey toRowKey(Table table, List<Value> values) {
+    if (table.getId() != lastKeyTableId || !values.equals(lastKeyValues)) {
+      lastKeyTableId = table.getId();
+      lastKeyValues = values;
+      lastKey = RowKey.of(table, values);
+    }
+    return lastKey;
+  }
+
+  private List<Value> readKey(Table table) {
+    int columnCount =
+        (table.hasChangedKey() ? table.getKeyColumnsAt(readSchemaVersion()) : table.getKeyColumns())
+            .size();
+    List<Value> values = new ArrayList<>(columnCount);
+    while (values.size() < columnCount) {
+      values.add(records.readValue());
+    }
+    return values;
+  }
+
+  private int readSchemaVersion() {
+    return commitPoints.findPrecedingPoint(records.getSequence()).schemaVersion();
+  }
+
+  private List<ColumnValue> readCells(Table table) {
+    int schemaVersion = readSchemaVersion();
+    List<Column> columns =
+        cellColumnsByTableAndVersion.computeIfAbsent(
+            (long) table.getId() << Integer.SIZE | schemaVersion,
+            unused -> table.getCellColumnsAt(schemaVersion));
+    List<ColumnValue> values = new ArrayList<>(columns.size());
+    for (Column column : columns) {
+      values.add(new ColumnValue(column.id(), records.readValue()));
+    }
+    return values;
+  }
+
+  private boolean isAt(RecordKind kind) {
+    return records.getKind() == kind;
+  }
+
+  private void finishRecord() {
+    lastSequence = records.getSequence();
+    records.advanceRow();
+  }
+
+  private static long toEpochMillis(Value julianDay) {
+    return JulianDay.toEpochMillis(((RealValue) julianDay).value());
+  }
+
+  @Override
+  public void close() {
+    records.close();
+  }
+}

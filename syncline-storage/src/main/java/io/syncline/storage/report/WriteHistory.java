@@ -1,0 +1,197 @@
+package io.syncline.storage.report;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.Section;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.ColumnLineage;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.storage.batch.Edit;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.sqlite.Database;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explains what became of the writes in retained batches. Call it on one read snapshot. A returned
+ * list is not held in memory, and is valid until the next call on the same connection.
+ */
+public final class WriteHistory {
+  private final Database database;
+  private final Catalog catalog;
+
+  public WriteHistory(Database database, Catalog catalog) {
+    this.database = database;
+    this.catalog = catalog;
+  }
+
+  /** What became of a write. */
+  public enum Outcome {
+    /** The table shows it. */
+    CURRENT,
+    /** A later write to the column, or a later INSERT after this DELETE, replaced it. */
+    SUPERSEDED,
+    /** The row was deleted, before or after the write. */
+    DELETED,
+    /** The column or table was dropped. */
+    DROPPED,
+    /** This replica has not applied the write, or the row's INSERT. */
+    PENDING
+  }
+
+  /**
+   * One column of an edit, or the INSERT or DELETE itself if the edit has no values.
+   *
+   * @param winnerTimestamp the write or DELETE that replaced this one
+   * @param winnerValue the value that the table shows instead
+   */
+  public record Write(
+      String table,
+      List<Value> key,
+      Edit.Operation operation,
+      Timestamp timestamp,
+      @Nullable String column,
+      @Nullable Value value,
+      Outcome outcome,
+      @Nullable Timestamp winnerTimestamp,
+      @Nullable Value winnerValue) {}
+
+  /** Returns the writes to one row, oldest first. {@code batches} passes each retained batch. */
+  public List<Write> listRowWrites(Table table, RowKey key, Consumer<Consumer<Batch>> batches) {
+    RowState current = table.isDropped() ? null : readCurrentRow(table, key);
+    return SortedWrites.collectWrites(
+        database,
+        consumer -> {
+          RowSearch search =
+              new RowSearch(table.getId(), key, row -> explainRow(table, row, current, consumer));
+          batches.accept(batch -> batch.forEachChunk(search::addChunk));
+          search.finishSearch();
+        });
+  }
+
+  /** Returns a site's writes that another site's edit, or a drop, has replaced, oldest first. */
+  public List<Write> listLostWrites(int siteId, Consumer<Consumer<Batch>> batches) {
+    return SortedWrites.collectWrites(
+        database, consumer -> forEachLostWrite(siteId, batches, consumer));
+  }
+
+  private void forEachLostWrite(
+      int siteId, Consumer<Consumer<Batch>> batches, Consumer<Write> consumer) {
+    Consumer<Write> collector =
+        write -> {
+          Timestamp winner = write.winnerTimestamp();
+          if (write.outcome() == Outcome.DROPPED || (winner != null && winner.siteId() != siteId)) {
+            consumer.accept(write);
+          }
+        };
+    batches.accept(
+        batch -> {
+          if (batch.header().siteId() == siteId
+              && batch.header().requiredVersion() <= catalog.getVersion()) {
+            batch.forEachChunk(
+                chunk ->
+                    chunk.decodeSections().forEach(section -> explainSection(section, collector)));
+          }
+        });
+  }
+
+  /** The keys of a section ascend, so one statement and one clock cursor serve all its rows. */
+  private void explainSection(Section section, Consumer<Write> consumer) {
+    Table table = catalog.getTable(section.getTableId());
+    if (table.isDropped()) {
+      section.forEachRow(row -> explainRow(table, row, null, consumer));
+      return;
+    }
+    RowClocks.Cursor clocks = new RowClocks(database).openCursor(table);
+    try (TableRows rows = new TableRows(database, table)) {
+      section.forEachRow(
+          row ->
+              explainRow(
+                  table, row, rows.loadValues(row.key(), clocks.findClock(row.key())), consumer));
+    }
+  }
+
+  /** {@code current} is null if the table was dropped. */
+  private void explainRow(
+      Table table, RowState row, @Nullable RowState current, Consumer<Write> consumer) {
+    for (Edit edit : Edit.unfoldRow(catalog, table.getId(), row)) {
+      if (edit.values().isEmpty()) {
+        consumer.accept(explainWrite(table, edit, null, current));
+      }
+      for (Cell cell : row.cells()) {
+        if (cell.timestamp().equals(edit.timestamp())) {
+          consumer.accept(explainWrite(table, edit, cell, current));
+        }
+      }
+    }
+  }
+
+  public RowState readCurrentRow(Table table, RowKey key) {
+    try (TableRows rows = new TableRows(database, table)) {
+      return rows.loadValues(key, new RowClocks(database).findClock(table, key));
+    }
+  }
+
+  /** Returns the latest cell of the column, its predecessors and its successors in transforms. */
+  private static @Nullable Cell findWinningCell(Table table, RowState row, int columnId) {
+    ColumnLineage lineage = table.getLineage();
+    return row.cells().stream()
+        .filter(
+            cell ->
+                cell.columnId() == columnId
+                    || lineage.replaces(cell.columnId(), columnId)
+                    || lineage.replaces(columnId, cell.columnId()))
+        .max(Comparator.comparing(Cell::timestamp).thenComparingInt(Cell::columnId))
+        .orElse(null);
+  }
+
+  private static Write explainWrite(
+      Table table, Edit edit, @Nullable Cell cell, @Nullable RowState current) {
+    Column column = cell == null ? null : table.findColumn(cell.columnId());
+    Outcome outcome = Outcome.PENDING;
+    Timestamp winnerTimestamp = null;
+    Value winnerValue = null;
+    if (current == null || (column != null && !table.getLineage().isContinued(column.id()))) {
+      outcome = Outcome.DROPPED;
+    } else if (edit.operation() == Edit.Operation.DELETE) {
+      if (!edit.timestamp().isAfter(current.deleteTime())) {
+        outcome = current.isVisible() ? Outcome.SUPERSEDED : Outcome.CURRENT;
+        winnerTimestamp = current.isVisible() ? current.insertTime() : null;
+      }
+    } else if (current.deleteTime() != null
+        && !(current.isVisible() && edit.timestamp().isAfter(current.deleteTime()))) {
+      outcome = Outcome.DELETED;
+      winnerTimestamp = current.deleteTime();
+    } else if (current.isVisible()) {
+      Cell shown = cell == null ? null : findWinningCell(table, current, cell.columnId());
+      if (cell == null
+          || (shown != null && cell.withReplacedTime(shown.replacedTime()).equals(shown))) {
+        outcome = Outcome.CURRENT;
+      } else if (shown != null && !cell.timestamp().isAfter(shown.timestamp())) {
+        outcome = Outcome.SUPERSEDED;
+        winnerTimestamp = shown.timestamp();
+        winnerValue = shown.value();
+      }
+    }
+    String columnName =
+        cell == null ? null : column == null ? "#" + cell.columnId() : column.name();
+    return new Write(
+        edit.table(),
+        edit.key(),
+        edit.operation(),
+        edit.timestamp(),
+        columnName,
+        cell == null ? null : cell.value(),
+        outcome,
+        winnerTimestamp,
+        winnerValue);
+  }
+}

@@ -1,0 +1,97 @@
+package io.syncline.storage.schema.definition;
+
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Collects what planning finds: obstacles, changes, and notes for application developers. */
+public final class Diagnostics {
+  private final Set<Obstacle> obstacles = new LinkedHashSet<>();
+  private final List<String> changes = new ArrayList<>();
+  private final Set<String> notes = new LinkedHashSet<>();
+  private final Set<String> warnings = new LinkedHashSet<>();
+  private final List<LineEffect> lineEffects = new ArrayList<>();
+  private String location = "";
+
+  private record LineEffect(int firstLine, int lastLine, String effect) {
+    String describeEffect() {
+      return (firstLine == lastLine ? "line " + firstLine : "lines " + firstLine + "-" + lastLine)
+          + ": "
+          + effect;
+    }
+  }
+
+  /** Returns SQLite's own message, without the file name and the driver's decoration. */
+  public static String describeError(StorageException error) {
+    String message = String.valueOf(error.getMessage());
+    int start = message.indexOf('(', Math.max(0, message.indexOf("[SQLITE_")));
+    return start >= 0 && message.endsWith(")")
+        ? message.substring(start + 1, message.length() - 1)
+        : message;
+  }
+
+  /** Sets the line or object to which later obstacles are attributed. */
+  public void setLocation(String location) {
+    this.location = location;
+  }
+
+  public String getLocation() {
+    return location;
+  }
+
+  public void addObstacle(String problem, String fix) {
+    obstacles.add(new Obstacle(location, problem, fix));
+  }
+
+  public void addObstacles(List<Obstacle> moreObstacles) {
+    obstacles.addAll(moreObstacles);
+  }
+
+  public void addChange(String change) {
+    changes.add(change);
+  }
+
+  public void addNote(String note) {
+    notes.add(note);
+  }
+
+  /** Adds a note on behaviour that differs from plain SQLite's. */
+  public void addWarning(String warning) {
+    warnings.add(warning);
+    notes.add(warning);
+  }
+
+  /** Records how the statement at {@code line} runs. Consecutive equal effects share one entry. */
+  public void addLineEffect(int line, String effect) {
+    int lastIndex = lineEffects.size() - 1;
+    boolean isRepeated = lastIndex >= 0 && lineEffects.get(lastIndex).effect().equals(effect);
+    lineEffects.add(
+        new LineEffect(
+            isRepeated ? lineEffects.remove(lastIndex).firstLine() : line, line, effect));
+  }
+
+  public List<String> getWarnings() {
+    return List.copyOf(warnings);
+  }
+
+  public boolean hasObstacles() {
+    return !obstacles.isEmpty();
+  }
+
+  public List<Obstacle> getObstacles() {
+    return List.copyOf(obstacles);
+  }
+
+  public List<String> getChanges() {
+    return Stream.concat(changes.stream(), lineEffects.stream().map(LineEffect::describeEffect))
+        .toList();
+  }
+
+  public List<String> getNotes() {
+    return List.copyOf(notes);
+  }
+}

@@ -1,0 +1,173 @@
+package io.syncline.storage.schema.definition;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Checks the references that SQLite resolves only when a statement uses them. */
+public final class ReferenceRules {
+  private ReferenceRules() {}
+
+  /** Compiles each view, and a write that fires each trigger, without running them. */
+  public static List<Obstacle> findBrokenObjects(Database database, List<SchemaObject> objects) {
+    Map<String, List<String>> keysByProbe = new LinkedHashMap<>();
+    for (SchemaObject object : objects) {
+      if (object.isView() || object.isTrigger()) {
+        keysByProbe
+            .computeIfAbsent(createProbeSql(database, object), probe -> new ArrayList<>())
+            .add(object.getKey());
+      }
+    }
+    List<Obstacle> obstacles = new ArrayList<>();
+    keysByProbe.forEach(
+        (probe, keys) ->
+            findCompileError(database, probe)
+                .map(error -> createBrokenObjectObstacle(String.join(" or ", keys), error))
+                .ifPresent(obstacles::add));
+    return obstacles;
+  }
+
+  /**
+   * Returns the views and triggers in which {@code "columnName"} no longer names a column. SQLite
+   * would silently read it as a string. Backticks have no such fallback.
+   */
+  public static List<Obstacle> findQuotedReferences(Database database, String columnName) {
+    List<Obstacle> obstacles = new ArrayList<>();
+    for (SchemaObject object : SchemaObject.readApplicationObjects(database)) {
+      String strictSql = replaceDoubleQuotes(object, columnName);
+      if ((object.isView() || object.isTrigger()) && !strictSql.equals(object.sql())) {
+        database.executeScript("SAVEPOINT quoted_reference");
+        object.drop(database);
+        database.executeScript(strictSql);
+        obstacles.addAll(findBrokenObjects(database, List.of(object)));
+        database.executeScript("ROLLBACK TO quoted_reference; RELEASE quoted_reference");
+      }
+    }
+    return obstacles;
+  }
+
+  public static Optional<String> findCompileError(Database database, String sql) {
+    try {
+      database.prepare(sql).close();
+      return Optional.empty();
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      return Optional.of(Diagnostics.describeError(e));
+    }
+  }
+
+  private static String replaceDoubleQuotes(SchemaObject object, String name) {
+    StringBuilder result = new StringBuilder(object.sql());
+    List<Token> tokens = new ArrayList<>(object.parseSql().getTokens());
+    tokens.sort(Comparator.comparingInt(Token::start).reversed());
+    for (Token token : tokens) {
+      if (token.text().startsWith("\"") && SqlText.isSameName(token.getName(), name)) {
+        result.replace(token.start(), token.getEnd(), "`" + name.replace("`", "``") + "`");
+      }
+    }
+    return result.toString();
+  }
+
+  private static Obstacle createBrokenObjectObstacle(String object, String error) {
+    if (error.contains("ON CONFLICT clause does not match")) {
+      return new Obstacle(
+          object,
+          "an ON CONFLICT target must be the primary key",
+          "use INSERT OR IGNORE, or an UPDATE followed by a conditional INSERT");
+    }
+    return new Obstacle(
+        object,
+        "it does not compile: " + error,
+        "drop or correct it; if it uses local_* objects, name it local_*");
+  }
+
+  private static String createProbeSql(Database database, SchemaObject object) {
+    String target = quoteIdentifier(object.tableName());
+    if (object.isView()) {
+      return "SELECT * FROM " + target;
+    }
+    Token event =
+        object.parseSql().skipObjectName().getRemainingTokens().stream()
+            .filter(token -> token.matchesAny("INSERT", "UPDATE", "DELETE"))
+            .findFirst()
+            .orElseThrow();
+    if (!event.matches("UPDATE")) {
+      return event.matches("DELETE")
+          ? "DELETE FROM " + target
+          : "INSERT INTO " + target + " DEFAULT VALUES";
+    }
+    try {
+      return TableInfo.readTable(database, object.tableName()).getStoredColumns().stream()
+          .map(column -> quoteIdentifier(column.name()) + " = NULL")
+          .collect(Collectors.joining(", ", "UPDATE " + target + " SET ", ""));
+    } catch (StorageException brokenView) {
+      return "SELECT * FROM " + target;
+    }
+  }
+
+  /** Checks the foreign keys of the replicated table {@code name}. */
+  public static void checkForeignKeys(
+      Database database, String name, Catalog catalog, Diagnostics diagnostics) {
+    Map<Long, ForeignKey> foreignKeys = new LinkedHashMap<>();
+    database.forEachRow(
+        "SELECT id, \"table\", \"to\" FROM pragma_foreign_key_list(?)",
+        row ->
+            foreignKeys
+                .computeIfAbsent(
+                    row.getLong(0), id -> new ForeignKey(row.getString(1), new ArrayList<>()))
+                .parentColumns()
+                .add(row.getString(2)),
+        name);
+    for (ForeignKey foreignKey : foreignKeys.values()) {
+      String parentName = foreignKey.parentName();
+      Table parent = catalog.findLiveTable(parentName).orElse(null);
+      if (SqlText.isLocalName(parentName) || catalog.hasLocalObject(parentName)) {
+        diagnostics.addObstacle(
+            Text.format("a foreign key references %s, which is not a replicated table", parentName),
+            "remove the foreign key");
+      } else if (parent == null) {
+        diagnostics.addNote(
+            Text.format(
+                "A foreign key of %s references the missing table %s. As in SQLite, inserts fail while foreign_keys is on.",
+                name, parentName));
+      } else if (!foreignKey.referencesKey(parent)) {
+        diagnostics.addObstacle(
+            Text.format(
+                "a foreign key does not reference the primary key of %s, and a UNIQUE column can hold duplicates after a merge",
+                parentName),
+            "reference the primary key, or remove the foreign key");
+      }
+    }
+  }
+
+  /** A foreign key; {@code parentColumns} are empty strings if it names none. */
+  private record ForeignKey(String parentName, List<String> parentColumns) {
+    /** Also accepts a superset of the key, whose UNIQUE index stays a real one. */
+    boolean referencesKey(Table parent) {
+      if (parentColumns.contains("")) {
+        return parentColumns.size() == parent.getKeyColumns().size();
+      }
+      return parent.getKeyColumns().stream()
+          .map(Column::name)
+          .allMatch(
+              keyName -> parentColumns.stream().anyMatch(to -> SqlText.isSameName(to, keyName)));
+    }
+  }
+}

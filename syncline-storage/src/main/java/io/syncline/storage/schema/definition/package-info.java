@@ -1,0 +1,5 @@
+/** Reads a database's schema objects, and collects diagnostics about them. */
+@NullMarked
+package io.syncline.storage.schema.definition;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,237 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.isSameName;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.CopyStatement;
+import io.syncline.core.sql.Expressions;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.Token;
+import io.syncline.core.sql.Tokenizer;
+import io.syncline.core.sql.UpdateStatement;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
+import io.syncline.storage.schema.plan.TableLineage.ColumnState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Follows values through the data statements of a file. A deterministic expression of one row is a
+ * transform, which every site runs. Everything else is residual, and enters the footprint.
+ */
+final class DataTracer {
+  /** Transforms stay in the catalog, so a file's further expressions on a table are residual. */
+  private static final int MAX_TRANSFORM_COUNT = 128;
+
+  private static final int MAX_TRANSFORM_SQL_LENGTH = 64 << 10;
+
+  private final DraftObjects draft;
+  private final ExpressionEvaluator evaluator;
+  private final ResidualFootprint footprint;
+  private final Map<Table, Integer> transformCounts = new HashMap<>();
+  private int transformSqlLength;
+
+  DataTracer(DraftObjects draft, ExpressionEvaluator evaluator, ResidualFootprint footprint) {
+    this.draft = draft;
+    this.evaluator = evaluator;
+    this.footprint = footprint;
+  }
+
+  /** Traces a data statement or CREATE TABLE AS, and returns whether late edits go through it. */
+  boolean traceStatement(MigrationScript.Entry entry, boolean enforcesForeignKeys) {
+    SqlStatement statement = entry.parsed();
+    List<SqlStatement> indirectStatements =
+        StatementReach.findIndirectStatements(statement, draft, enforcesForeignKeys);
+    if (!indirectStatements.isEmpty()) {
+      footprint.addReads(statement.getTokens());
+      indirectStatements.forEach(indirect -> footprint.addReads(indirect.getTokens()));
+    }
+    boolean isTransform =
+        !entry.isOutline()
+            && (UpdateStatement.parse(statement).map(this::traceUpdate).orElse(false)
+                || CopyStatement.parse(statement).map(this::traceCopy).orElse(false));
+    if (!isTransform) {
+      footprint.addStatement(statement);
+    }
+    indirectStatements.forEach(footprint::addStatement);
+    return isTransform;
+  }
+
+  /** Traces the foreign-key actions of the DELETE that DROP TABLE implies. */
+  void traceCascadingDrop(String tableName) {
+    SqlStatement delete = SqlStatement.parse("DELETE FROM " + quoteIdentifier(tableName));
+    List<SqlStatement> actions =
+        StatementReach.findIndirectStatements(delete, draft, true).stream()
+            .filter(
+                action ->
+                    !action.getKind().isDefinition()
+                        || !isSameName(action.getTableName(), tableName))
+            .toList();
+    actions.forEach(footprint::addStatement);
+  }
+
+  /** Gives the stored {@code column} of {@code table} its default. */
+  void assignDefault(TableLineage table, ColumnInfo column) {
+    Optional<ValueLineage.Expression> expression =
+        new RowExpressions(evaluator, table, "", false)
+            .translateDefault(column.name())
+            .filter(unused -> !(table.getInfo().hasRowidAlias() && column.isKey()));
+    table.setState(
+        column.name(),
+        new ColumnState(
+            ValueLineage.ofExpression(
+                expression.orElse(ValueLineage.Expression.NULL), column.getAffinity()),
+            null,
+            expression.isEmpty()));
+  }
+
+  private boolean traceUpdate(UpdateStatement update) {
+    TableLineage table = draft.findLineage(update.tableName());
+    if (table == null
+        || table.getOrigin() == null
+        || update.assignments().keySet().stream()
+            .anyMatch(name -> table.findState(name) == null || table.holdsOriginKey(name))) {
+      return false;
+    }
+    RowExpressions expressions = new RowExpressions(evaluator, table, update.alias(), false);
+    Map<String, ColumnState> states = new LinkedHashMap<>();
+    update
+        .assignments()
+        .forEach(
+            (name, value) -> {
+              List<Token> tokens =
+                  update.condition().isEmpty()
+                      ? value
+                      : Tokenizer.tokenize(
+                          Text.format(
+                              "CASE WHEN %s THEN %s ELSE %s END",
+                              joinTokens(update.condition()),
+                              joinTokens(value),
+                              quoteIdentifier(name)));
+              ColumnState state =
+                  traceValue(
+                      table, expressions, tokens, table.getInfo().findColumn(name).orElseThrow());
+              states.put(
+                  name,
+                  new ColumnState(
+                      state.value(), table.getState(name).predecessor(), state.isResidual()));
+            });
+    states.forEach(table::setState);
+    table.markWritten();
+    return true;
+  }
+
+  private boolean traceCopy(CopyStatement copy) {
+    TableLineage target = draft.findLineage(copy.targetName());
+    TableLineage source = draft.findLineage(copy.sourceName());
+    Table origin = source == null ? null : source.getOrigin();
+    if (target == null || source == null || origin == null || target.getOrigin() != null) {
+      return false;
+    }
+    List<String> names =
+        copy.columnNames().isEmpty()
+            ? target.getInfo().getStoredColumns().stream().map(ColumnInfo::name).toList()
+            : copy.columnNames();
+    List<List<Token>> results =
+        copy.results().stream().flatMap(result -> expandResult(result, source)).toList();
+    if (results.size() != names.size()) {
+      return false;
+    }
+    target.getInfo().getStoredColumns().forEach(column -> assignDefault(target, column));
+    RowExpressions expressions =
+        new RowExpressions(evaluator, source, copy.sourceAlias(), copy.hasJoin());
+    for (int index = 0; index < names.size(); index++) {
+      ColumnInfo column = target.getInfo().findColumn(names.get(index)).orElse(null);
+      if (column != null) {
+        target.setState(column.name(), traceValue(source, expressions, results.get(index), column));
+      }
+    }
+    target.setOrigin(origin);
+    target.markWritten();
+    traceSelection(copy, source, target);
+    return true;
+  }
+
+  private void traceSelection(CopyStatement copy, TableLineage source, TableLineage target) {
+    if (copy.canMergeRows()
+        || copy.selection().stream()
+            .anyMatch(
+                token -> token.matchesAny("GROUP", "CONFLICT", "UNION", "EXCEPT", "INTERSECT"))) {
+      footprint.addAllColumns(source);
+    }
+    if (!copy.selection().isEmpty()
+        || target.hasResidualRows()
+        || target.getInfo().getStoredColumns().stream()
+            .anyMatch(column -> target.getState(column.name()).isResidual())) {
+      footprint.addReads(source, copy.selection());
+      footprint.addReads(copy.selection());
+    }
+    if (copy.hasJoin()) {
+      footprint.addReads(
+          Stream.concat(copy.results().stream().flatMap(List::stream), copy.selection().stream())
+              .toList());
+    }
+  }
+
+  /**
+   * Returns the state of {@code column} after it receives {@code tokens}, evaluated on {@code
+   * source}. If only headquarters can evaluate them, the other sites keep the value that {@code
+   * source} has under the column's name, until they receive the result.
+   */
+  private ColumnState traceValue(
+      TableLineage source, RowExpressions expressions, List<Token> tokens, ColumnInfo column) {
+    Optional<ValueLineage.Expression> transform =
+        expressions.translate(tokens).filter(expression -> reserveTransform(source, expression));
+    ColumnState previous = source.findState(column.name());
+    ValueLineage.Expression expression =
+        transform.orElse(
+            previous == null
+                ? ValueLineage.Expression.NULL
+                : ValueLineage.Expression.ofInput(
+                    ValueLineage.Input.ofCopy(column.name(), previous.value())));
+    boolean isResidual = transform.isEmpty() || expressions.readsResidual(tokens);
+    if (isResidual) {
+      footprint.addReads(source, tokens);
+      footprint.addColumns(source, List.of(column.name()));
+      footprint.addReads(tokens);
+    }
+    ColumnState continued =
+        expression.isCopy() ? source.findState(expression.inputs().get(0).name()) : previous;
+    return new ColumnState(
+        ValueLineage.ofExpression(expression, column.getAffinity()),
+        continued == null ? null : continued.predecessor(),
+        isResidual);
+  }
+
+  private boolean reserveTransform(TableLineage table, ValueLineage.Expression expression) {
+    if (expression.isCopy()) {
+      return true;
+    }
+    transformSqlLength += expression.sql().length();
+    return transformCounts.merge(Objects.requireNonNull(table.getOrigin()), 1, Integer::sum)
+            <= MAX_TRANSFORM_COUNT
+        && transformSqlLength <= MAX_TRANSFORM_SQL_LENGTH;
+  }
+
+  /** Returns the expressions of one result column: several for {@code *}, and without an alias. */
+  private static Stream<List<Token>> expandResult(List<Token> result, TableLineage source) {
+    int lastIndex = result.size() - 1;
+    if (result.get(lastIndex).matches("*")) {
+      String qualifier = joinTokens(result.subList(0, lastIndex));
+      return source.getInfo().columns().stream()
+          .map(column -> Tokenizer.tokenize(qualifier + quoteIdentifier(column.name())));
+    }
+    return Stream.of(Expressions.removeAlias(result));
+  }
+
+  private static String joinTokens(List<Token> tokens) {
+    return tokens.stream().map(Token::text).collect(Collectors.joining(" "));
+  }
+}

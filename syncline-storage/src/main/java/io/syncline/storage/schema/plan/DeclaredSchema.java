@@ -1,0 +1,77 @@
+package io.syncline.storage.schema.plan;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.schema.UniqueConstraint;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
+import io.syncline.storage.sqlite.StorageException;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Undoes the rewriting for replication, so that a file runs on the schema that its author knows.
+ */
+public final class DeclaredSchema {
+  private DeclaredSchema() {}
+
+  /** Returns an in-memory copy of {@code siteSchema} with real UNIQUE and NOT NULL constraints. */
+  static Database createDraft(Database siteSchema, Catalog catalog) {
+    Database draft = copyIntoMemory(siteSchema);
+    draft.executeScript("PRAGMA user_version = " + catalog.getUserVersion());
+    SchemaTable.editRows(
+        draft,
+        () -> {
+          for (SchemaObject object : SchemaObject.readApplicationObjects(draft)) {
+            if (object.isTable() && object.sql().contains(TableRewriter.NOT_NULL_CHECK_PREFIX)) {
+              draft.execute(
+                  "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+                  TableRewriter.restoreNotNull(TableDefinition.parse(object.sql())),
+                  object.name());
+            }
+          }
+        });
+    restoreUniqueIndexes(draft, catalog.getLiveTables());
+    return draft;
+  }
+
+  public static Database copyIntoMemory(Database source) {
+    Database copy = Database.createInMemory();
+    try {
+      if (source.queryLong("PRAGMA page_count") > 0) {
+        copy.getConnection().deserialize("main", source.getConnection().serialize("main"));
+      }
+      return copy;
+    } catch (SQLException e) {
+      copy.close();
+      throw new StorageException(source.getFile(), e);
+    }
+  }
+
+  /** Recreates the plain indexes that stand for the UNIQUE constraints of {@code tables}. */
+  public static void restoreUniqueIndexes(Database database, List<Table> tables) {
+    for (Table table : tables) {
+      for (UniqueConstraint constraint : table.getUniqueConstraints()) {
+        SchemaObject index =
+            SchemaObject.find(database, "index", constraint.indexName()).orElseThrow();
+        index.drop(database);
+        createUniqueIndexIfPossible(database, index.parseSql());
+      }
+    }
+  }
+
+  /** Creates {@code index} as a unique one, or as a plain one if merges have left duplicates. */
+  public static void createUniqueIndexIfPossible(Database database, SqlStatement index) {
+    try {
+      database.executeScript(UniqueIndexes.formatIndex(index, true));
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      database.executeScript(UniqueIndexes.formatIndex(index, false));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.SchemaObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The statements of a file on local tables, which every site runs as they are written. Those at the
+ * start of the file run before the replicated tables change, and the others afterwards.
+ */
+final class LocalStatements {
+  private final DraftObjects draft;
+  private final Diagnostics diagnostics;
+  private final List<MigrationScript.Entry> leadingEntries = new ArrayList<>();
+  private final List<MigrationScript.Entry> trailingEntries = new ArrayList<>();
+  private boolean isLeading = true;
+
+  LocalStatements(DraftObjects draft, Diagnostics diagnostics) {
+    this.draft = draft;
+    this.diagnostics = diagnostics;
+  }
+
+  List<MigrationScript.Entry> getLeadingEntries() {
+    return leadingEntries;
+  }
+
+  List<MigrationScript.Entry> getTrailingEntries() {
+    return trailingEntries;
+  }
+
+  /** Records {@code entry}, before the draft runs it, and returns true if sites run it too. */
+  boolean recordIfLocal(MigrationScript.Entry entry) {
+    SqlStatement statement = entry.parsed();
+    if (dropsSiteObject(statement)) {
+      leadingEntries.add(entry);
+    } else if (statement.getKind().isDefinition()
+        ? definesLocalTable(statement)
+        : writesLocalTable(statement)) {
+      (isLeading ? leadingEntries : trailingEntries).add(entry);
+    } else {
+      isLeading = false;
+      return false;
+    }
+    return true;
+  }
+
+  /** Returns whether {@code statement} drops a local_* object that no migration created. */
+  private boolean dropsSiteObject(SqlStatement statement) {
+    return statement.getTokens().get(0).matches("DROP")
+        && SqlText.isLocalName(statement.getObjectName())
+        && findDroppedObject(statement).isEmpty();
+  }
+
+  private Optional<SchemaObject> findDroppedObject(SqlStatement statement) {
+    return draft.findObject(
+        foldCase(statement.getTokens().get(1).text()), statement.getObjectName());
+  }
+
+  private boolean definesLocalTable(SqlStatement statement) {
+    return switch (statement.getKind()) {
+      case CREATE_VIEW, DROP_VIEW -> false;
+      case DROP_INDEX, DROP_TRIGGER, DROP_TABLE ->
+          findDroppedObject(statement).filter(draft::belongsToLocalTable).isPresent();
+      default ->
+          draft.isLocal(statement.getTableName())
+              && draft.findObject("view", statement.getTableName()).isEmpty();
+    };
+  }
+
+  private boolean writesLocalTable(SqlStatement statement) {
+    if (statement.findWrittenTables().stream().noneMatch(draft::isLocal)) {
+      return false;
+    }
+    StatementReach.findIndirectStatements(statement, draft, false).stream()
+        .flatMap(trigger -> trigger.findWrittenTables().stream())
+        .filter(name -> !draft.isLocal(name))
+        .forEach(
+            name ->
+                diagnostics.addObstacle(
+                    "every site runs this statement, and its trigger writes the replicated table "
+                        + name,
+                    "create the trigger after the statement, and write " + name + " directly"));
+    return true;
+  }
+}

@@ -1,0 +1,135 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.isSameName;
+
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.Token;
+import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
+import io.syncline.storage.schema.plan.TableLineage.ColumnState;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * The tables and columns of the previous version that residual statements use. A residual statement
+ * runs only at headquarters, so it misses the late edits of these.
+ */
+final class ResidualFootprint {
+  private final DraftObjects draft;
+  private final Map<Integer, Set<Integer>> columnIdsByTableId = new TreeMap<>();
+  private final Set<String> recentTableNames = new TreeSet<>();
+
+  ResidualFootprint(DraftObjects draft) {
+    this.draft = draft;
+  }
+
+  Map<Integer, Set<Integer>> getColumnIdsByTableId() {
+    return columnIdsByTableId;
+  }
+
+  /** Returns the previous version's names of the tables that were added since the last call. */
+  List<String> drainTableNames() {
+    List<String> names = List.copyOf(recentTableNames);
+    recentTableNames.clear();
+    return names;
+  }
+
+  /** Adds what {@code statement} reads, and marks what it writes. */
+  void addStatement(SqlStatement statement) {
+    addReads(statement.getTokens());
+    for (String name : statement.findWrittenTables()) {
+      TableLineage table = draft.findLineage(name);
+      if (table != null) {
+        addWrites(statement, table);
+      }
+    }
+  }
+
+  /** Adds each table that {@code tokens} name. SQLite accepts a string as a table name. */
+  void addReads(List<Token> tokens) {
+    tokens.stream()
+        .map(token -> draft.findLineage(token.getName()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .filter(table -> isNamedAsTable(table.getName(), tokens))
+        .forEach(table -> addReads(table, tokens));
+  }
+
+  /** Adds {@code table} with those of its columns that {@code tokens} name. */
+  void addReads(TableLineage table, List<Token> tokens) {
+    addColumns(
+        table,
+        readsAllColumns(tokens)
+            ? listColumns(table)
+            : table.getDefinition().findInputColumns(tokens));
+  }
+
+  void addAllColumns(TableLineage table) {
+    addColumns(table, listColumns(table));
+  }
+
+  void addColumns(TableLineage table, Collection<String> columnNames) {
+    Table origin = table.getOrigin();
+    if (origin == null) {
+      return;
+    }
+    recentTableNames.add(origin.getName());
+    Set<Integer> columnIds =
+        columnIdsByTableId.computeIfAbsent(origin.getId(), id -> new TreeSet<>());
+    for (String name : columnNames) {
+      ColumnState state = table.findState(name);
+      if (state != null) {
+        columnIds.addAll(state.value().getStoredColumnIds());
+      }
+    }
+  }
+
+  private void addWrites(SqlStatement statement, TableLineage table) {
+    boolean canInsert = statement.containsSequence("INTO");
+    boolean canDelete = StatementReach.canDelete(statement, draft);
+    table.markWritten();
+    Set<String> assignedNames = StatementReach.findAssignedColumns(statement);
+    addColumns(table, assignedNames);
+    assignedNames.forEach(table::markResidual);
+    if (canDelete) {
+      table.markDeletedRows();
+    }
+    if (canInsert) {
+      table.markResidualRows();
+      if (table.hasDeletedRows()) {
+        addAllColumns(table); // An inserted row can replace one with the same key.
+      }
+    }
+  }
+
+  private static boolean isNamedAsTable(String name, List<Token> tokens) {
+    return IntStream.range(1, tokens.size())
+        .filter(index -> isSameName(tokens.get(index).getName(), name))
+        .anyMatch(
+            index ->
+                tokens.get(index).isIdentifier()
+                    ? !tokens.get(index - 1).matchesAny("SET", "SELECT", "WHERE", "=", "AND")
+                    : tokens
+                        .get(index - 1)
+                        .matchesAny("FROM", "JOIN", "INTO", "UPDATE", "IGNORE", "REPLACE", "."));
+  }
+
+  private static List<String> listColumns(TableLineage table) {
+    return table.getInfo().columns().stream().map(ColumnInfo::name).toList();
+  }
+
+  private static boolean readsAllColumns(List<Token> tokens) {
+    return tokens.stream().anyMatch(token -> token.matches("NATURAL"))
+        || IntStream.range(1, tokens.size())
+            .anyMatch(
+                index ->
+                    tokens.get(index).matches("*")
+                        && tokens.get(index - 1).matchesAny("SELECT", "DISTINCT", "ALL", ",", "."));
+  }
+}

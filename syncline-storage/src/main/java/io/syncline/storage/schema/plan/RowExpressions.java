@@ -1,0 +1,127 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.isSameName;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+import static io.syncline.core.sql.SqlText.quoteString;
+
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.Expressions;
+import io.syncline.core.sql.Token;
+import io.syncline.core.sql.Tokenizer;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Translates a statement's expressions on one table into functions of that table's row. */
+final class RowExpressions {
+  private final ExpressionEvaluator evaluator;
+  private final TableLineage table;
+  private final String alias;
+  private final boolean hasJoin;
+
+  /** {@code hasJoin} says that a name which {@code table} lacks can be another table's column. */
+  RowExpressions(ExpressionEvaluator evaluator, TableLineage table, String alias, boolean hasJoin) {
+    this.evaluator = evaluator;
+    this.table = table;
+    this.alias = alias;
+    this.hasJoin = hasJoin;
+  }
+
+  /** Returns empty unless {@code expression} is a deterministic function of the row. */
+  Optional<ValueLineage.Expression> translate(List<Token> expression) {
+    return evaluator.makeDeterministic(expression).flatMap(this::resolveColumns);
+  }
+
+  /** Translates the value that an INSERT which omits {@code columnName} gives it. */
+  Optional<ValueLineage.Expression> translateDefault(String columnName) {
+    List<Token> operand =
+        table
+            .getDefinition()
+            .findColumn(columnName)
+            .flatMap(column -> column.findConstraint(Constraint.Kind.DEFAULT))
+            .map(Constraint::operand)
+            .orElse(Tokenizer.tokenize("NULL"));
+    Token first = operand.get(0);
+    if (first.isIdentifier()
+        && !first.matchesAny(
+            "NULL", "TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP")) {
+      return Optional.of(new ValueLineage.Expression(quoteString(first.getName()), List.of()));
+    }
+    return translate(operand);
+  }
+
+  /** Returns whether {@code expression} reads the result of a statement that sites do not run. */
+  boolean readsResidual(List<Token> expression) {
+    return table.getDefinition().findInputColumns(expression).stream()
+        .map(table::findState)
+        .anyMatch(state -> state != null && state.isResidual());
+  }
+
+  private Optional<ValueLineage.Expression> resolveColumns(List<Token> tokens) {
+    Map<String, ValueLineage.Input> inputs = new LinkedHashMap<>();
+    List<String> words = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (index + 1 < tokens.size() && tokens.get(index + 1).matches(".")) {
+        if (!isSameName(token.getName(), alias)) {
+          return Optional.empty();
+        }
+        index++;
+      } else if (Expressions.isColumnReference(tokens, index)) {
+        String word = resolveName(token, inputs);
+        if (word == null) {
+          return Optional.empty();
+        }
+        words.add(word);
+      } else {
+        words.add(token.text());
+      }
+    }
+    return Optional.of(
+        new ValueLineage.Expression(String.join(" ", words), List.copyOf(inputs.values())));
+  }
+
+  /** Returns the SQL for {@code name}, or null if its value is not a function of the row. */
+  private @Nullable String resolveName(Token name, Map<String, ValueLineage.Input> inputs) {
+    TableInfo info = table.getInfo();
+    ColumnInfo column = info.findColumn(name.getName()).orElse(null);
+    if (column == null && foldCase(name.getName()).matches("rowid|_rowid_|oid")) {
+      if (!info.hasRowidAlias()) {
+        return null;
+      }
+      column = info.findColumn(info.key().get(0).name()).orElseThrow();
+    }
+    if (column == null) {
+      // SQLite reads a double-quoted name that matches no column as a string.
+      String literal = name.text().startsWith("\"") ? quoteString(name.getName()) : name.text();
+      return hasJoin ? null : literal;
+    }
+    ValueLineage source = findSource(column);
+    if (source == null) {
+      return null;
+    }
+    inputs.put(
+        column.name(),
+        new ValueLineage.Input(column.name(), table.getCollation(column.name()), source, column));
+    return quoteIdentifier(column.name());
+  }
+
+  private @Nullable ValueLineage findSource(ColumnInfo column) {
+    if (!column.isGenerated()) {
+      return table.getState(column.name()).value();
+    }
+    return table
+        .getDefinition()
+        .findColumn(column.name())
+        .flatMap(definition -> definition.findConstraint(Constraint.Kind.GENERATED))
+        .flatMap(generated -> translate(generated.operand()))
+        .map(expression -> ValueLineage.ofExpression(expression, column.getAffinity()))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,215 @@
+package io.syncline.storage.schema.plan;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.ExpressionRewrites;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlSyntaxException;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The next schema version while it is being planned. SQLite runs the file's DDL as it is written on
+ * a database without rows, so names resolve exactly as in SQLite, and the draft tracks the lineage
+ * of each table and column.
+ */
+public final class SchemaDraft implements AutoCloseable {
+  private final Database database;
+  private final Catalog previous;
+  private final Diagnostics diagnostics;
+  private final DraftObjects objects;
+  private final ExpressionEvaluator evaluator;
+  private final ResidualFootprint footprint;
+  private final DataTracer dataTracer;
+  private final DefinitionTracer definitionTracer;
+  private final LocalStatements localStatements;
+  private final ScriptSession session;
+  private boolean dependsOnRows;
+
+  /**
+   * The inputs besides the statements.
+   *
+   * @param unreplicatedTables new tables that stay local although they are not named local_*
+   * @param epochMillis the value of the current time in transforms
+   */
+  public record Settings(
+      Collection<String> unreplicatedTables, long epochMillis, boolean canRebuildTable) {}
+
+  /** Starts from a copy of {@code siteSchema}, which holds the objects of {@code previous}. */
+  public SchemaDraft(
+      Database siteSchema, Catalog previous, Settings settings, Diagnostics diagnostics) {
+    this.previous = previous;
+    this.diagnostics = diagnostics;
+    database = DeclaredSchema.createDraft(siteSchema, previous);
+    objects = new DraftObjects(database, previous, settings.unreplicatedTables());
+    evaluator = new ExpressionEvaluator(settings.epochMillis());
+    footprint = new ResidualFootprint(objects);
+    dataTracer = new DataTracer(objects, evaluator, footprint);
+    session = new ScriptSession(database, settings.canRebuildTable());
+    definitionTracer = new DefinitionTracer(objects, session, dataTracer, diagnostics);
+    localStatements = new LocalStatements(objects, diagnostics);
+  }
+
+  /** Runs one statement and records its obstacles. Returns false if it could not run. */
+  public boolean applyStatement(MigrationScript.Entry entry) {
+    try {
+      return switch (ScriptSession.classifyStatement(entry.parsed())) {
+        case EXECUTE -> executeStatement(makePortable(entry));
+        case SKIP -> {
+          diagnostics.addLineEffect(
+              entry.line(), "not run; it changes neither the schema nor the data");
+          yield true;
+        }
+        case REFUSE -> {
+          diagnostics.addObstacle(
+              Text.format(
+                  "the statement that starts with %s cannot be part of a migration",
+                  entry.parsed().getTokens().get(0).text()),
+              "use CREATE, ALTER TABLE, DROP, INSERT, UPDATE or DELETE, each ended by a semicolon");
+          yield false;
+        }
+      };
+    } catch (StorageException e) {
+      String error = Diagnostics.describeError(e);
+      diagnostics.addObstacle(error, suggestFix(error));
+    } catch (SqlSyntaxException e) {
+      diagnostics.addObstacle("the statement is incomplete or malformed", "correct its syntax");
+    }
+    return false;
+  }
+
+  /** Checks the resulting objects and returns them as sites store them. */
+  public TargetSchema finishSchema() {
+    if (session.lacksCommit()) {
+      diagnostics.addObstacle("BEGIN has no COMMIT, so the file may be truncated", "add COMMIT");
+    }
+    session.finishScript();
+    SchemaObject.readTemporaryObjects(database).stream()
+        .filter(SchemaObject::isTable)
+        .map(table -> objects.findLineage(table.name()))
+        .filter(Objects::nonNull)
+        .forEach(objects::removeLineage);
+    List<TableSuccession.Successor> tables =
+        new TableSuccession(objects, evaluator, diagnostics).findSuccessors();
+    tables.stream()
+        .filter(table -> table.previous() == null)
+        .forEach(table -> recordNewTable(table.lineage()));
+    return new TargetSchemaBuilder(
+            objects, previous, evaluator, definitionTracer.getLocations(), diagnostics)
+        .buildSchema(tables);
+  }
+
+  public LocalStatements getLocalStatements() {
+    return localStatements;
+  }
+
+  ResidualFootprint getFootprint() {
+    return footprint;
+  }
+
+  /** Returns whether the file can fail on rows, or change them in ways that sites do not repeat. */
+  boolean dependsOnRows() {
+    return dependsOnRows;
+  }
+
+  @Override
+  public void close() {
+    evaluator.close();
+    database.close();
+  }
+
+  private MigrationScript.Entry makePortable(MigrationScript.Entry entry) {
+    String sql =
+        entry.getKind().isDefinition()
+            ? ExpressionRewrites.replaceSubsecondModifiers(entry.parsed())
+            : entry.sql();
+    if (sql.equals(entry.sql())) {
+      return entry;
+    }
+    diagnostics.addNote("The schema stores 'subsec' as an equivalent that works in SQLite 3.40.");
+    return new MigrationScript.Entry(sql, entry.line(), SqlStatement.parse(sql), false);
+  }
+
+  private boolean executeStatement(MigrationScript.Entry entry) {
+    SqlStatement statement = entry.parsed();
+    if (entry.getKind() == StatementKind.DATA_CHANGE) {
+      traceDataStatement(entry);
+    } else if (!entry.getKind().isDefinition()) {
+      session.executeStatement(entry);
+    } else if (new StatementRules(objects, diagnostics).checkStatement(statement)) {
+      localStatements.recordIfLocal(entry);
+      dependsOnRows |= definitionTracer.applyStatement(entry);
+      recordEffect(entry, "");
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void traceDataStatement(MigrationScript.Entry entry) {
+    session.compileStatement(entry);
+    if (localStatements.recordIfLocal(entry)) {
+      diagnostics.addLineEffect(entry.line(), "runs on every site, on its own rows");
+      return;
+    }
+    dependsOnRows = true;
+    if (entry.parsed().findWrittenTables().stream().anyMatch(SqlText::isReservedName)) {
+      diagnostics.addLineEffect(entry.line(), "affects only the keys that this file assigns");
+    } else {
+      boolean isTransform = dataTracer.traceStatement(entry, session.isEnforcingForeignKeys());
+      recordEffect(
+          entry,
+          isTransform
+              ? "runs on every site; late edits go through it"
+              : "runs once at headquarters; no late edit can miss it");
+    }
+  }
+
+  private void recordEffect(MigrationScript.Entry entry, String effectWithoutFootprint) {
+    List<String> tableNames = footprint.drainTableNames();
+    if (!tableNames.isEmpty()) {
+      dependsOnRows = true;
+      diagnostics.addLineEffect(
+          entry.line(), "runs once at headquarters; " + describeMissedEdits(tableNames));
+    } else if (!effectWithoutFootprint.isEmpty()) {
+      diagnostics.addLineEffect(entry.line(), effectWithoutFootprint);
+    }
+  }
+
+  /** A copy that does not continue its origin gets its rows as edits from headquarters. */
+  private void recordNewTable(TableLineage table) {
+    if (table.getOrigin() != null) {
+      dependsOnRows = true;
+      table.markWritten();
+      footprint.addAllColumns(table);
+      diagnostics.addNote(
+          Text.format(
+              "%s is a second copy or has another key, so headquarters fills it once; %s.",
+              table.getName(), describeMissedEdits(footprint.drainTableNames())));
+    }
+  }
+
+  private static String describeMissedEdits(List<String> tableNames) {
+    return Text.format(
+        "late edits of %s that miss it are listed as missed_migration",
+        String.join(", ", tableNames));
+  }
+
+  private static String suggestFix(String error) {
+    if (error.contains("after drop column")) {
+      return "drop that index, view or trigger earlier in the migration";
+    } else if (error.contains("Cannot add a UNIQUE column")) {
+      return "add the column without UNIQUE, then CREATE UNIQUE INDEX on it";
+    } else if (error.contains("no such collation") || error.contains("no such function")) {
+      return "use SQLite's built-in functions and collations, which every client has";
+    }
+    return "correct the statement";
+  }
+}

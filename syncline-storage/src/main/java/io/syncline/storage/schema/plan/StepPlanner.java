@@ -1,0 +1,171 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+
+import io.syncline.core.migration.MigrationStep;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the steps that take a site from one schema to the next, by comparing the two. However a
+ * file reaches its result, a site renames, alters each table once, and keeps every unchanged index.
+ */
+public final class StepPlanner {
+  private final Database database;
+  private final Catalog previous;
+  private final TargetSchema target;
+  private final Diagnostics diagnostics;
+  private final List<MigrationStep> steps = new ArrayList<>();
+  private final Map<String, SchemaObject> targetsByKey = new HashMap<>();
+
+  /** The steps run on {@code database}, which has the objects of {@code previous} and no rows. */
+  public StepPlanner(
+      Database database, Catalog previous, TargetSchema target, Diagnostics diagnostics) {
+    this.database = database;
+    this.previous = previous;
+    this.target = target;
+    this.diagnostics = diagnostics;
+    target.objects().forEach(object -> targetsByKey.put(object.getKey(), object));
+  }
+
+  /** Returns the steps, and records their changes and the obstacles in the objects that change. */
+  public List<MigrationStep> planSteps(LocalStatements localStatements) {
+    try {
+      TableSteps tableSteps = new TableSteps(database, steps, diagnostics);
+      ObjectRules rules = new ObjectRules(database, previous, target, diagnostics);
+      dropObsoleteObjects(SchemaObject::isLocal);
+      localStatements.getLeadingEntries().forEach(this::runLocalStatement);
+      diagnostics.setLocation("schema");
+      tableSteps.renameTablesAndColumns(previous, target);
+      dropObsoleteObjects(object -> true);
+      tableSteps.dropTables();
+      for (TargetSchema.TargetTable table : target.tables()) {
+        diagnostics.setLocation(table.successor().lineage().getLocation());
+        SchemaObject before =
+            SchemaObject.find(database, "table", table.table().getName()).orElse(null);
+        if (tableSteps.defineTable(table, before)) {
+          rules.checkTable(table, before);
+        }
+      }
+      createObjects(object -> !object.isTrigger(), rules);
+      localStatements.getTrailingEntries().forEach(this::runLocalStatement);
+      createObjects(SchemaObject::isTrigger, rules);
+      rules.checkSchema();
+    } catch (StorageException e) {
+      diagnostics.addObstacle(
+          "on a site, " + Diagnostics.describeError(e),
+          "move the statements on local tables to the start or the end of the file, or split the file");
+    }
+    return steps;
+  }
+
+  private void dropObsoleteObjects(Predicate<SchemaObject> filter) {
+    List<SchemaObject> objects = new ArrayList<>(SchemaObject.readApplicationObjects(database));
+    Set<SchemaObject> reorderedTriggers = findReorderedTriggers(objects);
+    Collections.reverse(objects);
+    for (SchemaObject object : objects) {
+      boolean isOnLocalTable =
+          (previous.hasLocalObject(object.tableName())
+                  || target.catalog().hasLocalObject(object.tableName()))
+              && SchemaObject.find(database, "table", object.tableName()).isPresent();
+      if (!object.isTable()
+          && !isOnLocalTable
+          && filter.test(object)
+          && (!isCurrent(object) || reorderedTriggers.contains(object))) {
+        executeStep(object.getDropSql());
+        diagnostics.addChange("drop " + object.getKey());
+      }
+    }
+  }
+
+  private boolean isCurrent(SchemaObject object) {
+    SchemaObject expected = targetsByKey.get(object.getKey());
+    return expected != null && object.hasSameDefinition(expected.sql());
+  }
+
+  /** Creation order decides the firing order, so only the oldest triggers of a table can stay. */
+  private Set<SchemaObject> findReorderedTriggers(List<SchemaObject> objects) {
+    Map<String, Deque<String>> expectedNamesByTable = new HashMap<>();
+    for (SchemaObject object : target.objects()) {
+      if (object.isTrigger()) {
+        expectedNamesByTable
+            .computeIfAbsent(foldCase(object.tableName()), name -> new ArrayDeque<>())
+            .add(object.name());
+      }
+    }
+    Set<SchemaObject> reordered = new HashSet<>();
+    for (SchemaObject object : objects) {
+      Deque<String> expectedNames = expectedNamesByTable.get(foldCase(object.tableName()));
+      if (expectedNames != null && object.isTrigger() && isCurrent(object)) {
+        if (object.name().equals(expectedNames.peek())) {
+          expectedNames.remove();
+        } else {
+          reordered.add(object);
+        }
+      }
+    }
+    return reordered;
+  }
+
+  private void createObjects(Predicate<SchemaObject> filter, ObjectRules rules) {
+    Set<String> presentKeys =
+        SchemaObject.readApplicationObjects(database).stream()
+            .map(SchemaObject::getKey)
+            .collect(Collectors.toSet());
+    for (SchemaObject object : target.objects()) {
+      if (filter.test(object) && !presentKeys.contains(object.getKey())) {
+        diagnostics.setLocation(target.getLocation(object));
+        if (object.isLocal()) {
+          executeStep(object.getDropSql()); // A site may have created its own under this name.
+        }
+        executeStep(object.sql());
+        diagnostics.addChange("create " + object.getKey());
+        rules.checkObject(object);
+      }
+    }
+  }
+
+  private void runLocalStatement(MigrationScript.Entry entry) {
+    diagnostics.setLocation("line " + entry.line());
+    executeStep(entry.sql());
+    if (entry.getKind().isDefinition()) {
+      SqlStatement statement = entry.parsed();
+      diagnostics.addChange(
+          Text.format(
+              "%s %s, which is not replicated",
+              foldCase(statement.getTokens().get(0).text()), statement.getObjectName()));
+      ObjectRules.checkPortability(database, statement, diagnostics);
+      if ((entry.getKind() == StatementKind.CREATE_TABLE
+              || entry.getKind() == StatementKind.CREATE_VIRTUAL_TABLE)
+          && !SqlText.isLocalName(statement.getObjectName())) {
+        diagnostics.addWarning(
+            Text.format(
+                "Table %s is not replicated: each site has its own rows.",
+                statement.getObjectName()));
+      }
+    }
+  }
+
+  private void executeStep(String sql) {
+    database.executeScript(sql);
+    steps.add(new MigrationStep.ExecuteSql(sql));
+  }
+}

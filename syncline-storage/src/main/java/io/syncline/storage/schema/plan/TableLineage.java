@@ -1,0 +1,163 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+
+import io.syncline.core.schema.Collation;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.storage.schema.definition.TableInfo;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Where the rows and values of one table come from, at the present point of a migration file. */
+final class TableLineage {
+  private final Map<String, ColumnState> statesByName = new HashMap<>();
+  private final boolean isOriginal;
+  private TableInfo info;
+  private TableDefinition definition;
+  private @Nullable Table origin;
+  private String location = "";
+  private boolean isWritten;
+  private boolean hasResidualRows;
+  private boolean hasDeletedRows;
+
+  /**
+   * A stored column.
+   *
+   * @param predecessor the column of the origin whose place it has, through renames and copies
+   * @param isResidual whether a statement that only headquarters runs can give it another value
+   */
+  record ColumnState(ValueLineage value, @Nullable Column predecessor, boolean isResidual) {}
+
+  /** Creates the lineage of the table {@code origin} itself, or of a new table if that is null. */
+  TableLineage(TableInfo info, TableDefinition definition, @Nullable Table origin) {
+    this.info = info;
+    this.definition = definition;
+    this.origin = origin;
+    isOriginal = origin != null;
+    if (origin != null) {
+      origin.getColumns().stream()
+          .filter(column -> !column.isDropped())
+          .forEach(
+              column ->
+                  setState(
+                      column.name(),
+                      new ColumnState(ValueLineage.ofStoredColumn(column), column, false)));
+    }
+  }
+
+  String getName() {
+    return info.name();
+  }
+
+  TableInfo getInfo() {
+    return info;
+  }
+
+  TableDefinition getDefinition() {
+    return definition;
+  }
+
+  void setDefinition(TableInfo newInfo, TableDefinition newDefinition) {
+    info = newInfo;
+    definition = newDefinition;
+  }
+
+  /** Returns the table of the previous version whose rows this one has, one for one. */
+  @Nullable Table getOrigin() {
+    return origin;
+  }
+
+  void setOrigin(Table table) {
+    origin = table;
+  }
+
+  /** Returns whether this is the origin itself, perhaps altered, and not a copy of it. */
+  boolean isOriginal() {
+    return isOriginal;
+  }
+
+  /** Returns the last statement that created or altered the table, or an empty string. */
+  String getLocation() {
+    return location;
+  }
+
+  void setLocation(String newLocation) {
+    location = newLocation;
+  }
+
+  /** Returns whether a data statement, a trigger or a cascade can have changed its rows. */
+  boolean isWritten() {
+    return isWritten;
+  }
+
+  void markWritten() {
+    isWritten = true;
+  }
+
+  /** Returns whether a statement that only headquarters runs can have inserted rows. */
+  boolean hasResidualRows() {
+    return hasResidualRows;
+  }
+
+  void markResidualRows() {
+    hasResidualRows = true;
+  }
+
+  /** Returns whether a statement that only headquarters runs can have deleted rows. */
+  boolean hasDeletedRows() {
+    return hasDeletedRows;
+  }
+
+  void markDeletedRows() {
+    hasDeletedRows = true;
+  }
+
+  /** Returns null for a generated or unknown column. */
+  @Nullable ColumnState findState(String columnName) {
+    return statesByName.get(foldCase(columnName));
+  }
+
+  ColumnState getState(String columnName) {
+    return Objects.requireNonNull(findState(columnName), columnName);
+  }
+
+  void setState(String columnName, ColumnState state) {
+    statesByName.put(foldCase(columnName), state);
+  }
+
+  @Nullable ColumnState removeState(String columnName) {
+    return statesByName.remove(foldCase(columnName));
+  }
+
+  void markResidual(String columnName) {
+    statesByName.computeIfPresent(
+        foldCase(columnName),
+        (name, state) -> new ColumnState(state.value(), state.predecessor(), true));
+  }
+
+  /** Returns whether the column stands for a key column of the origin and has its value. */
+  boolean holdsOriginKey(String columnName) {
+    ColumnState state = getState(columnName);
+    Column column = state.value().getStoredColumn();
+    return origin != null
+        && column != null
+        && column.equals(state.predecessor())
+        && origin.getKeyColumns().contains(column);
+  }
+
+  Collation getCollation(String columnName) {
+    return definition
+        .findColumn(columnName)
+        .flatMap(column -> column.findConstraint(Constraint.Kind.COLLATE))
+        .map(
+            collate ->
+                Collation.valueOf(collate.operand().get(0).getName().toUpperCase(Locale.ROOT)))
+        .orElse(Collation.BINARY);
+  }
+}

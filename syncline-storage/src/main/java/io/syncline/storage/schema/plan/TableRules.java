@@ -1,0 +1,202 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.ExpressionRules;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.Expressions;
+import io.syncline.core.sql.IndexDefinition;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
+import io.syncline.storage.capture.KeyLayout;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.ReferenceRules;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
+import io.syncline.storage.schema.definition.TableInfo.IndexColumn;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the key, the columns and the indexes of one table of a draft. */
+final class TableRules {
+  static final int MAX_COLUMN_COUNT = 1024;
+
+  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_");
+
+  private final Database database;
+  private final TableInfo table;
+  private final TableDefinition definition;
+  private final ExpressionRules expressionRules;
+  private final Diagnostics diagnostics;
+
+  TableRules(Database database, TableInfo table, Diagnostics diagnostics) {
+    this.database = database;
+    this.table = table;
+    this.diagnostics = diagnostics;
+    definition =
+        TableDefinition.parse(
+            SchemaObject.find(database, "table", table.name()).orElseThrow().sql());
+    expressionRules =
+        new ExpressionRules(
+            definition,
+            name -> table.findColumn(name).map(ColumnInfo::isDeclaredForReals).orElse(false));
+  }
+
+  /** Checks the table, which is new if {@code olderDefinition} is null. */
+  void checkTable(@Nullable TableDefinition olderDefinition) {
+    if (table.key().stream().map(IndexColumn::name).distinct().count() < table.key().size()) {
+      diagnostics.addObstacle("the primary key repeats a column", "list each column once");
+    }
+    for (ColumnInfo column : table.columns()) {
+      checkColumn(
+          column,
+          olderDefinition != null
+              && !findGeneratedExpression(olderDefinition, column)
+                  .equals(findGeneratedExpression(definition, column)));
+    }
+    if (table.hasRowidAlias()) {
+      checkKeyBounds(olderDefinition == null);
+    }
+  }
+
+  private static Optional<List<String>> findGeneratedExpression(
+      TableDefinition table, ColumnInfo column) {
+    return table
+        .findColumn(column.name())
+        .flatMap(generated -> generated.findConstraint(Constraint.Kind.GENERATED))
+        .map(generated -> generated.operand().stream().map(Token::getName).toList());
+  }
+
+  /** Finds each CHECK on the rowid alias that rejects the keys that sites assign. */
+  private void checkKeyBounds(boolean isNewTable) {
+    String keyName = table.key().get(0).name();
+    if (isNewTable) {
+      diagnostics.addNote(
+          "Keys that the database assigns to INTEGER PRIMARY KEY columns are large; read them as 64-bit integers.");
+    }
+    for (Constraint check : definition.getConstraints(Constraint.Kind.CHECK)) {
+      String condition = SqlText.getSource(definition.sql(), check.operand());
+      if (!definition.findInputColumns(check.operand()).equals(Set.of(foldCase(keyName)))
+          || (isKeyAccepted(condition, KeyLayout.MIN_ASSIGNED_KEY)
+              && isKeyAccepted(condition, KeyLayout.MIN_LARGE_KEY - 1))) {
+        continue;
+      }
+      String problem =
+          Text.format(
+              "CHECK (%s) rejects the keys that sites assign, so each INSERT into %s without %s fails",
+              condition, table.name(), keyName);
+      // A table for one row, as with CHECK (id = 1), gets its key from the application.
+      if (isNewTable && isKeyAccepted(condition, 1) && isKeyAccepted(condition, 2)) {
+        diagnostics.addObstacle(
+            problem,
+            "remove the upper bound; or, if the application gives every key, declare it INT PRIMARY KEY");
+      } else {
+        diagnostics.addWarning(problem + ".");
+      }
+    }
+  }
+
+  private boolean isKeyAccepted(String condition, long key) {
+    return database.queryLong(
+            Text.format(
+                "SELECT (%s) IS NOT FALSE FROM (SELECT CAST(? AS INTEGER) AS %s) AS %s",
+                condition,
+                quoteIdentifier(table.key().get(0).name()),
+                quoteIdentifier(table.name())),
+            key)
+        != 0;
+  }
+
+  /** Checks a column; {@code hasOlderRows} if a site may hold rows from before its expression. */
+  private void checkColumn(ColumnInfo column, boolean hasOlderRows) {
+    if (table.columns().size() > MAX_COLUMN_COUNT) {
+      diagnostics.addObstacle(
+          Text.format(
+              "table %s has %d columns, and the limit is %d",
+              table.name(), table.columns().size(), MAX_COLUMN_COUNT),
+          "split it into tables that share the key");
+    }
+    checkColumnName(column);
+    checkDefaultFunctions(column);
+    if (column.isGenerated()) {
+      checkGeneratedColumn(column, hasOlderRows);
+    }
+  }
+
+  private void checkColumnName(ColumnInfo column) {
+    boolean isRowidAlias = table.hasRowidAlias() && column.isKey();
+    if (column.name().isEmpty()
+        || (ROWID_NAMES.contains(SqlText.foldCase(column.name())) && !isRowidAlias)) {
+      diagnostics.addObstacle(
+          Text.format("the column name '%s' is reserved", column.name()), "rename the column");
+    }
+  }
+
+  void checkIndex(IndexDefinition index, boolean hasOlderRows) {
+    index.terms().forEach(term -> checkExpression(term, false, hasOlderRows));
+    if (!index.predicate().isEmpty()) {
+      checkExpression(index.predicate(), false, hasOlderRows);
+    }
+    if (Expressions.findColumnNames(index.predicate()).stream()
+        .anyMatch(
+            name ->
+                (ROWID_NAMES.contains(name) || name.equals("oid"))
+                    && table.findColumn(name).isEmpty())) {
+      diagnostics.addObstacle(
+          "the index reads the rowid, which can differ between sites", "use the key column");
+    }
+  }
+
+  /** SQLite resolves the functions of a DEFAULT only when a row needs it. */
+  private void checkDefaultFunctions(ColumnInfo column) {
+    definition
+        .findColumn(column.name())
+        .flatMap(stored -> stored.findConstraint(Constraint.Kind.DEFAULT))
+        .map(Constraint::operand)
+        .filter(operand -> operand.get(0).matches("("))
+        .flatMap(
+            operand ->
+                ReferenceRules.findCompileError(
+                    database, "SELECT " + SqlText.getSource(definition.sql(), operand)))
+        .ifPresent(
+            error ->
+                diagnostics.addObstacle(
+                    Text.format("the default of %s fails: %s", column.name(), error),
+                    "use SQLite's built-in functions, which every client has"));
+  }
+
+  private void checkGeneratedColumn(ColumnInfo column, boolean hasOlderRows) {
+    List<Token> expression =
+        definition
+            .findColumn(column.name())
+            .flatMap(generated -> generated.findConstraint(Constraint.Kind.GENERATED))
+            .orElseThrow()
+            .operand();
+    ReferenceRules.findCompileError(
+            database,
+            Text.format("INSERT INTO %s DEFAULT VALUES", SqlText.quoteIdentifier(table.name())))
+        .ifPresent(error -> diagnostics.addObstacle(error, "correct the expression"));
+    checkExpression(expression, column.getAffinity() == Affinity.TEXT, hasOlderRows);
+    if (column.isNotNull() && (hasOlderRows || expressionRules.countStoredInputs(expression) > 1)) {
+      diagnostics.addObstacle(
+          Text.format(
+              "NOT NULL on the generated column %s can fail on older or merged rows",
+              column.name()),
+          "remove NOT NULL");
+    }
+  }
+
+  private void checkExpression(List<Token> expression, boolean isTextResult, boolean hasOlderRows) {
+    diagnostics.addObstacles(
+        expressionRules.findObstacles(
+            diagnostics.getLocation(), expression, isTextResult, hasOlderRows));
+  }
+}

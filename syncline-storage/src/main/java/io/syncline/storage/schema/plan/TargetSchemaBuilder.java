@@ -1,0 +1,95 @@
+package io.syncline.storage.schema.plan;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Assigns permanent ids to the final objects of a draft, and rewrites them for replication. */
+final class TargetSchemaBuilder {
+  private final DraftObjects draft;
+  private final Database database;
+  private final Catalog previous;
+  private final ExpressionEvaluator evaluator;
+  private final Map<String, String> locations;
+  private final Diagnostics diagnostics;
+  private final UniqueIndexes uniqueIndexes;
+
+  TargetSchemaBuilder(
+      DraftObjects draft,
+      Catalog previous,
+      ExpressionEvaluator evaluator,
+      Map<String, String> locations,
+      Diagnostics diagnostics) {
+    this.draft = draft;
+    this.database = draft.getDatabase();
+    this.previous = previous;
+    this.evaluator = evaluator;
+    this.locations = locations;
+    this.diagnostics = diagnostics;
+    draft.refreshDefinitions();
+    uniqueIndexes = new UniqueIndexes(database, previous, locations.keySet());
+  }
+
+  TargetSchema buildSchema(List<TableSuccession.Successor> successors) {
+    int version = previous.getVersion() + 1;
+    successors.forEach(
+        table -> uniqueIndexes.nameConstraints(table.info(), table.lineage().getDefinition()));
+    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
+    // A table's id is its position in a list that only grows, so ids are never reused.
+    List<Table> tables = new ArrayList<>(previous.getTables());
+    tables.replaceAll(table -> table.isDropped() ? table : markDropped(table, version));
+    List<TargetSchema.TargetTable> targetTables = new ArrayList<>();
+    for (TableSuccession.Successor successor : successors) {
+      Table continued = successor.previous();
+      diagnostics.setLocation(successor.lineage().getLocation());
+      Table table =
+          new CatalogTableBuilder(successor, version, evaluator, diagnostics)
+              .buildTable(
+                  continued == null ? tables.size() + 1 : continued.getId(),
+                  uniqueIndexes.readConstraints(successor.info(), objects));
+      if (continued == null) {
+        tables.add(table);
+      } else {
+        tables.set(table.getId() - 1, table);
+      }
+      targetTables.add(
+          new TargetSchema.TargetTable(
+              successor,
+              table,
+              TableRewriter.rewriteTable(
+                  successor.lineage().getDefinition(), successor.info(), table)));
+    }
+    Set<TableLineage> keylessTables = new HashSet<>(draft.getLineages());
+    successors.forEach(successor -> keylessTables.remove(successor.lineage()));
+    List<String> localNames =
+        objects.stream().filter(draft::isLocal).map(SchemaObject::name).toList();
+    return new TargetSchema(
+        new Catalog(version, tables, (int) database.queryLong("PRAGMA user_version"), localNames),
+        targetTables,
+        objects.stream()
+            .filter(object -> !object.isTable() && !draft.belongsToLocalTable(object))
+            .filter(object -> !keylessTables.contains(draft.findLineage(object.tableName())))
+            .map(uniqueIndexes::rewriteObject)
+            .toList(),
+        locations,
+        uniqueIndexes.getReplacedIndexNames());
+  }
+
+  private static Table markDropped(Table table, int version) {
+    return new Table(
+        table.getId(),
+        table.getName(),
+        table.getColumns(),
+        table.getKeyColumns().stream().map(Column::id).toList(),
+        table.getCreatedVersion(),
+        version);
+  }
+}

@@ -1,0 +1,159 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.UniqueConstraint;
+import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.Expressions;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.definition.TableInfo.IndexColumn;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Tracks which plain indexes of a draft stand for UNIQUE constraints. An index cannot be renamed,
+ * so its name is its identity, and SQLite keeps its SQL current across column renames.
+ */
+final class UniqueIndexes {
+  private static final String DEFAULT_ACTION = "abort";
+
+  private final Database database;
+  private final Map<String, String> actionsByIndexName = new HashMap<>();
+  private final Map<String, String> replacedIndexNames = new HashMap<>();
+  private final Set<String> constraintIndexNames = new HashSet<>();
+
+  /** {@code redefinedNames} are the case-folded names that the file created or dropped. */
+  UniqueIndexes(Database database, Catalog previous, Set<String> redefinedNames) {
+    this.database = database;
+    previous.getLiveTables().stream()
+        .flatMap(table -> table.getUniqueConstraints().stream())
+        .filter(constraint -> !redefinedNames.contains(foldCase(constraint.indexName())))
+        .forEach(
+            constraint ->
+                actionsByIndexName.put(constraint.indexName(), constraint.conflictAction()));
+  }
+
+  /** Returns the CREATE INDEX statement {@code index} with or without UNIQUE. */
+  static String formatIndex(SqlStatement index, boolean isUnique) {
+    Token keyword = index.getTokens().get(index.getTokens().get(1).matches("UNIQUE") ? 2 : 1);
+    return (isUnique ? "CREATE UNIQUE " : "CREATE ") + index.getSql().substring(keyword.start());
+  }
+
+  /** Returns the UNIQUE constraint that stays in the definition because it serves as the key. */
+  static Optional<Constraint> findKeyConstraint(TableDefinition definition, TableInfo table) {
+    return definition.getConstraints(Constraint.Kind.PRIMARY_KEY).isEmpty()
+        ? streamConstraints(definition, table.key()).findFirst()
+        : Optional.empty();
+  }
+
+  Map<String, String> getReplacedIndexNames() {
+    return replacedIndexNames;
+  }
+
+  /** Creates a named index for each UNIQUE constraint that leaves {@code definition}. */
+  void nameConstraints(TableInfo table, TableDefinition definition) {
+    boolean hasKeyConstraint = findKeyConstraint(definition, table).isPresent();
+    for (String name : TableInfo.readIndexNames(database, table.name(), "u")) {
+      List<IndexColumn> columns = TableInfo.readIndexColumns(database, name);
+      if (!hasKeyConstraint || !columns.equals(table.key())) {
+        SqlStatement index = SqlStatement.parse(createIndexSql(table.name(), columns));
+        database.executeScript(index.getSql());
+        replacedIndexNames.put(name, index.getObjectName());
+        actionsByIndexName.put(
+            index.getObjectName(),
+            streamConstraints(definition, columns)
+                .map(Constraint::conflictAction)
+                .max(String::compareTo)
+                .orElse(DEFAULT_ACTION));
+      }
+    }
+  }
+
+  /** Returns the unique indexes of {@code table} that rows with different keys can violate. */
+  List<UniqueConstraint> readConstraints(TableInfo table, List<SchemaObject> objects) {
+    List<UniqueConstraint> constraints =
+        objects.stream()
+            .filter(object -> object.isIndex() && object.belongsTo(table.name()))
+            .filter(index -> index.parseSql().getTokens().get(1).matches("UNIQUE"))
+            .map(SchemaObject::name)
+            .filter(name -> !table.isKeyCoveredBy(TableInfo.readIndexColumns(database, name)))
+            .sorted(Comparator.comparing(name -> !replacedIndexNames.containsValue(name)))
+            .map(
+                name ->
+                    new UniqueConstraint(
+                        name, actionsByIndexName.getOrDefault(name, DEFAULT_ACTION)))
+            .toList();
+    constraints.forEach(constraint -> constraintIndexNames.add(constraint.indexName()));
+    return constraints;
+  }
+
+  /** Makes {@code object} a plain index if {@link #readConstraints} has returned it. */
+  SchemaObject rewriteObject(SchemaObject object) {
+    return object.isIndex() && constraintIndexNames.contains(object.name())
+        ? new SchemaObject(
+            object.type(), object.name(), object.tableName(), formatIndex(object.parseSql(), false))
+        : object;
+  }
+
+  /** Returns CREATE UNIQUE INDEX for a constraint, under a name that is not in use. */
+  private String createIndexSql(String tableName, List<IndexColumn> columns) {
+    String baseName =
+        columns.stream()
+            .map(IndexColumn::name)
+            .collect(Collectors.joining("_", "unique_" + tableName + "_", ""));
+    String name = SchemaObject.findUnusedName(database, baseName);
+    return Text.format(
+        "CREATE UNIQUE INDEX %s ON %s(%s)",
+        quoteIdentifier(name),
+        quoteIdentifier(tableName),
+        columns.stream().map(UniqueIndexes::formatColumn).collect(Collectors.joining(", ")));
+  }
+
+  /** Returns the UNIQUE constraints that {@code table} declares on {@code columns}. */
+  private static Stream<Constraint> streamConstraints(
+      TableDefinition table, List<IndexColumn> columns) {
+    Set<String> names =
+        columns.stream().map(column -> SqlText.foldCase(column.name())).collect(Collectors.toSet());
+    List<Constraint> candidates = new ArrayList<>();
+    for (ColumnDefinition column : table.columns()) {
+      if (names.equals(Set.of(SqlText.foldCase(column.name())))) {
+        candidates.addAll(column.constraints());
+      }
+    }
+    table.tableConstraints().stream()
+        .filter(constraint -> listColumnNames(table, constraint).equals(names))
+        .forEach(candidates::add);
+    return candidates.stream().filter(constraint -> constraint.kind() == Constraint.Kind.UNIQUE);
+  }
+
+  /** Omits the words of the column list that are not columns, such as DESC. */
+  private static Set<String> listColumnNames(TableDefinition table, Constraint constraint) {
+    return Expressions.findColumnNames(constraint.operand()).stream()
+        .filter(name -> table.findColumn(name).isPresent())
+        .collect(Collectors.toSet());
+  }
+
+  private static String formatColumn(IndexColumn column) {
+    return Text.format(
+        "%s COLLATE %s%s",
+        quoteIdentifier(column.name()), column.collation(), column.isDescending() ? " DESC" : "");
+  }
+}

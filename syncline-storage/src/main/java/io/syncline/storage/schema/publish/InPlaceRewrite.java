@@ -1,0 +1,107 @@
+package io.syncline.storage.schema.publish;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.definition.TableInfo.IndexColumn;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives an adopted file the SQL of its rewritten schema by editing sqlite_schema. The rewritten
+ * tables and indexes have the same b-trees as the declared ones, so no row is read.
+ */
+final class InPlaceRewrite {
+  private final Database database;
+  private final Database draft;
+  private final Map<String, String> replacedIndexNames;
+  private final List<Update> updates = new ArrayList<>();
+  private final List<String> indexesToRebuild = new ArrayList<>();
+
+  /** {@code replacedIndexNames} maps the automatic indexes that {@code draft} has under a name. */
+  InPlaceRewrite(Database database, Database draft, Map<String, String> replacedIndexNames) {
+    this.replacedIndexNames = replacedIndexNames;
+    this.database = database;
+    this.draft = draft;
+  }
+
+  /** AUTOINCREMENT needs sqlite_sequence, which only CREATE TABLE can create. */
+  static void createSequenceTable(Database database) {
+    database.executeScript(
+        "CREATE TABLE _syncline_sequence_seed(id INTEGER PRIMARY KEY AUTOINCREMENT);"
+            + " DROP TABLE _syncline_sequence_seed");
+  }
+
+  void rewriteSchema() {
+    database.runInTransaction(
+        () -> {
+          createSequenceTable(database);
+          planUpdates();
+          SchemaTable.editRows(database, this::applyUpdates);
+          indexesToRebuild.forEach(
+              name -> database.executeScript("REINDEX main." + quoteIdentifier(name)));
+        });
+  }
+
+  private void planUpdates() {
+    for (SchemaObject object : SchemaObject.readApplicationObjects(draft)) {
+      if (SchemaObject.find(database, object.type(), object.name()).isPresent()) {
+        addUpdate(object.type(), object.name(), object.name(), object.sql());
+      }
+      if (object.isTable()) {
+        planAutomaticIndexes(object.name());
+      }
+    }
+  }
+
+  /**
+   * Turns each index of a UNIQUE constraint into its named replacement. The key's index is then the
+   * only automatic one, and so has the number 1.
+   */
+  private void planAutomaticIndexes(String tableName) {
+    List<String> names = new ArrayList<>(TableInfo.readIndexNames(database, tableName, "u"));
+    if (names.stream().noneMatch(replacedIndexNames::containsKey) && !names.isEmpty()) {
+      return;
+    }
+    names.addAll(TableInfo.readIndexNames(database, tableName, "pk"));
+    // In a WITHOUT ROWID table, an automatic index ignores DESC in the key that it appends.
+    boolean isOrderDifferent =
+        TableInfo.readTable(database, tableName).key().stream().anyMatch(IndexColumn::isDescending);
+    for (String name : names) {
+      String newName = replacedIndexNames.get(name);
+      if (newName == null) {
+        addUpdate("index", name, "sqlite_autoindex_" + tableName + "_1", "");
+        continue;
+      }
+      addUpdate(
+          "index", name, newName, SchemaObject.find(draft, "index", newName).orElseThrow().sql());
+      if (isOrderDifferent) {
+        indexesToRebuild.add(newName);
+      }
+    }
+  }
+
+  private void addUpdate(String type, String name, String newName, String sql) {
+    long rowid =
+        database.queryLong(
+            "SELECT rowid FROM sqlite_schema WHERE type = ? AND name = ?", type, name);
+    updates.add(new Update(rowid, newName, sql));
+  }
+
+  private void applyUpdates() {
+
+    for (Update update : updates) {
+      database.execute(
+          "UPDATE sqlite_schema SET name = ?, sql = nullif(?, '') WHERE rowid = ?",
+          update.name(),
+          update.sql(),
+          update.rowid());
+    }
+  }
+
+  private record Update(long rowid, String name, String sql) {}
+}

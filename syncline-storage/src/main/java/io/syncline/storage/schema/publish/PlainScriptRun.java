@@ -1,0 +1,112 @@
+package io.syncline.storage.schema.publish;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.plan.DeclaredSchema;
+import io.syncline.storage.schema.plan.MigrationPlan;
+import io.syncline.storage.schema.plan.MigrationScript;
+import io.syncline.storage.schema.plan.ScriptSession;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.sqlite.FixedTimeFunctions;
+import io.syncline.storage.sqlite.SchemaTable;
+import io.syncline.storage.sqlite.StorageException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Runs a migration file as it is written, on a disposable copy of the replica from which everything
+ * particular to Syncline and to the site is removed. The result defines the migration.
+ */
+final class PlainScriptRun {
+  private final Database database;
+  private final KeyRunAllocator keyAllocator;
+
+  private PlainScriptRun(Database database, int siteId) {
+    this.database = database;
+    keyAllocator = new KeyRunAllocator(database, siteId);
+  }
+
+  /**
+   * Writes to {@code resultFile} what {@code script} makes of the rows of {@code replica} at the
+   * time {@code epochMillis}.
+   */
+  static void runScript(
+      ReplicaSchema replica, MigrationPlan.DataScript script, long epochMillis, Path resultFile) {
+    DatabaseFiles.copyPages(replica.getDatabase(), resultFile);
+    try (FixedTimeFunctions timeFunctions = new FixedTimeFunctions(epochMillis);
+        Database database = Database.open(resultFile, Clock.SYSTEM)) {
+      timeFunctions.installOn(database, script.sql());
+      database.executeScript("PRAGMA synchronous = OFF");
+      PlainScriptRun run = new PlainScriptRun(database, replica.getSiteId());
+      database.runInTransaction(() -> run.restoreDeclaredSchema(replica.getCatalog(), script));
+      run.runStatements(new MigrationScript(script.sql()));
+    }
+  }
+
+  private void restoreDeclaredSchema(Catalog catalog, MigrationPlan.DataScript script) {
+    SchemaTable.editRows(
+        database,
+        () ->
+            database.execute(
+                "DELETE FROM sqlite_schema WHERE type IN ('trigger', 'view') AND ltrim(name, '_') GLOB 'syncline_*'"));
+    SchemaObject.readAll(database).stream()
+        .filter(object -> !object.isTable() && !catalog.hasLocalObject(object.name()))
+        .filter(object -> object.isLocal() || SqlText.isReservedName(object.name()))
+        .forEach(object -> object.drop(database));
+    InPlaceRewrite.createSequenceTable(database);
+    Set<Integer> usedTableIds = new HashSet<>(script.usedColumnIds().keySet());
+    script.writtenTables().forEach(table -> usedTableIds.add(table.getId()));
+    DeclaredSchema.restoreUniqueIndexes(
+        database,
+        catalog.getLiveTables().stream()
+            .filter(table -> usedTableIds.contains(table.getId()))
+            .toList());
+  }
+
+  private void runStatements(MigrationScript script) {
+    ScriptSession session = new ScriptSession(database, script.canRebuildTable());
+    script
+        .streamEntries()
+        .filter(
+            entry ->
+                ScriptSession.classifyStatement(entry.parsed()) == ScriptSession.Treatment.EXECUTE)
+        .forEach(
+            entry ->
+                runOrRefuse(
+                    "the statement at line " + entry.line(), () -> runStatement(session, entry)));
+    runOrRefuse("the final commit", session::finishScript);
+  }
+
+  private void runStatement(ScriptSession session, MigrationScript.Entry entry) {
+    if (entry.getKind() == StatementKind.CREATE_INDEX
+        && entry.parsed().containsSequence("CREATE", "UNIQUE")) {
+      DeclaredSchema.createUniqueIndexIfPossible(database, entry.parsed());
+    } else {
+      keyAllocator.runStatement(entry, () -> session.executeStatement(entry));
+    }
+  }
+
+  private static void runOrRefuse(String subject, Runnable work) {
+    try {
+      work.run();
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      String error = Diagnostics.describeError(e);
+      String hint =
+          error.startsWith("FOREIGN KEY") ? " (PRAGMA foreign_keys = OFF allows such rows)" : "";
+      throw new SynclineException(
+          Text.format("%s fails on this site's rows: %s%s", subject, error, hint), e);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.syncline.storage.schema.publish;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.storage.capture.Capture;
+import io.syncline.storage.schema.ResidualEdit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Encodes the residual edits of one table in blocks, and summarizes what they touch. */
+final class ResidualEditCollector {
+  private static final int BLOCK_BYTES = 256 << 10;
+
+  /** The keys become part of the migration, whose size is limited. */
+  private static final int MAX_LISTED_KEY_BYTES = 16 << 10;
+
+  private final Table table;
+  private final Consumer<byte[]> blockConsumer;
+  private final Map<ResidualEdit.Operation, Long> editCounts = new TreeMap<>();
+  private final Set<Integer> updatedColumnIds = new TreeSet<>();
+  private final Set<RowKey> keys = new TreeSet<>();
+  private final ByteWriter block = new ByteWriter();
+  private long keyByteCount;
+
+  ResidualEditCollector(Table table, Consumer<byte[]> blockConsumer) {
+    this.table = table;
+    this.blockConsumer = blockConsumer;
+  }
+
+  void addEdit(ResidualEdit edit) {
+    editCounts.merge(edit.operation(), 1L, Long::sum);
+    if (edit.operation() == ResidualEdit.Operation.UPDATE) {
+      updatedColumnIds.addAll(edit.values().keySet());
+    } else if (keyByteCount <= MAX_LISTED_KEY_BYTES) {
+      RowKey key = RowKey.of(table, edit.key());
+      keys.add(key);
+      keyByteCount += key.getBytes().length;
+    }
+    int startOffset = block.getSize();
+    edit.encodeTo(block);
+    if (block.getSize() - startOffset > Capture.MAX_EDIT_BYTES) {
+      throw new SynclineException(
+          Text.format(
+              "the file writes more than %d bytes to one row of %s",
+              Capture.MAX_EDIT_BYTES, table.getName()));
+    }
+    if (block.getSize() >= BLOCK_BYTES) {
+      flushBlock();
+    }
+  }
+
+  void flushBlock() {
+    if (block.getSize() > 0) {
+      blockConsumer.accept(block.toByteArray());
+      block.clear();
+    }
+  }
+
+  boolean hasEdits() {
+    return !editCounts.isEmpty();
+  }
+
+  /** Returns what the edits touch, together with the {@code usedColumnIds} of their statements. */
+  ResidualEffects.TableUse createTableUse(Set<Integer> usedColumnIds) {
+    Set<Integer> columnIds = new TreeSet<>(usedColumnIds);
+    columnIds.addAll(updatedColumnIds);
+    boolean hasUnlistedKeys = keyByteCount > MAX_LISTED_KEY_BYTES;
+    return new ResidualEffects.TableUse(
+        table.getId(), columnIds, hasUnlistedKeys ? Set.of() : keys, hasUnlistedKeys);
+  }
+
+  List<String> describeEdits() {
+    List<String> lines = new ArrayList<>();
+    editCounts.forEach(
+        (operation, count) ->
+            lines.add(
+                Text.format(
+                    "%ss %,d rows of table %s as edits",
+                    foldCase(operation.name()), count, table.getName())));
+    return lines;
+  }
+}

@@ -1,0 +1,116 @@
+package io.syncline.sync.client;
+
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.EventLoop;
+import io.syncline.sync.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Connects to the first depot that answers. The preferred address has a head start; then the number
+ * of concurrent attempts doubles at short intervals, so silent depots cost little time.
+ */
+final class DepotDialer {
+  private final NodeServices services;
+  private final Deque<Address> remainingAddresses;
+  private final CompletableFuture<Hello.Builder> hello;
+  private final Listener listener;
+  private final Deque<Attempt> attempts = new ArrayDeque<>();
+  private EventLoop.Timer timer = () -> {};
+  private int maxAttemptCount = 1;
+  private boolean isFinished;
+
+  record Attempt(Address address, OutboundHandshake handshake) {}
+
+  interface Listener {
+    /** The other attempts are closed, and their addresses are back in the queue. */
+    void onConnection(Attempt attempt);
+
+    void onConnectionFailure(Address address, RuntimeException failure);
+
+    void onNoAddressLeft();
+  }
+
+  /** Consumes {@code remainingAddresses} from its front. */
+  DepotDialer(
+      NodeServices services,
+      Deque<Address> remainingAddresses,
+      CompletableFuture<Hello.Builder> hello,
+      Listener listener) {
+    this.services = services;
+    this.remainingAddresses = remainingAddresses;
+    this.hello = hello;
+    this.listener = listener;
+  }
+
+  /** The first address has no head start unless {@code prefersFirst}. */
+  void startDialing(boolean prefersFirst) {
+    long heartbeatMillis = services.getSettings().heartbeatMillis();
+    scheduleDoubling(prefersFirst ? heartbeatMillis * 3 / 4 : heartbeatMillis / 5);
+    startAttempts();
+  }
+
+  void runHeartbeat(int maxSilentHeartbeatCount) {
+    List.copyOf(attempts)
+        .forEach(attempt -> attempt.handshake().getLink().runHeartbeat(maxSilentHeartbeatCount));
+  }
+
+  void stopDialing() {
+    isFinished = true;
+    timer.cancel();
+    while (!attempts.isEmpty()) {
+      Attempt attempt = attempts.removeLast();
+      remainingAddresses.addFirst(attempt.address());
+      attempt.handshake().getLink().close();
+    }
+  }
+
+  private void scheduleDoubling(long delayMillis) {
+    timer =
+        services
+            .getEnvironment()
+            .getEventLoop()
+            .schedule(
+                delayMillis,
+                () -> {
+                  maxAttemptCount =
+                      Math.min(2 * maxAttemptCount, attempts.size() + remainingAddresses.size());
+                  scheduleDoubling(services.getSettings().heartbeatMillis() / 5);
+                  startAttempts();
+                });
+  }
+
+  private void startAttempts() {
+    while (!isFinished && attempts.size() < maxAttemptCount && !remainingAddresses.isEmpty()) {
+      Address address = remainingAddresses.removeFirst();
+      Attempt attempt = new Attempt(address, new OutboundHandshake(services, address, hello));
+      attempts.add(attempt);
+      Futures.handleOutcome(
+          attempt.handshake().getOpening(),
+          unused -> acceptAttempt(attempt),
+          failure -> failAttempt(attempt, failure));
+    }
+    if (!isFinished && attempts.isEmpty()) {
+      stopDialing();
+      listener.onNoAddressLeft();
+    }
+  }
+
+  private void acceptAttempt(Attempt attempt) {
+    attempts.remove(attempt);
+    stopDialing();
+    listener.onConnection(attempt);
+  }
+
+  private void failAttempt(Attempt attempt, RuntimeException failure) {
+    if (attempts.remove(attempt)) {
+      listener.onConnectionFailure(attempt.address(), failure);
+      startAttempts();
+    }
+  }
+}

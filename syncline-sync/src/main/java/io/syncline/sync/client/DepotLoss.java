@@ -1,0 +1,46 @@
+package io.syncline.sync.client;
+
+import io.syncline.core.util.Text;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.security.SiteIdentity;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Recognizes that a restored depot lacks entries which this site has merged and no longer has in
+ * its log.
+ */
+final class DepotLoss {
+  /** In a fleet of at most this many depots, a device deletes only ranges that all of them hold. */
+  private static final int REPLICATION_FACTOR = 3;
+
+  private DepotLoss() {}
+
+  /**
+   * Returns the loss and its remedy. It is empty if the depot may only be lagging behind its peers.
+   *
+   * @param unavailableStreamIds the streams that the depot asked for and this site cannot relay
+   */
+  static Optional<String> findProblem(
+      NodeServices services,
+      OutboundHandshake.Agreement agreement,
+      Set<Long> unavailableStreamIds) {
+    SiteIdentity depot = agreement.link().getPeer();
+    boolean wasHeldByAll = services.getControl().getView().getDepots().size() <= REPLICATION_FACTOR;
+    long entryCount =
+        agreement.peerVector().listMissing(agreement.sentVector()).stream()
+            .filter(gap -> unavailableStreamIds.contains(gap.streamId()))
+            .filter(gap -> wasHeldByAll || StreamIds.getDepotId(gap.streamId()) == depot.siteId())
+            .mapToLong(gap -> gap.endOffset() - gap.startOffset())
+            .sum();
+    if (entryCount == 0 || agreement.welcome().getIsIsolated()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Text.format(
+            "%1$s has lost edits that this site has (%2$d log entries), probably in a restore; run 'syncline snapshot DIR FILE' here and 'syncline recover DIR FILE' on %1$s",
+            depot.name(), entryCount));
+  }
+}

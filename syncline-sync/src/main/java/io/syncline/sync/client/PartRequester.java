@@ -1,0 +1,104 @@
+package io.syncline.sync.client;
+
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.StoredRange;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.wire.Link;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Paces a pull by the merge: the first part is merged before anything else is downloaded, so it
+ * shares neither the cores nor its commit with the rest. From the third on, each part is downloaded
+ * while the previous one is merged. The depot pauses in between, and the connection stays free for
+ * receipts and heartbeats.
+ *
+ * <p>A larger merge costs less per edit, but delays its first edits. So the second part is small,
+ * and each later one twice the previous, up to a limit.
+ */
+final class PartRequester {
+  /** The largest part, in first parts. It fits one commit of the page writer. */
+  private static final int MAX_PART_FACTOR = 5;
+
+  private static final int SECOND_PART_DIVISOR = 4;
+
+  private final NodeServices services;
+  private final Link link;
+  private final long backlogByteCount;
+  private long receivedByteCount;
+
+  /** Null while the depot waits for the next request. */
+  private @Nullable PullProgress progress;
+
+  private @Nullable CompletableFuture<Boolean> lastPartMerge;
+  private long nextPartEditCount;
+
+  PartRequester(NodeServices services, Link link, long backlogByteCount) {
+    this.services = services;
+    this.link = link;
+    this.backlogByteCount = backlogByteCount;
+    nextPartEditCount =
+        Math.max(1, services.getSettings().firstPartEditCount() / SECOND_PART_DIVISOR);
+    startPart(services.getSettings().firstPartEditCount());
+    link.continueWith(services.getApplier().readState(), unused -> {});
+  }
+
+  long getReceivedByteCount() {
+    return receivedByteCount;
+  }
+
+  /** Returns whether the depot waits for this site. */
+  boolean isPaused() {
+    return progress == null;
+  }
+
+  /** Returns whether to merge what has arrived although more is to come. */
+  boolean decideEarlyMerge() {
+    return progress == null || progress.decideEarlyMerge();
+  }
+
+  void recordRange(StoredRange range, boolean isPartEnd) {
+    receivedByteCount += range.byteCount();
+
+    if (progress != null) {
+      progress.recordRange(range);
+      if (isPartEnd) {
+        endPart();
+      }
+    }
+  }
+
+  private void endPart() {
+    progress = null;
+    CompletableFuture<Boolean> merge =
+        services.getApplier().awaitApplied(services.getLog().getHeads().createCopy());
+    boolean isFirstPart = lastPartMerge == null;
+    CompletableFuture<Boolean> awaited = lastPartMerge == null ? merge : lastPartMerge;
+    lastPartMerge = merge;
+    // While a migration delays the first merge, the small second part can still join it.
+    if (isFirstPart && isMigrationPending()) {
+      requestNextPart();
+    } else {
+      link.continueWith(awaited, unused -> requestNextPart());
+    }
+  }
+
+  private boolean isMigrationPending() {
+    int schemaVersion = services.getApplier().getSchemaVersion();
+    return schemaVersion > 0 && schemaVersion < services.getControl().getView().getSchemaVersion();
+  }
+
+  private void requestNextPart() {
+    long editCount = nextPartEditCount;
+    nextPartEditCount =
+        Math.min(2 * editCount, MAX_PART_FACTOR * services.getSettings().firstPartEditCount());
+    startPart(editCount);
+    link.send(Message.newBuilder().setNextPartEditCount(editCount));
+  }
+
+  private void startPart(long editCount) {
+
+    progress =
+        new PullProgress(services.getClock(), backlogByteCount - receivedByteCount, editCount);
+  }
+}

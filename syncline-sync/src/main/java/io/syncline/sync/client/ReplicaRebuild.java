@@ -1,0 +1,266 @@
+package io.syncline.sync.client;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.log.Range;
+import io.syncline.storage.log.SnapshotRanges;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.join.SnapshotCatchUp;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.RangeCodec;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.site.Backup;
+import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.wire.Handshakes;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.VectorCodec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes from a device what the key of a revoked depot may have written. No depot accepts those
+ * entries from a device, so the device replaces everything but its own edits with the snapshot of
+ * an unrevoked depot. One instance serves one round, on the event loop.
+ */
+final class ReplicaRebuild {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRebuild.class);
+
+  private final NodeServices services;
+  private Set<Integer> contactedDepotIds = Set.of();
+  private boolean isAttempted;
+  private @Nullable String problem;
+
+  ReplicaRebuild(NodeServices services) {
+    this.services = services;
+  }
+
+  /** Call before each handshake. */
+  CompletableFuture<Void> readState() {
+    return services
+        .getControl()
+        .readContactedDepotIds()
+        .thenAccept(depotIds -> contactedDepotIds = depotIds);
+  }
+
+  /** Returns why this round could not rebuild the replica, or null. */
+  @Nullable String getProblem() {
+    return problem;
+  }
+
+  /**
+   * A direct contact is enough, because a forked stream, a forged snapshot and a false receipt do
+   * not show in the vector. Without one, only entries that no reachable depot has need a rebuild.
+   */
+  boolean isDue(OutboundHandshake.Agreement agreement) {
+    FleetView view = services.getControl().getView();
+    if (isAttempted || services.getSite().getIdentity().role().isDepot()) {
+      return false;
+    }
+    return contactedDepotIds.stream().anyMatch(view::isDistrusted)
+        || (!agreement.welcome().getIsIsolated()
+            && VectorCodec.decodeFetch(agreement.welcome().getRelay()).stream()
+                .anyMatch(gap -> view.isDistrusted(StreamIds.getDepotId(gap.streamId()))));
+  }
+
+  /**
+   * Takes over the link. It fails only if the connection does; after any other failure the round
+   * goes on to push and pull, and reports {@link #getProblem}.
+   */
+  CompletableFuture<Void> rebuildReplica(
+      OutboundHandshake.Agreement agreement, TransferProgress progress, SyncListener listener) {
+    agreement.link().setListener(new DiscardingListener());
+    Connection connection = agreement.link().getConnection();
+    Path file = services.getSite().getSnapshotDownloadFile();
+    FleetView view = services.getControl().getView();
+    Set<Integer> distrustedIds =
+        contactedDepotIds.stream().filter(view::isDistrusted).collect(Collectors.toSet());
+    return services
+        .getClockRecorder()
+        .recordAcceptance(agreement)
+        .thenCompose(
+            unused -> services.getReplica().execute(replica -> prepareReplica(replica, agreement)))
+        .thenCompose(unused -> services.getControl().downloadSnapshot(connection, file, progress))
+        .thenCompose(
+            unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
+        .thenCompose(
+            unused ->
+                services
+                    .getReplica()
+                    .execute(replica -> reportUnverifiedBatches(replica, file, view)))
+        .thenCompose(unused -> services.getReplica().submit(this::createBackup))
+        .thenCompose(
+            backupFile ->
+                replaceContents(file, agreement)
+                    .whenComplete((result, failure) -> finishBackup(backupFile, failure == null)))
+        .thenAccept(result -> listener.onMerge(result, services.getApplier().getApplied()))
+        .thenCompose(unused -> services.getControl().removeContactedDepotIds(distrustedIds))
+        .handle((unused, failure) -> recordOutcome(failure))
+        .thenAccept(unused -> {});
+  }
+
+  private void prepareReplica(Replica replica, OutboundHandshake.Agreement agreement) {
+    if (!agreement.welcome().getPushRefusal().isEmpty()) {
+      throw new SynclineException("the depot's clock is implausible; sync with another depot");
+    }
+    services.getSite().applyMigrations(replica);
+    int version = replica.getSchema().getVersion();
+    if (version < replica.getSchema().getLatestVersion()) {
+      throw new SynclineException(
+          Text.format(
+              "snapshots have schemaVersion=%d, and this site stays at %d; %s",
+              replica.getSchema().getLatestVersion(),
+              version,
+              replica.getSchema().getMigrationFailure().orElse("raise or remove the pin")));
+    }
+  }
+
+  /** Queues for the fleet's quarantine what the rebuild removes. Own batches are pushed again. */
+  private void reportUnverifiedBatches(Replica replica, Path snapshotFile, FleetView view) {
+    UnverifiedBatches unverified = new UnverifiedBatches(replica.getDatabase());
+    var sender =
+        new UnverifiedBatches.Sender(replica.getSiteId(), replica.getSchema(), services.getClock());
+    try (StreamLog log = services.getSite().openLog();
+        Database snapshot = Database.openReadOnly(snapshotFile)) {
+      BatchCursor cursor =
+          log.getReader()
+              .openBatchCursor(
+                  log.getLogStartOffsets().listMissing(log.getHeads()).stream()
+                      .filter(
+                          interval -> view.isDistrusted(StreamIds.getDepotId(interval.streamId())))
+                      .toList());
+      for (LoggedBatch logged = cursor.readNextBatch();
+          logged != null;
+          logged = cursor.readNextBatch()) {
+        try {
+          Batch batch = Batch.decode(logged.encoded());
+          if (batch.header().siteId() != replica.getSiteId()
+              && !new UnverifiedBatches(snapshot).isApplied(batch)) {
+            unverified.reportBatch(batch, sender);
+          }
+        } catch (MalformedDataException e) {
+          LOGGER.warn(
+              "a revoked depot sent a batch that no honest site can have sealed: {}",
+              e.getMessage());
+        }
+      }
+    }
+  }
+
+  /**
+   * Keeps the removed edits recoverable: an honest one among them can have no other copy. The name
+   * depends on the distrusted entries only, so an interrupted rebuild finds its earlier backup.
+   */
+  private BackupFile createBackup(Replica replica) {
+    FleetView view = services.getControl().getView();
+    Map<Long, Long> offsets = new TreeMap<>(replica.getAppliedVector());
+    offsets.keySet().removeIf(streamId -> !view.isDistrusted(StreamIds.getDepotId(streamId)));
+    String name =
+        Text.format(
+            "before-rebuild-%d-%08x.backup",
+            view.countDistrustedDepots(), offsets.toString().hashCode());
+    Path file = services.getSite().getDirectory().resolve(name);
+    boolean isNew = !Files.exists(file);
+    if (isNew) {
+      Backup.createBackup(services.getSite(), file);
+    }
+    return new BackupFile(file, isNew);
+  }
+
+  /** After a failure {@code data.db} has every edit of a new backup, since the log was merged. */
+  private static void finishBackup(BackupFile backup, boolean isRebuilt) {
+    if (isRebuilt) {
+      LOGGER.warn(
+          "rebuilt the replica without the unconfirmed edits of a revoked depot; {} has its earlier state",
+          backup.file());
+    } else if (backup.isNew()) {
+      DurableFiles.deleteRecursively(backup.file());
+    }
+  }
+
+  /** The log is cleaned first, so that a crash cannot leave it to merge removed entries again. */
+  private CompletableFuture<MergeResult> replaceContents(
+      Path snapshotFile, OutboundHandshake.Agreement agreement) {
+    FleetView view = services.getControl().getView();
+    return services
+        .getLog()
+        .submitUpdate(
+            log -> {
+              log.retainStreams(range -> isTrusted(range, view));
+              SnapshotRanges.importRanges(snapshotFile, log);
+            })
+        .thenCompose(
+            unused ->
+                services
+                    .getReplica()
+                    .submit(replica -> loadSnapshot(replica, snapshotFile, agreement)));
+  }
+
+  /** The ranges that came inside a snapshot have not been verified before. */
+  private static boolean isTrusted(Range range, FleetView view) {
+    int depotId = StreamIds.getDepotId(range.streamId());
+    return !view.isDistrusted(depotId)
+        && view.findDepotKey(depotId).filter(key -> RangeCodec.isSignedBy(range, key)).isPresent();
+  }
+
+  private static MergeResult loadSnapshot(
+      Replica replica, Path file, OutboundHandshake.Agreement agreement) {
+    try {
+
+      return replica.rebuildFromSnapshot(file, agreement.clockSteps()::checkNoStep);
+    } finally {
+      SnapshotCatchUp.deleteSnapshot(file);
+    }
+  }
+
+  private boolean recordOutcome(@Nullable Throwable failure) {
+    if (failure != null) {
+      RuntimeException cause = Futures.unwrapFailure(failure);
+      if (cause instanceof TransportException || !(cause instanceof SynclineException)) {
+        throw cause;
+      }
+      problem =
+          "this site may show edits that a revoked depot forged, and cannot rebuild its replica: "
+              + cause.getMessage();
+    }
+    isAttempted = true;
+    return true;
+  }
+
+  private record BackupFile(Path file, boolean isNew) {}
+
+  /** Ignores the backlog, which the depot chose for the vector before the rebuild. */
+  private static final class DiscardingListener implements Link.Listener {
+    @Override
+    public void onMessage(Message message) {
+      if (message.hasRefusal()) {
+        throw Handshakes.toFailure(message.getRefusal());
+      }
+    }
+
+    @Override
+    public void onClose(@Nullable RuntimeException failure) {}
+  }
+}

@@ -1,0 +1,243 @@
+package io.syncline.sync.client;
+
+import io.syncline.storage.Replica;
+import io.syncline.sync.device.SyncProgress;
+import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.join.SnapshotCatchUp;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.OwnEntryResolver;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.runtime.PeerText;
+import io.syncline.sync.wire.Link;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One round across all its attempts: it starts a session on each depot and adds up their work. */
+final class SyncRound implements Failover.Exchange<SyncResult> {
+  private static final int MAX_SNAPSHOT_COUNT = 3;
+  private static final int MAX_EXTRA_PULL_COUNT = 3;
+
+  private final NodeServices services;
+  private final SyncListener listener;
+  private final OwnEntryResolver ownEntries;
+  private final SealThrottle sealThrottle;
+  private final boolean isWatching;
+  private final ReplicaRebuild rebuild;
+  private final SnapshotCatchUp catchUp;
+  private final long startNanos;
+  private final int initialSignedVersion;
+  private final long initialMergedEditCount;
+  private final long initialEntryCount;
+  private @Nullable ClientSession session;
+  private @Nullable ClientSession countedSession;
+  private @Nullable SchemaState initialSchema;
+  private long pushedEditCount;
+  private long pushedByteCount;
+  private long sentByteCount;
+  private long receivedByteCount;
+  private long snapshotByteCount;
+  private int snapshotCount;
+  private int extraPullCount;
+  private boolean isSnapshotLoaded;
+  private boolean acceptsOwnEntries;
+  private boolean isSnapshotRequested;
+
+  /** What a Hello needs. A whole status would also inspect the schema and count the outbox. */
+  private record SchemaState(int version, int latestVersion, int maxVersion) {
+    static SchemaState read(Replica replica) {
+      return new SchemaState(
+          replica.getSchema().getVersion(),
+          replica.getSchema().getLatestVersion(),
+          replica.getSchema().getPin().orElse(Integer.MAX_VALUE));
+    }
+  }
+
+  SyncRound(
+      NodeServices services,
+      SyncListener listener,
+      OwnEntryResolver ownEntries,
+      SealThrottle sealThrottle,
+      boolean isWatching) {
+    this.ownEntries = ownEntries;
+    this.sealThrottle = sealThrottle;
+    this.services = services;
+    this.listener = listener;
+    this.isWatching = isWatching;
+    catchUp = new SnapshotCatchUp(services);
+    rebuild = new ReplicaRebuild(services);
+    initialSignedVersion = services.getControl().getView().getSchemaVersion();
+    startNanos = services.getClock().getMonotonicNanos();
+    initialMergedEditCount = services.getApplier().getMergedEditCount();
+    initialEntryCount = services.getCounters().getReceivedEntryCount();
+  }
+
+  /** Returns the session with the current depot, or null before the first handshake. */
+  @Nullable ClientSession getSession() {
+    return session;
+  }
+
+  boolean isWatching() {
+    return isWatching;
+  }
+
+  /** Returns null if the Hello accepts no references. */
+  @Nullable OwnEntryResolver getOwnEntries() {
+    return acceptsOwnEntries ? ownEntries : null;
+  }
+
+  SealThrottle getSealThrottle() {
+    return sealThrottle;
+  }
+
+  SyncListener getListener() {
+    return listener;
+  }
+
+  @Nullable String getRebuildProblem() {
+    return rebuild.getProblem();
+  }
+
+  long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(services.getClock().getMonotonicNanos() - startNanos);
+  }
+
+  @Override
+  public CompletableFuture<Hello.Builder> prepareHello() {
+    // On a depot's directory the server fetches the ranges that the log lacks.
+    boolean skipsApplied = !services.getSite().getIdentity().role().isDepot() || snapshotCount > 0;
+    CompletableFuture<Hello.Builder> hello =
+        services
+            .alignLog(skipsApplied)
+            .thenCombine(
+                services.getReplica().submit(SchemaState::read),
+                (unused, schema) -> createHello(schema))
+            .thenCombine(
+                services.getClockRecorder().readContinuity(), Hello.Builder::setClockContinuity)
+            .thenCombine(rebuild.readState(), (created, unused) -> created);
+    services.getReplica().executeAhead(Replica::prepareSeal);
+    return hello;
+  }
+
+  @Override
+  public CompletableFuture<SyncResult> startSession(OutboundHandshake.Agreement agreement) {
+    if (Objects.requireNonNull(initialSchema).latestVersion() > initialSignedVersion) {
+      agreement
+          .link()
+          .continueWith(
+              services.getReplica().execute(services.getSite()::checkMigrationsAreSigned),
+              unused -> {});
+    }
+    if (rebuild.isDue(agreement)) {
+      return rebuild
+          .rebuildReplica(agreement, this::reportDownload, listener)
+          .thenCompose(unused -> reconnectAfterRebuild());
+    }
+    collectCounts();
+    session = new ClientSession(services, this, agreement);
+    return session.start().thenApply(status -> createResult(agreement, status));
+  }
+
+  /** A watching device looks for a better depot while it stays connected. */
+  @Override
+  public boolean isProvisional(SyncResult outcome) {
+    return outcome.isIsolated() && !isWatching;
+  }
+
+  @Override
+  public long getProgress() {
+    long entryCount = services.getCounters().getReceivedEntryCount() - initialEntryCount;
+    return entryCount
+        + snapshotByteCount
+        + pushedByteCount
+        + (session == null ? 0 : session.getPushSender().getConfirmedByteCount());
+  }
+
+  /** Returns whether the round may pull once more, for writes that a late batch waits for. */
+  boolean tryAddPull() {
+    return ++extraPullCount <= MAX_EXTRA_PULL_COUNT;
+  }
+
+  /** Makes the next attempts ask for a snapshot in place of a long log. */
+  void requestSnapshot() {
+    isSnapshotRequested = true;
+  }
+
+  /** Merges the depot's snapshot. The next attempt then pulls what follows it. */
+  CompletableFuture<Boolean> loadSnapshot(Link link, Runnable clockCheck) {
+    if (snapshotCount == MAX_SNAPSHOT_COUNT) {
+      throw Link.createUnreachableError("its snapshots are older than its log");
+    }
+    return catchUp
+        .loadSnapshot(link, this::reportDownload, clockCheck)
+        .thenApply(
+            result -> {
+              snapshotCount++;
+              isSnapshotLoaded |= result.isPresent();
+              result.ifPresent(
+                  merged -> listener.onMerge(merged, services.getApplier().getApplied()));
+              return true;
+            });
+  }
+
+  void reportDownload(long doneCount, long totalCount) {
+    snapshotByteCount = Math.max(snapshotByteCount, doneCount);
+    listener.onProgress(new SyncProgress(SyncProgress.Phase.SNAPSHOT, doneCount, totalCount));
+  }
+
+  private CompletableFuture<SyncResult> reconnectAfterRebuild() {
+    isSnapshotLoaded |= rebuild.getProblem() == null;
+    snapshotCount += rebuild.getProblem() == null ? 1 : 0;
+    return CompletableFuture.failedFuture(new Failover.ReconnectException());
+  }
+
+  private Hello.Builder createHello(SchemaState schema) {
+    initialSchema = initialSchema == null ? schema : initialSchema;
+    acceptsOwnEntries = ownEntries.acceptsOwnEntries();
+    return Hello.newBuilder()
+        .setMode(isWatching ? Hello.Mode.WATCH : Hello.Mode.ROUND)
+        .setFirstPartEditCount(services.getSettings().firstPartEditCount())
+        .setIsSnapshotRequested(isSnapshotRequested)
+        .setAcceptsOwnEntries(acceptsOwnEntries)
+        .setMaxSnapshotVersion(
+            snapshotCount > 0 || services.getApplier().getProblem() != null
+                ? 0
+                : schema.maxVersion());
+  }
+
+  private void collectCounts() {
+    if (session != null && !session.equals(countedSession)) {
+      countedSession = session;
+      pushedEditCount += session.getPushSender().getConfirmedEditCount();
+      pushedByteCount += session.getPushSender().getConfirmedByteCount();
+      sentByteCount += session.getLink().getConnection().getSentByteCount();
+      receivedByteCount += session.getLink().getConnection().getReceivedByteCount();
+    }
+  }
+
+  private SyncResult createResult(OutboundHandshake.Agreement agreement, Status status) {
+    collectCounts();
+    String problem =
+        status.getProblem().isEmpty()
+            ? PeerText.sanitizeText(agreement.welcome().getPullProblem())
+            : status.getProblem();
+    return new SyncResult(
+        agreement.link().getPeer().name(),
+        agreement.address(),
+        agreement.welcome().getIsIsolated(),
+        pushedEditCount,
+        services.getApplier().getMergedEditCount() - initialMergedEditCount,
+        sentByteCount,
+        receivedByteCount,
+        Objects.requireNonNull(initialSchema).version(),
+        status.getSchemaVersion(),
+        status.getQuarantinedEditCount(),
+        status.getConflictCount(),
+        isSnapshotLoaded,
+        getElapsedMillis(),
+        problem.isEmpty() ? null : problem);
+  }
+}

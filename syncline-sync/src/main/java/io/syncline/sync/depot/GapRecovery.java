@@ -1,0 +1,149 @@
+package io.syncline.sync.depot;
+
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.join.SnapshotCatchUp;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.wire.Link;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a depot past entries that no neighbor can send: it skips those that its {@code data.db}
+ * already has, and loads a neighbor's snapshot for the others.
+ */
+final class GapRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GapRecovery.class);
+  private static final int RETRY_HEARTBEAT_COUNT = 5;
+
+  private final NodeServices services;
+  private final Gossip gossip;
+  private final Supplier<CompletableFuture<Runnable>> sealPreparation;
+  private final Runnable truncationListener;
+  private boolean isWorking;
+  private boolean isLogBehindReplica = true;
+  private int delayHeartbeatCount;
+  private int attemptCount;
+  private @Nullable String problem;
+
+  /**
+   * Calls {@code truncationListener} after each step, which may have raised a floor. {@code
+   * sealPreparation} is {@link LocalWriter#prepareSeal}.
+   */
+  GapRecovery(
+      NodeServices services,
+      Gossip gossip,
+      Supplier<CompletableFuture<Runnable>> sealPreparation,
+      Runnable truncationListener) {
+    this.sealPreparation = sealPreparation;
+    this.services = services;
+    this.gossip = gossip;
+    this.truncationListener = truncationListener;
+  }
+
+  void runHeartbeat() {
+    delayHeartbeatCount = Math.max(0, delayHeartbeatCount - 1);
+    fillGaps();
+  }
+
+  /** Returns why the last snapshot could not be loaded, while a gap remains. */
+  @Nullable String getProblem() {
+    return problem;
+  }
+
+  /** Returns whether {@code data.db} may show entries that the log cannot offer a device yet. */
+  boolean isLogBehindReplica() {
+    isLogBehindReplica &=
+        isWorking || !services.getLog().getHeads().covers(services.getApplier().getApplied());
+    return isLogBehindReplica;
+  }
+
+  /** Call when a head has moved back. */
+  void expectGaps() {
+    isLogBehindReplica = true;
+  }
+
+  void fillGaps() {
+    if (isWorking || delayHeartbeatCount > 0 || gossip.isConnecting()) {
+      return;
+    }
+    List<FetchScheduler.Gap> gaps = gossip.getScheduler().listGaps();
+    VersionVector skipped = findSkippedOffsets(gaps);
+    if (!skipped.isEmpty()) {
+      runTask(services.getLog().submitUpdate(log -> skipEntries(log, skipped)));
+    } else if (!gaps.isEmpty()) {
+      expectGaps();
+      runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
+    } else {
+      problem = null;
+    }
+  }
+
+  /**
+   * Skips up to the neighbors' floor where {@code data.db} reaches it. Skips to the applied offset
+   * where no neighbor has anything more, so that what only {@code data.db} has reaches the others
+   * as a snapshot; an isolated depot waits, since its peers may have those ranges.
+   */
+  private VersionVector findSkippedOffsets(List<FetchScheduler.Gap> gaps) {
+    VersionVector applied = services.getApplier().getApplied();
+    VersionVector skipped = new VersionVector();
+    gaps.stream()
+        .filter(gap -> gap.logStartOffset() <= applied.getOffset(gap.streamId()))
+        .forEach(gap -> skipped.setOffset(gap.streamId(), gap.logStartOffset()));
+    if (gossip.isCaughtUp() && !gossip.isIsolated()) {
+      for (Interval unlogged : services.getLog().getHeads().listMissing(applied)) {
+        if (gossip.getReachableOffset(unlogged.streamId()) == unlogged.startOffset()) {
+          skipped.setOffset(unlogged.streamId(), unlogged.endOffset());
+        }
+      }
+    }
+    return skipped;
+  }
+
+  /** Compares with the file's heads, which the applied vector can reach before this node's do. */
+  private static void skipEntries(StreamLog log, VersionVector skipped) {
+    log.getHeads()
+        .listMissing(skipped)
+        .forEach(gap -> log.skipStream(gap.streamId(), gap.endOffset()));
+  }
+
+  private CompletableFuture<Boolean> loadSnapshot(FetchScheduler.Gap gap) {
+    Link link =
+        gossip.getSessions().stream()
+            .filter(session -> session.getDepotId() == gap.depotId())
+            .findFirst()
+            .orElseThrow()
+            .getLink();
+    LOGGER.info("loading a snapshot from {}: this depot is behind its retention", link.getPeer());
+    return sealPreparation
+        .get()
+        .thenCompose(
+            clockCheck ->
+                new SnapshotCatchUp(services).loadSnapshot(link, TransferProgress.NONE, clockCheck))
+        .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()));
+  }
+
+  private void runTask(CompletableFuture<?> task) {
+    isWorking = true;
+    Futures.handleOutcome(
+        task,
+        unused -> {
+          isWorking = false;
+          delayHeartbeatCount = isLogBehindReplica() ? 0 : 1;
+          truncationListener.run();
+        },
+        failure -> {
+          problem = "cannot catch up from a snapshot: " + failure.getMessage();
+          LOGGER.warn("{}", problem);
+          isWorking = false;
+          delayHeartbeatCount = RETRY_HEARTBEAT_COUNT;
+        });
+  }
+}

@@ -1,0 +1,343 @@
+package io.syncline.sync.depot;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.util.Release;
+import io.syncline.core.util.Text;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.protocol.Applier;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.RangeCodec;
+import io.syncline.sync.protocol.RangeReceiver;
+import io.syncline.sync.protocol.RangeSender;
+import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.Refusal;
+import io.syncline.sync.protocol.wire.Report;
+import io.syncline.sync.protocol.wire.ReportReply;
+import io.syncline.sync.protocol.wire.SiteRecord;
+import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.protocol.wire.Upload;
+import io.syncline.sync.protocol.wire.Welcome;
+import io.syncline.sync.runtime.PeerText;
+import io.syncline.sync.wire.Handshakes;
+import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.ProtocolException;
+import io.syncline.sync.wire.VectorCodec;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A depot's side of a device's connection: it sends the backlog, and takes pushes and reports. */
+final class ServerSession implements Link.Listener {
+  /** What the ranges queued for all devices may take, as long as the stored records are smaller. */
+  private static final int MAX_TOTAL_RANGE_BYTES = 32 << 20;
+
+  /** Release 0.1.0 waits 120 heartbeats for the reply to a report. */
+  private static final int UPGRADE_REMINDER_HEARTBEAT_COUNT = 100;
+
+  private final Depot depot;
+  private final NodeServices services;
+  private final Link link;
+  private final RangeSender rangeSender;
+  private final RangeReceiver rangeReceiver;
+  private final PushReceiver pushReceiver;
+  private final Set<Long> relayedStreamIds = new HashSet<>();
+
+  /** The heads when the pull began. The first advances after that can lie before them. */
+  private VersionVector initialHeads = new VersionVector();
+
+  private boolean acceptsPushes;
+  private boolean isWatching;
+  private boolean isInRound = true;
+  private boolean isIsolationReported;
+  private int reminderHeartbeatCount;
+  private String upgradeRequest = "";
+
+  ServerSession(Depot depot, NodeServices services, Link link) {
+    this.depot = depot;
+    this.services = services;
+    this.link = link;
+    rangeSender = new RangeSender(link, services, streamIds -> {});
+    rangeReceiver = new RangeReceiver(link, services, null, (encoded, stored, isOwn) -> {});
+    pushReceiver = depot.getIngestor().createReceiver(link.getPeer().siteId());
+  }
+
+  /** Completes and sends {@code welcome}, which describes the present heads. */
+  void start(Hello hello, Welcome.Builder welcome, VersionVector deviceVector) {
+    link.setListener(this);
+    depot.getDevices().add(this);
+    isIsolationReported = welcome.getIsIsolated();
+    if (hello.getMode() == Hello.Mode.DIGEST) {
+      link.send(Message.newBuilder().setWelcome(welcome));
+      link.continueWith(
+          depot.computeDigest(), digest -> link.send(Message.newBuilder().setDigest(digest)));
+      return;
+    }
+    VersionVector heads = services.getLog().getHeads().createCopy();
+    boolean isOlder = link.getPeerVersion().isOlder();
+    if (isOlder) {
+      // A device that cannot load the named snapshot pulls nothing, and still pushes and reports.
+      welcome.setSnapshotVersion(Integer.MAX_VALUE);
+      // A refusal sends a watching device to the next depot at once, so it is not repeated at once.
+      if (!depot.recordOlderDevice(link.getPeer().siteId())
+          && hello.getMode() == Hello.Mode.WATCH) {
+        reminderHeartbeatCount = UPGRADE_REMINDER_HEARTBEAT_COUNT;
+      }
+    }
+    List<Interval> backlog = isOlder ? List.of() : deviceVector.listMissing(heads);
+    int siteId = link.getPeer().siteId();
+    PullPlan.SnapshotUse snapshotUse = chooseSnapshotUse(hello, deviceVector);
+    link.suspendUntil(
+        services
+            .getLog()
+            .submitRead(log -> PullPlan.readPlan(log, services, siteId, backlog, snapshotUse))
+            .thenCombine(
+                services
+                    .getLog()
+                    .submitRead(log -> RestampRecords.readRanges(log, siteId))
+                    .thenApply(welcome::setRestampedRanges),
+                (plan, unused) -> plan)
+            .thenCombine(
+                depot.getPublicationRecovery().findProblem().thenApply(welcome::setPullProblem),
+                (plan, unused) -> plan),
+        plan -> {
+          sendWelcome(welcome, plan, deviceVector);
+          if (plan.isSnapshotNeeded() && hello.getIsSnapshotRequested()) {
+            depot.getSnapshotServer().prepareCatchUp(services.getApplier().getMergedEditCount());
+          }
+          if (!plan.isSnapshotNeeded() && !isOlder) {
+            startPull(hello, plan, backlog, heads);
+          }
+        });
+  }
+
+  private void startPull(Hello hello, PullPlan plan, List<Interval> backlog, VersionVector heads) {
+    isWatching = hello.getMode() == Hello.Mode.WATCH;
+    rangeSender.setRangeByteCount(() -> chooseRangeBytes(plan));
+    if (hello.getFirstPartEditCount() > 0) {
+      rangeSender.limitFirstPart(hello.getFirstPartEditCount());
+    }
+    if (hello.getAcceptsOwnEntries()) {
+      rangeSender.omitOwnBatches();
+    }
+    rangeSender.sendIntervals(backlog);
+    forwardAdvances(heads.listMissing(services.getLog().getHeads()));
+    if (isWatching) {
+      initialHeads = services.getLog().getHeads().createCopy();
+    }
+  }
+
+  Link getLink() {
+    return link;
+  }
+
+  /** Returns false once a watching device has finished its first round. */
+  boolean isInRound() {
+    return isInRound;
+  }
+
+  void forwardAdvances(List<Interval> advances) {
+    if (isWatching) {
+      rangeSender.appendIntervals(
+          advances.stream()
+              .map(advance -> advance.skipTo(initialHeads.getOffset(advance.streamId())))
+              .filter(advance -> !advance.isEmpty())
+              .toList());
+      initialHeads = new VersionVector();
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    switch (message.getBodyCase()) {
+      case PUSH -> receivePush(message);
+      case RANGE -> receiveRange(message);
+      case UNAVAILABLE -> relayedStreamIds.removeAll(message.getUnavailable().getStreamIdsList());
+      case NEXT_PART_EDIT_COUNT -> rangeSender.startNextPart(message.getNextPartEditCount());
+      case REPORT -> receiveReport(message);
+      case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
+      default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  @Override
+  public void onHeartbeat() {
+    if (isWatching && isIsolationReported != depot.getGossip().isIsolated()) {
+      isIsolationReported = !isIsolationReported;
+      link.send(Message.newBuilder().setIsIsolated(isIsolationReported));
+    }
+    if (!isInRound && reminderHeartbeatCount > 0 && --reminderHeartbeatCount == 0) {
+      requestUpgrade();
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    rangeSender.resumeSending();
+  }
+
+  @Override
+  public void onClose(@Nullable RuntimeException failure) {
+    depot.removeDevice(this);
+    depot.logSessionEnd(link, failure);
+  }
+
+  private int chooseRangeBytes(PullPlan plan) {
+    SyncSettings settings = services.getSettings();
+    int byteCount =
+        isInRound
+            ? RangeCodec.chooseBacklogFragmentBytes(plan.backlogByteCount(), settings)
+            : settings.maxRangeBytes();
+    return Math.min(byteCount, MAX_TOTAL_RANGE_BYTES / Math.max(1, depot.getDevices().size()));
+  }
+
+  private PullPlan.SnapshotUse chooseSnapshotUse(Hello hello, VersionVector deviceVector) {
+    if (!isSnapshotUseful(hello, deviceVector)) {
+      return PullPlan.SnapshotUse.EXCLUDED;
+    }
+    return hello.getIsSnapshotRequested()
+        ? PullPlan.SnapshotUse.REQUESTED
+        : PullPlan.SnapshotUse.ALLOWED;
+  }
+
+  /** A snapshot shortens the backlog only if {@code data.db} has most of it. */
+  private boolean isSnapshotUseful(Hello hello, VersionVector deviceVector) {
+    Applier applier = services.getApplier();
+    return applier.getSchemaVersion() <= hello.getMaxSnapshotVersion()
+        && applier.getProblem() == null
+        && 2 * deviceVector.countMissing(applier.getApplied())
+            > deviceVector.countMissing(services.getLog().getHeads());
+  }
+
+  private void sendWelcome(Welcome.Builder welcome, PullPlan plan, VersionVector deviceVector) {
+    acceptsPushes = depot.getClockMonitor().isWithinBounds();
+    if (!acceptsPushes) {
+      welcome.setPushRefusal(
+          "the depot's clock is far from the time that it last agreed on with its peers; correct it, connect another depot, or revoke the depots that are gone");
+    }
+    if (plan.isSnapshotNeeded()) {
+      welcome.setSnapshotVersion(services.getApplier().getSchemaVersion());
+    }
+    welcome.setSnapshotBreakEvenBytesPerSecond(plan.breakEvenBytesPerSecond());
+    plan.uploads()
+        .forEach(
+            (hash, byteCount) ->
+                welcome.addUploads(
+                    Upload.newBuilder()
+                        .setBatchHash(RangeCodec.encodeHash(hash))
+                        .setByteCount(byteCount)));
+    List<Interval> lost =
+        services.getLog().getHeads().listMissing(deviceVector).stream()
+            .filter(this::isRelayNeeded)
+            .toList();
+    lost.forEach(interval -> relayedStreamIds.add(interval.streamId()));
+    welcome.setBacklogByteCount(plan.backlogByteCount()).setRelay(VectorCodec.encodeFetch(lost));
+    link.send(Message.newBuilder().setWelcome(welcome));
+  }
+
+  /** A distrusted depot's ranges count too: the device then removes them instead of relaying. */
+  private boolean isRelayNeeded(Interval interval) {
+    FleetView view = services.getControl().getView();
+    int depotId = StreamIds.getDepotId(interval.streamId());
+    return interval.endOffset() > depot.getGossip().getReachableOffset(interval.streamId())
+        && view.findDepotKey(depotId).isPresent();
+  }
+
+  private void receivePush(Message message) {
+    if (!acceptsPushes) {
+      throw ProtocolException.forUnexpectedMessage(message);
+    }
+    link.processMessage(
+        message,
+        depot.getIngestor().receivePush(pushReceiver, message.getPush()),
+        outcome -> {
+          if (outcome.receipt() != null) {
+            link.send(Message.newBuilder().setReceipt(outcome.receipt()));
+          }
+          if (outcome.rejection() != null) {
+            link.send(Message.newBuilder().setRejection(outcome.rejection()));
+          }
+        });
+  }
+
+  private void receiveRange(Message message) {
+    if (!relayedStreamIds.contains(message.getRange().getStreamId())) {
+      throw ProtocolException.forUnexpectedMessage(message);
+    }
+    int depotId = StreamIds.getDepotId(message.getRange().getStreamId());
+    if (services.getControl().getView().isDistrusted(depotId) && !link.getPeer().role().isDepot()) {
+      throw new SynclineException(
+          Text.format("a device cannot relay ranges of the revoked depot siteId=%d", depotId));
+    }
+    rangeReceiver.receiveRange(message);
+  }
+
+  private void receiveReport(Message message) {
+    Report report = message.getReport();
+    int siteId = link.getPeer().siteId();
+    Status.Builder status =
+        copyStatus(report.getStatus()).setRelease(link.getPeerVersion().release());
+    if (link.getPeerVersion().isOlder()) {
+      upgradeRequest =
+          Text.format(
+              "upgrade Syncline on %s to %s or later to receive edits; %s",
+              link.getPeer().name(),
+              Release.NUMBER,
+              status.getPendingEditCount() == 0
+                  ? "its own edits were delivered"
+                  : status.getPendingEditCount() + " of its own edits are still unsent");
+      status.setProblem(upgradeRequest);
+    }
+    if (report.getIsRoundEnd()) {
+      isInRound = false;
+      depot.getStatistics().recordRound(siteId, report.getStatus().getDurationMillis());
+    }
+    link.processMessage(
+        message,
+        rangeReceiver
+            .awaitSubmission()
+            .thenCompose(
+                unused ->
+                    depot
+                        .getGossip()
+                        .publishSiteRecord(siteId, SiteRecord.newBuilder().setStatus(status))),
+        unused -> answerReport());
+  }
+
+  private void answerReport() {
+    if (!link.getPeerVersion().isOlder()) {
+      link.send(
+          Message.newBuilder()
+              .setReportReply(ReportReply.newBuilder().setReplicated(depot.getReplicatedVector())));
+    } else if (reminderHeartbeatCount == 0) {
+      requestUpgrade();
+    }
+  }
+
+  private void requestUpgrade() {
+    link.refusePeer(
+        Refusal.newBuilder()
+            .setReason(Refusal.Reason.PROTOCOL_ERROR)
+            .setDescription(upgradeRequest));
+  }
+
+  /** Leaves out unknown fields and long text, which would be stored on every depot. */
+  private static Status.Builder copyStatus(Status status) {
+    Status.Builder copy =
+        Status.newBuilder()
+            .setSchemaVersion(status.getSchemaVersion())
+            .setPendingEditCount(status.getPendingEditCount())
+            .setQuarantinedEditCount(status.getQuarantinedEditCount())
+            .setDroppedValueCount(status.getDroppedValueCount())
+            .setConflictCount(status.getConflictCount())
+            .setDurationMillis(status.getDurationMillis())
+            .setWarning(PeerText.sanitizeText(status.getWarning()))
+            .setProblem(PeerText.sanitizeText(status.getProblem()));
+    return status.hasPinnedVersion() ? copy.setPinnedVersion(status.getPinnedVersion()) : copy;
+  }
+}

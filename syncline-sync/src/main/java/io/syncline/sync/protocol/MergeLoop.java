@@ -1,0 +1,201 @@
+package io.syncline.sync.protocol;
+
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.util.Text;
+import io.syncline.storage.Replica;
+import io.syncline.storage.ReplicaRepair;
+import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.LogReader;
+import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.site.Site;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the log into {@code data.db}, one bounded transaction per step. Merges of the log and
+ * replays of the quarantine alternate, so that a live edit never waits for a whole backlog.
+ * Confined to the replica's worker.
+ */
+final class MergeLoop implements AutoCloseable {
+  private final Site site;
+  private final Supplier<StreamLog> logOpener;
+
+  /** Streams whose next batch this release cannot read, and why. The other streams go on. */
+  private final Map<Long, UnreadableBatch> blockedStreams = new TreeMap<>();
+
+  private @Nullable StreamLog log;
+  private @Nullable FleetView installedView;
+  private boolean isReplayTurn;
+
+  /**
+   * What a step did.
+   *
+   * @param byteCount the size of the merged batches; 0 for a replay
+   * @param heldEditCount after a replay, the edits that remain in the quarantine
+   * @param unapplied if not null, all that was left to do when the step began
+   * @param problem why received changes do not apply; null if they do
+   */
+  record Step(
+      MergeResult result,
+      long byteCount,
+      long heldEditCount,
+      VersionVector applied,
+      @Nullable List<Interval> unapplied,
+      int schemaVersion,
+      @Nullable String problem) {
+    boolean hasProgress() {
+      return byteCount > 0 || result.hasProgress() || unapplied == null;
+    }
+  }
+
+  private record UnreadableBatch(Interval interval, String problem) {
+    /** A rollback or a rebuild of the replica can leave other batches to merge first. */
+    boolean isNextIn(Interval unapplied) {
+      return unapplied.streamId() == interval.streamId()
+          && unapplied.startOffset() == interval.startOffset()
+          && unapplied.endOffset() >= interval.endOffset();
+    }
+  }
+
+  MergeLoop(Site site, Supplier<StreamLog> logOpener) {
+    this.site = site;
+    this.logOpener = logOpener;
+  }
+
+  /** Runs the pending migrations and one transaction; a merge only if {@code canMerge}. */
+  Step runStep(Replica replica, boolean canMerge) {
+    installControlRecords(replica);
+    replica.applyPendingMigrations();
+    if (!replica.getSchema().findDrift().isEmpty()) {
+      return createStep(replica, new MergeResult(), 0, List.of());
+    }
+    List<Interval> unapplied = listUnapplied(replica);
+    boolean isMergeDue = canMerge && !unapplied.isEmpty();
+    boolean triesReplay = isReplayTurn || !isMergeDue;
+    MergeResult replayed = triesReplay ? replica.replayBatches() : new MergeResult();
+    isReplayTurn = isMergeDue && !replayed.hasProgress();
+    return isReplayTurn
+        ? mergeLog(replica, unapplied, triesReplay)
+        : createStep(replica, replayed, 0, replayed.hasProgress() ? null : unapplied);
+  }
+
+  private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
+    List<Interval> remaining = isReplayDone ? unapplied : null;
+    try (BatchSelection selection = new BatchSelection(site.getDirectory())) {
+      selectBatches(selection, unapplied, replica.getMaxMergeEditCount());
+      return mergeSelection(replica, selection, remaining);
+    }
+  }
+
+  private Step mergeSelection(
+      Replica replica, BatchSelection selection, @Nullable List<Interval> remaining) {
+    FileWarnings.checkForOtherCopy(
+        replica.getDatabase(),
+        replica.getSiteId(),
+        selection.getBatches(),
+        site.getClock().getEpochMillis());
+    if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
+      return createStep(replica, new MergeResult(), 0, remaining != null ? List.of() : null);
+    }
+    MergeResult merged = replica.mergeBatches(selection.getBatches(), selection.getEndOffsets());
+    return createStep(replica, merged, selection.getByteCount(), remaining);
+  }
+
+  @Override
+  public void close() {
+    if (log != null) {
+      log.close();
+    }
+  }
+
+  private void installControlRecords(Replica replica) {
+    FleetView view = site.getControlStore().getView();
+    if (!view.equals(installedView)) {
+      site.installMigrations(replica);
+      view.getSkippedPredecessors()
+          .forEach(skip -> replica.skipPredecessor(skip.siteId(), skip.batchHash()));
+      installedView = view;
+    }
+  }
+
+  private List<Interval> listUnapplied(Replica replica) {
+    List<Interval> unapplied =
+        new VersionVector(replica.getAppliedVector()).listMissing(getLog().getBatchHeads());
+    blockedStreams.values().removeIf(batch -> unapplied.stream().noneMatch(batch::isNextIn));
+    unapplied.removeIf(interval -> blockedStreams.containsKey(interval.streamId()));
+    return unapplied;
+  }
+
+  private void selectBatches(
+      BatchSelection selection, List<Interval> unapplied, long maxEditCount) {
+    LogReader reader = getLog().getReader();
+    BatchCursor cursor = selection.openCursor(reader, unapplied);
+    for (LoggedBatch logged = cursor.readNextBatch();
+        logged != null;
+        logged = cursor.readNextBatch()) {
+      try {
+        if (!selection.addBatch(logged, maxEditCount)) {
+          break;
+        }
+      } catch (MalformedDataException e) {
+        String problem =
+            Text.format(
+                "cannot read stream=%s before offset=%d: %s",
+                StreamIds.formatStreamId(logged.streamId()), logged.endOffset(), e.getMessage());
+        blockedStreams.put(
+            logged.streamId(), new UnreadableBatch(selection.getInterval(logged), problem));
+        cursor.skipStream(logged.streamId());
+      }
+    }
+  }
+
+  private Step createStep(
+      Replica replica, MergeResult result, long byteCount, @Nullable List<Interval> unapplied) {
+    VersionVector applied = new VersionVector(replica.getAppliedVector());
+    long heldEditCount =
+        byteCount == 0 && result.hasProgress() ? replica.getStatus().quarantinedEditCount() : 0;
+    return new Step(
+        result,
+        byteCount,
+        heldEditCount,
+        applied,
+        unapplied,
+        replica.getSchema().getVersion(),
+        findProblem(replica));
+  }
+
+  private @Nullable String findProblem(Replica replica) {
+    ReplicaSchema schema = replica.getSchema();
+    if (!schema.findDrift().isEmpty()) {
+      return "nothing is merged, because the schema was changed outside a migration: "
+          + schema.findDrift().get(0)
+          + schema
+              .findSealObstacle()
+              .map(cause -> " Until then no edit is sent, because " + cause + ".")
+              .orElse("");
+    }
+    return schema
+        .getMigrationFailure()
+        .or(new ReplicaRepair(replica)::findApplyFailure)
+        .or(() -> blockedStreams.values().stream().findFirst().map(UnreadableBatch::problem))
+        .orElse(null);
+  }
+
+  private StreamLog getLog() {
+    if (log == null) {
+      log = logOpener.get();
+    }
+    return log;
+  }
+}
