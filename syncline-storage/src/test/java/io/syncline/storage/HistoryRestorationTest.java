@@ -107,6 +107,20 @@ class HistoryRestorationTest {
     assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'paid'", "'late'");
   }
 
+  @Test
+  void finishesAlthoughSourceKeepsWritingAndHorizonIsDue() {
+    Batch pendingBatch = fixture.commitBatch(depot, "DELETE FROM job WHERE id = 1");
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.AWAITING_EDITS);
+    deliverBatch(pendingBatch, laptop);
+
+    fixture.commitBatch(depot, "UPDATE job SET state = 'paid'");
+    new Collector(laptop.getDatabase(), laptop.getSchema(), laptop.getOutbox(), fixture)
+        .advanceIfDue(fixture.getEpochMillis(), 0, true);
+
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'late'");
+  }
+
   private Outcome restoreAndReplay(Replica source) {
     Outcome outcome;
     do {

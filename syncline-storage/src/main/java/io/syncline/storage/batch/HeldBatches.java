@@ -231,6 +231,12 @@ public final class HeldBatches {
         hash);
   }
 
+  public boolean hasUnfinishedRestoration() {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_held WHERE history_state AND history_state = 1")
+        != 0;
+  }
+
   /** Undoes every {@link #recordRestoration}. */
   public void clearRestorations() {
     database.execute("UPDATE _syncline_held SET history_state = 0 WHERE history_state");

@@ -72,6 +72,9 @@ public final class Collector {
    */
   public void advanceIfDue(long nowMillis, long historyMillis, boolean isDevice) {
     cuts.settleCut();
+    if (new HeldBatches(database).hasUnfinishedRestoration()) {
+      return; // An advance would make it start again.
+    }
     long periodMillis = historyMillis / ADVANCES_PER_HISTORY;
     long nextClock = Horizon.readHorizon(database).clock() + Timestamp.toClock(periodMillis);
     if (Math.abs(nowMillis - metadata.getLong(ADVANCE_MILLIS)) >= periodMillis

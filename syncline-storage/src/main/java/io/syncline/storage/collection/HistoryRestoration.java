@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,13 @@ public final class HistoryRestoration {
   private final Map<RowReference, BitSet> remainingRows = new TreeMap<>();
 
   private final Map<RowReference, BitSet> undecidedRows = new HashMap<>();
+
+  /**
+   * The first reply for each undecided row. Later ones of a busy row would always have a missing
+   * write.
+   */
+  private final Map<RowReference, byte[]> undecidedRecords = new HashMap<>();
+
   private final Set<ClockRestorer.Delete> heldDeletes = new HashSet<>();
 
   /** The rows of the last query, and whether the table had each. */
@@ -85,8 +93,7 @@ public final class HistoryRestoration {
   /** The batches being restored, which stay valid while the other components do not change. */
   private record Selection(
       Map<Integer, List<Batch>> batchesBySiteId,
-      Map<Integer, Long> heldClocks,
-      Map<Integer, Long> replayableClocks,
+      Set<Hash> examinedHashes,
       long generation,
       int schemaVersion,
       int sourceVersion,
@@ -144,7 +151,7 @@ public final class HistoryRestoration {
     Map<RowReference, byte[]> records = new LinkedHashMap<>();
     for (RowReference row : queriedRows.keySet()) {
       if (records.isEmpty() || reader.hasRemaining()) {
-        records.put(row, reader.readSizedBytes());
+        records.put(row, undecidedRecords.getOrDefault(row, reader.readSizedBytes()));
       }
     }
     if (!outbox.isEmpty()) {
@@ -190,7 +197,8 @@ public final class HistoryRestoration {
                       () -> held.setRequiredVersion(batch.hash(), current.sourceVersion)));
       clearSelection();
       return Outcome.INCOMPLETE;
-    } else if (!current.heldClocks.equals(held.getMaxReplayableClocks(current.schemaVersion))) {
+    } else if (held.listBatchesAwaitingHistory(current.schemaVersion, MAX_BATCH_COUNT).stream()
+        .anyMatch(batch -> !current.examinedHashes.contains(batch.hash()))) {
       clearSelection(); // The missing edits can be late too, and must then apply together with
       // these.
       return Outcome.INCOMPLETE;
@@ -204,8 +212,7 @@ public final class HistoryRestoration {
     clearSelection();
     long generation = cuts.readGeneration();
     int schemaVersion = schema.getVersion();
-    Map<Integer, Long> heldClocks = held.getMaxReplayableClocks(schemaVersion);
-    Map<Integer, Long> replayableClocks = new HashMap<>(heldClocks);
+
     List<Batch> awaiting = held.listBatchesAwaitingHistory(schemaVersion, MAX_BATCH_COUNT);
     Set<Integer> incompleteTableIds = findIncompleteTables(source.schemaVersion());
     Map<Integer, List<Batch>> batchesBySiteId = new TreeMap<>();
@@ -214,11 +221,11 @@ public final class HistoryRestoration {
       if (source.horizon().excludesBatch(batch)
           || excludedHashes.contains(batch.header().predecessor())) {
         excludedHashes.add(batch.hash());
-        replayableClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
+
       } else if (!incompleteTableIds.isEmpty()
           && writesAnyRow(batch, row -> incompleteTableIds.contains(row.tableId()))) {
         runInTransaction(() -> held.setRequiredVersion(batch.hash(), source.schemaVersion()));
-        replayableClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
+
       } else {
         batchesBySiteId
             .computeIfAbsent(batch.header().siteId(), siteId -> new ArrayList<>())
@@ -232,8 +239,7 @@ public final class HistoryRestoration {
     Selection created =
         new Selection(
             batchesBySiteId,
-            heldClocks,
-            replayableClocks,
+            awaiting.stream().map(Batch::hash).collect(Collectors.toSet()),
             generation,
             schemaVersion,
             source.schemaVersion(),
@@ -342,6 +348,7 @@ public final class HistoryRestoration {
             if (ClockRestorer.isUndecided(
                 table, local, source, id -> columnIds.get(0) || columnIds.get(id), isMissing)) {
               undecidedRows.computeIfAbsent(row, unused -> new BitSet()).or(columnIds);
+              undecidedRecords.put(row, record);
               return;
             }
             RowState restored =
@@ -360,7 +367,17 @@ public final class HistoryRestoration {
    */
   private Predicate<Timestamp> createMissingTest(
       Selection selected, Map<Integer, Long> appliedClocks) {
-    Map<Integer, Long> maxClocks = new HashMap<>(selected.replayableClocks);
+    Map<Integer, Long> maxClocks = held.getMaxReplayableClocks(selected.schemaVersion);
+    Set<Hash> selectedHashes =
+        selected.batchesBySiteId.values().stream()
+            .flatMap(List::stream)
+            .map(Batch::hash)
+            .collect(Collectors.toSet());
+    for (Batch batch : held.listBatchesAwaitingHistory(selected.schemaVersion, MAX_BATCH_COUNT)) {
+      if (!selectedHashes.contains(batch.hash())) {
+        maxClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
+      }
+    }
     // An applied write inside the horizon would still be in the row's clock.
     long maxCollectedClock = Horizon.readHorizon(database).clock() - 1;
     appliedClocks.forEach(
@@ -391,6 +408,7 @@ public final class HistoryRestoration {
     unreadChunks.clear();
     remainingRows.clear();
     heldDeletes.clear();
+    undecidedRecords.clear();
     undecidedRows.clear();
   }
 
