@@ -98,7 +98,9 @@ class PageWriterPowerLossTest extends LedgerTestBase {
         markDurable(walVersions);
         acknowledgedSaveCount = saveCount;
       }
-      return;
+      if (Arrays.equals(mainVersions.get(mainVersions.size() - 1), file.readMainFile())) {
+        return; // Otherwise the save has run an automatic checkpoint.
+      }
     }
     boolean isComplete =
         file.database
