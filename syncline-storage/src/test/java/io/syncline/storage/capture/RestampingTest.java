@@ -4,50 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
-import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.Restamping;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Random;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RestampingTest {
-  private static final long MINUTE = 60_000;
-  private static final long HOUR = 60 * MINUTE;
-  private static final long DAY = 24 * HOUR;
-  private static final long YEAR_2099_ERROR = 72 * 365 * DAY;
-
-  private CapturedSite site;
-  private SteppableClock clock;
-  private Outbox outbox;
-
-  /** The true time of each edit. */
-  private final List<Long> trueMillis = new ArrayList<>();
-
-  @BeforeEach
-  void createSite(@TempDir Path directory) {
-    site = new CapturedSite(directory, "CREATE TABLE job(id TEXT PRIMARY KEY NOT NULL)");
-    clock = site.clock;
-    restartProcess();
-    outbox.recordClockAccepted(0);
-    clock.advanceTime(DAY);
-    rebootMachine();
-  }
-
-  @AfterEach
-  void closeSite() {
-    site.close();
-  }
-
+class RestampingTest extends RestampingTestBase {
   @ParameterizedTest
   @ValueSource(longs = {2 * HOUR, YEAR_2099_ERROR})
   void movesEditsBackByRefusedOffset(long errorMillis) {
@@ -577,32 +543,6 @@ class RestampingTest {
     assertThat(site.database.queryLong("SELECT count(*) FROM _syncline_clock_event")).isOne();
   }
 
-  /** Every error here is observed, by a sample or by a refusal before the process restarts. */
-  @Test
-  void neverStampsEditAfterItsTrueTimeInRandomHistories() {
-    for (int seed = 0; seed < 150; seed++) {
-      Random random = new Random(seed);
-      trueMillis.clear();
-      outbox.recordClockSample();
-      for (int step = 0; step < 12; step++) {
-        clock.advanceTime(random.nextLong(3 * HOUR));
-        switch (random.nextInt(6)) {
-          case 0 -> clock.setError(random.nextBoolean() ? 0 : 10 * MINUTE + random.nextLong(DAY));
-          case 1 -> clock.suspendMachine(random.nextLong(DAY));
-          case 2 -> {
-            if (clock.getError() > 0) {
-              outbox.recordClockRefusal(clock.getError(), true);
-            }
-          }
-          default -> commitEdit();
-        }
-        outbox.recordClockSample();
-      }
-      clock.setError(0);
-      assertNoEditIsLate(sealEdits(), "seed=" + seed);
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {HOUR, 2 * HOUR, 2 * HOUR + MINUTE, DAY})
   void movesEditsWhoseErrorIsCorrectedDuringSleep(long sleepMillis) {
@@ -687,105 +627,5 @@ class RestampingTest {
     restartProcess();
 
     assertThat(sealEdits()).isEqualTo(trueMillis);
-  }
-
-  /** Every error begins between two samples; the last one ends while no process runs. */
-  @Test
-  void neverStampsEditAfterItsTrueTimeWhenErrorsChangeDuringSleep() {
-    clock.enableUptime();
-    for (int seed = 0; seed < 150; seed++) {
-      Random random = new Random(seed);
-      trueMillis.clear();
-      for (int step = 0; step < 8; step++) {
-        clock.suspendMachine(random.nextLong(DAY));
-        if (random.nextInt(3) == 0) {
-          outbox.recordClockSample();
-          clock.suspendMachine(random.nextBoolean() ? clock.getError() : random.nextLong(DAY));
-          setErrorAndSample(random.nextBoolean() ? 0 : HOUR * (1 + random.nextInt(4)));
-        } else {
-          commitEdit();
-        }
-      }
-      restartProcess();
-      clock.setError(0);
-      clock.advanceTime(random.nextLong(8 * HOUR));
-      assertNoEditIsLate(sealEdits(), "seed=" + seed);
-    }
-  }
-
-  /** Fast and slow periods and small corrections, all between samples, with restarts. */
-  @Test
-  void stampsEveryEditAtItsTrueTimeWhenUptimeMeasuresEachStep() {
-    clock.enableUptime();
-    sealEdits();
-    for (int seed = 0; seed < 150; seed++) {
-      Random random = new Random(seed);
-      trueMillis.clear();
-      for (int step = 0; step < 12; step++) {
-        clock.advanceTime(random.nextLong(3 * HOUR));
-        outbox.recordClockSample();
-        long errorMillis = 6 * MINUTE + random.nextLong(random.nextBoolean() ? HOUR : 400 * DAY);
-        switch (random.nextInt(8)) {
-          case 0 -> setErrorAndSample(random.nextBoolean() ? errorMillis : -errorMillis);
-          case 1 -> setErrorAndSample(random.nextInt(3) * 2L * MINUTE);
-          case 2 -> restartProcess();
-          case 3 -> {
-            if (Math.abs(clock.getError()) > 5 * MINUTE) {
-              outbox.recordClockRefusal(clock.getError(), true);
-            }
-          }
-          default -> commitEdit();
-        }
-      }
-      outbox.recordClockSample();
-      clock.setError(0);
-
-      assertThat(sealEdits()).as("seed=%d", seed).isEqualTo(trueMillis);
-    }
-  }
-
-  private void setErrorAndSample(long errorMillis) {
-    clock.setError(errorMillis);
-    outbox.recordClockSample();
-  }
-
-  private void assertNoEditIsLate(List<Long> stampedMillis, String description) {
-    assertThat(stampedMillis).hasSameSizeAs(trueMillis);
-    for (int index = 0; index < stampedMillis.size(); index++) {
-      assertThat(stampedMillis.get(index))
-          .as("%s, index=%d", description, index)
-          .isLessThanOrEqualTo(trueMillis.get(index));
-    }
-  }
-
-  private void rebootMachine() {
-    clock.rebootMachine();
-    restartProcess();
-  }
-
-  private void restartProcess() {
-    outbox = new Outbox(site.database, CapturedSite.SITE_ID, clock);
-  }
-
-  private void commitEdit() {
-    commitEditAfter(MINUTE);
-  }
-
-  private void commitEditAfter(long delayMillis) {
-    clock.advanceTime(delayMillis);
-    trueMillis.add(clock.getTrueMillis());
-    site.execute(Text.format("INSERT INTO job VALUES('%d')", clock.getTrueMillis()));
-  }
-
-  /** Passes a clock check, seals, and returns the milliseconds of each edit's timestamp. */
-  private List<Long> sealEdits() {
-    outbox.recordClockAccepted(0);
-    List<Long> clocks = new ArrayList<>();
-    try (EditCursor edits = outbox.readEdits(site.getCatalog())) {
-      edits.forEachRemaining(edit -> clocks.add(edit.change().getMaxClock()));
-    }
-    assertThat(clocks).isSorted().doesNotHaveDuplicates();
-    outbox.removeThrough(outbox.getLastSequence(), clocks.stream().reduce(0L, Math::max));
-    return clocks.stream().map(Timestamp::toEpochMillis).toList();
   }
 }
