@@ -80,12 +80,13 @@ sites agreed on the wrong value. A checksum per row would find it, but plain SQL
 
 The last intact copy is the one that the load overwrites, so the load now looks for two values with one timestamp.
 
-- A join keeps the site's value, and the comparison decides. It checks 4 MiB, starting at a table that the site id selects.
+- A join keeps the site's value, and the comparison decides. Doing that for every value undid ties with a clone. So where the
+  snapshot's value could win a tie, or the site has collected the clock, only the depot's log is asked. It checks 4 MiB, starting at a table that the site id selects.
 - A rebuild checks everything. It must take the snapshot's value, because a revoked depot can have forged the site's. It lists
   the replaced value, and asks the depot to check the row against its signed log. Listing alone left seeds 804006 and 805619 failing.
 
 If the log no longer has the write, a rebuild leaves the flipped value everywhere, with a warning and the old value in
-`syncline_differences`. A flip outside a join's sample is still lost if every other site loads that snapshot before it compares.
+`syncline_differences` unless the site has collected that clock. A flip outside a join's sample is still lost if every other site loads that snapshot before it compares.
 
 Collection first broke the log's evidence: timestamps before the horizon count as zero, so logged writes were ignored. The depot now
 keeps those that its own clock shows.
