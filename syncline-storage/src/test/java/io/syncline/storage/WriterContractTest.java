@@ -151,6 +151,24 @@ class WriterContractTest {
   }
 
   @Test
+  void insertDoesNotRequireTheDropOfAColumnThatNoVersionHas() {
+    fleet.publishMigration("CREATE TABLE meter(id INTEGER PRIMARY KEY, name TEXT)");
+    fleet.applyMigrations(pageSite);
+    fleet.publishMigration(
+        """
+        CREATE TABLE rebuilt(id INTEGER PRIMARY KEY, name TEXT, size INT NOT NULL);
+        INSERT INTO rebuilt SELECT id, name, coalesce(length(name), 0) FROM meter;
+        DROP TABLE meter;
+        ALTER TABLE rebuilt RENAME TO meter;
+        ALTER TABLE meter DROP COLUMN size""");
+    fleet.applyMigrations(authors.get(0));
+
+    Batch batch = fleet.commitBatch(authors.get(0), "INSERT INTO meter VALUES (1, 'early')");
+
+    assertThat(pageSite.mergeBatches(List.of(batch), Map.of()).getAppliedEditCount()).isEqualTo(1);
+  }
+
+  @Test
   void onlyTableWithLocalTriggerNeedsSqlWriter() {
     application.executeScript(
         """

@@ -28,7 +28,9 @@ final class RequiredVersion {
     requireVersion(table.getCreatedVersion());
     if (row.insertTime() != null && insertedTableIds.add(table.getId())) {
       for (Column column : table.getColumns()) {
-        if (!column.canStore(column.defaultValue().getStorageClass())) {
+        // A column that one migration adds and drops exists at no version.
+        if (column.addedVersion() < column.droppedVersion()
+            && !column.canStore(column.defaultValue().getStorageClass())) {
           requireVersion(column.droppedVersion());
         }
       }
