@@ -73,8 +73,9 @@ final class CheckpointConnection implements AutoCloseable {
     return handler.hasRun;
   }
 
-  void runPassiveCheckpoint() {
-    database.checkpointWal();
+  /** Returns false if another checkpoint is running. */
+  boolean runPassiveCheckpoint() {
+    return database.checkpointWal();
   }
 
   /** Returns whether the next write can restart the WAL. It waits for no lock. */

@@ -56,6 +56,10 @@ public final class WalManager implements AutoCloseable {
 
   private static final long MIN_READER_POLL_NANOS = 2_000_000;
 
+  /** One probe can also meet an application's short automatic checkpoint. */
+  private static final int BLOCKED_PROBE_COUNT = 2;
+
+  private static final long CHECKPOINT_RETRY_NANOS = 5_000_000;
   private static final long IDLE_POLL_MILLIS = 50;
   private static final long MAX_DELAY_MILLIS = 10_000;
 
@@ -121,19 +125,45 @@ public final class WalManager implements AutoCloseable {
 
   private void acquireWriteLock(Database database) {
     long timeoutMillis = WriteLocks.readBusyTimeoutMillis(database);
-    if (!WriteLocks.tryBeginTransaction(
-        database, Math.min(timeoutMillis, BARRIER_TIMEOUT_MILLIS))) {
-      if (!isCopying) {
+    long waitedMillis = tryBeginBehindBarrier(database, timeoutMillis);
+    if (waitedMillis >= 0) {
+      if (!isCopying && waitedMillis < timeoutMillis) {
         barrier.clearBarrier();
       }
       // A running checkpoint clears the barrier when it ends, unless this transaction retains it.
       releaseBarrier();
       try {
-        WriteLocks.beginTransaction(database, timeoutMillis - BARRIER_TIMEOUT_MILLIS);
+        WriteLocks.beginTransaction(database, timeoutMillis - waitedMillis);
       } finally {
         retainBarrier();
       }
     }
+  }
+
+  /**
+   * Begins a write transaction and returns -1, or returns the milliseconds after which the barrier
+   * must give way. Before many frames, it does so only for an application's blocking checkpoint.
+   */
+  private long tryBeginBehindBarrier(Database database, long timeoutMillis) {
+    long waitedMillis = 0;
+    for (int blockedCount = 0; blockedCount < BLOCKED_PROBE_COUNT; ) {
+      long attemptMillis = Math.min(timeoutMillis - waitedMillis, BARRIER_TIMEOUT_MILLIS);
+      if (WriteLocks.tryBeginTransaction(database, attemptMillis)) {
+        return -1;
+      }
+      waitedMillis += attemptMillis;
+      if (waitedMillis >= timeoutMillis || !isCheckpointLarge()) {
+        break;
+      }
+      try (CheckpointConnection probe = new CheckpointConnection(file)) {
+        blockedCount = probe.runPassiveCheckpoint() ? 0 : blockedCount + 1;
+      }
+    }
+    return waitedMillis;
+  }
+
+  private boolean isCheckpointLarge() {
+    return inspector.readPosition().getPendingFrameCount() >= MIN_LARGE_FRAME_COUNT;
   }
 
   void endTransaction(Database database) {
@@ -310,7 +340,7 @@ public final class WalManager implements AutoCloseable {
           waitedMillis += IDLE_POLL_MILLIS) {
         boolean isActive = hasWritten;
         hasWritten = false;
-        if (isActive && inspector.readPosition().getPendingFrameCount() >= MIN_LARGE_FRAME_COUNT) {
+        if (isActive && isCheckpointLarge()) {
           syncWal(); // An application's commit would otherwise flush these frames.
         }
         synchronized (barrier) {
@@ -325,19 +355,11 @@ public final class WalManager implements AutoCloseable {
   /** Moves the barrier under the checkpoint lock, so that no application can copy these frames. */
   private boolean copyFrames(CheckpointConnection connection, Database lockHolder) {
     int previousCount = inspector.readPosition().backfillCount();
-    boolean isLocked = WriteLocks.tryBeginTransaction(lockHolder, BARRIER_TIMEOUT_MILLIS);
-    isCopying = true;
-    boolean isLarge = inspector.readPosition().getPendingFrameCount() >= MIN_LARGE_FRAME_COUNT;
-    try (BackgroundSync unused = isLarge ? new BackgroundSync(inspector::syncDatabaseFile) : null) {
-      Runnable advance =
-          () -> {
-            barrier.advanceBarrier();
-            if (isLocked) {
-              lockHolder.executeScript("ROLLBACK");
-            }
-          };
-      if (!isLocked || !connection.tryCheckpointAfter(advance)) {
-        advance.run();
+    try (BackgroundSync unused =
+        isCheckpointLarge() ? new BackgroundSync(inspector::syncDatabaseFile) : null) {
+      if (!tryCheckpointUnderLock(connection, lockHolder)) {
+        isCopying = true;
+        barrier.advanceBarrier();
         connection.runPassiveCheckpoint();
       }
       WalPosition position = inspector.readPosition();
@@ -350,6 +372,30 @@ public final class WalManager implements AutoCloseable {
     } finally {
       isCopying = false;
     }
+  }
+
+  /** Returns false if an application keeps the write lock or the checkpoint lock. */
+  private boolean tryCheckpointUnderLock(CheckpointConnection connection, Database lockHolder) {
+    long timeoutMillis = isCheckpointLarge() ? MAX_DELAY_MILLIS : BARRIER_TIMEOUT_MILLIS;
+    long remainingNanos = isCheckpointLarge() ? TimeUnit.MILLISECONDS.toNanos(timeoutMillis) : 0;
+    while (tryBeginBehindBarrier(lockHolder, timeoutMillis) < 0) {
+      isCopying = true;
+      if (connection.tryCheckpointAfter(
+          () -> {
+            barrier.advanceBarrier();
+            lockHolder.executeScript("ROLLBACK");
+          })) {
+        return true;
+      }
+      isCopying = false;
+      lockHolder.executeScript("ROLLBACK");
+      remainingNanos -= CHECKPOINT_RETRY_NANOS;
+      if (remainingNanos < 0) {
+        break;
+      }
+      LockSupport.parkNanos(CHECKPOINT_RETRY_NANOS);
+    }
+    return false;
   }
 
   private void retainBarrier() {

@@ -1,6 +1,7 @@
 package io.syncline.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.time.Clock;
 import io.syncline.storage.page.file.WalPosition;
@@ -74,6 +75,21 @@ class WalManagerTest {
     checkpoint.join();
     manager = new WalManager(replica.getFile(), checkpoints::add);
 
+    assertThat(readPosition().getPendingFrameCount()).isZero();
+  }
+
+  @Test
+  void slowTransactionOfApplicationDoesNotInheritLargeCheckpoint() {
+    replica.execute("INSERT INTO job VALUES (zeroblob(70000000))");
+    application.executeScript("BEGIN IMMEDIATE; " + INSERT_SMALL_ROW);
+    replica.executeScript("PRAGMA busy_timeout = 250");
+
+    assertThatThrownBy(() -> replica.execute(INSERT_SMALL_ROW))
+        .isInstanceOf(StorageException.class);
+    application.executeScript("COMMIT");
+
+    assertThat(readPosition().getPendingFrameCount()).isGreaterThan(16_384);
+    checkpoints.get(0).run();
     assertThat(readPosition().getPendingFrameCount()).isZero();
   }
 
