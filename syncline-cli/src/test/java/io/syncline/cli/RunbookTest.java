@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.process.CommandResult;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.OffsetClock;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
@@ -88,6 +89,27 @@ class RunbookTest {
         "skip", HEADQUARTERS, "--site=ana", "--batch=" + missing.get("batch").asText());
     waitUntilJobCount("ben", 1);
     assertThat(listJobs("ben")).isEqualTo("successor");
+  }
+
+  @Test
+  void skipWarnsOfHashThatNoHeldBatchAwaits() {
+    assertThat(
+            fleet
+                .runCommand(
+                    "skip", HEADQUARTERS, "--site=ana", "--batch=" + "ab".repeat(Hash.BYTE_COUNT))
+                .standardError())
+        .contains("no batch that headquarters holds");
+  }
+
+  @Test
+  void fleetMarksVoters() throws IOException {
+    fleet.addDepot("north");
+    fleet.publishMigration("ALTER TABLE job ADD hours REAL");
+
+    assertThat(fleet.readReport("fleet", HEADQUARTERS).get("sites"))
+        .filteredOn(site -> site.get("is_voter").asBoolean())
+        .map(site -> site.get("name").asText())
+        .containsExactly("north");
   }
 
   @Test

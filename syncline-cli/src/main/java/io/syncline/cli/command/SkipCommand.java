@@ -5,6 +5,8 @@ import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.SiteNames;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.util.Text;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.Quarantine;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
@@ -43,9 +45,22 @@ final class SkipCommand extends SiteCommand {
   int runOnSite(Site site) {
     int authorId = new SiteNames(site).getSiteId(authorName);
     Hash hash = Hash.fromBytes(HexFormat.of().parseHex(batchHash));
+    boolean isAwaited;
+    try (Replica replica = site.openReplica()) {
+      isAwaited =
+          replica
+              .getQuarantine()
+              .listMissingPredecessors()
+              .contains(new Quarantine.MissingPredecessor(authorId, hash));
+    }
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
       Futures.awaitResult(headquarters.skipPredecessor(authorId, hash));
+    }
+
+    if (!isAwaited) {
+      printWarning(
+          "no batch that headquarters holds was waiting for this one; compare HASH with 'syncline quarantine' on the site that holds its successors");
     }
     reportOption.printOutcome(
         getContext(),

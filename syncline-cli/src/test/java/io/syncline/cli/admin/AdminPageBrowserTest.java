@@ -87,6 +87,19 @@ class AdminPageBrowserTest {
   }
 
   @Test
+  void countsRefusedPushAsUnsyncedAtAnyCutoffAndOmitsRevokedRefusal() {
+    try (AdminServer unused = openPage(new GeneratedFleet())) {
+      assertText("#clock-refusals", "laptop-0333");
+      assertThat(page.locator("#clock-refusals").textContent()).doesNotContain("laptop-4333");
+
+      page.selectOption("#device-filter", "stale");
+      page.fill("#stale-hours", "1000");
+      assertText("#page-range", "1 to 1 of 1");
+      assertText("#devices", "laptop-0007");
+    }
+  }
+
+  @Test
   void reportsAServerThatHangs() {
     try (AdminServer unused = openPage(new GeneratedFleet())) {
       assertText("#site-name", "headquarters");

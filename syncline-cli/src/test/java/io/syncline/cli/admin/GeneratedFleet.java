@@ -28,6 +28,10 @@ final class GeneratedFleet implements AdminSource {
   static final String MARKUP = "<b>bold</b>";
 
   private static final int DEPOT_COUNT = 120;
+
+  /** Its clock was refused before its revocation. */
+  private static final int REVOKED_DEVICE_NUMBER = 4333;
+
   private static final long NOW_MILLIS = Instant.parse("2027-01-11T08:10:00Z").toEpochMilli();
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
@@ -41,6 +45,7 @@ final class GeneratedFleet implements AdminSource {
   GeneratedFleet() {
     IntStream.rangeClosed(2, DEPOT_COUNT).forEach(this::addDepot);
     IntStream.rangeClosed(1, DEVICE_COUNT).forEach(this::addDevice);
+    addDevice(REVOKED_DEVICE_NUMBER);
     DepotStats.Counters counters = new DepotStats.Counters(180, 3, 0, 9, 9, 0, 9, 9, 0, 9, 9, 9);
     List<DepotStats.Round> rounds = Stream.generate(this::generateRound).limit(180).toList();
     observation =
@@ -122,7 +127,7 @@ final class GeneratedFleet implements AdminSource {
             0,
             pin == null ? 14 : pin,
             pin,
-            0,
+            number == 7 ? 1 : 0,
             pin == null ? 0 : random.nextInt(90_000),
             0,
             number == 7 ? MARKUP : null,
@@ -138,7 +143,9 @@ final class GeneratedFleet implements AdminSource {
     SiteIdentity identity =
         new SiteIdentity(DEPOT_COUNT + number, Text.format("laptop-%04d", number), Role.DEVICE);
     String depotName = peers.get(number % peers.size()).name();
-    members.add(new FleetMember(identity, false, false, sync, depotName, refusal));
+    members.add(
+        new FleetMember(
+            identity, number == REVOKED_DEVICE_NUMBER, false, sync, depotName, refusal));
   }
 
   private DepotStats.Round generateRound() {
