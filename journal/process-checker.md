@@ -130,8 +130,8 @@ discarded unsynced writes, partitions of the regions and paused machines. Wrong 
 | 103, `--revoke-depot` | `1bf3c90` | default | 6,172 | 7,856 | **Void**: the records were moved during the drain, which ended eight devices' recorders. No other violation |
 | 103, `--revoke-depot` | `1bf3c90` | default | 6,156 | 7,918 | **Failed**: one of 3,755 conflicts is unlisted. No other violation |
 
-That last conflict is **not fixed**. A concurrent DELETE and an INSERT of an older schema version removed the value.
-The probable cause is that `SeenRows.addShownState` keeps such a cell, so that a later edit of its author names it as replaced.
+In that last conflict, a concurrent DELETE and an INSERT of an older schema version removed the value. The record of what
+an edit has seen was rewritten afterwards; see [conflicts](conflicts.md).
 
 The checker expected a revoked depot to keep serving, and exit code 0 from a pinned device that cannot rebuild.
 Both now exit with 1, as the manual says. Since `588e075` the checker accepts each exit only with its message.
@@ -159,20 +159,68 @@ reported an unlisted conflict and were not examined singly.
 | A comparison listed a difference after a device had deleted an own batch | Seed 714732 | `8ee1c00` |
 | A comparison repaired a deleted row over a derived cell that a later source write had overridden | Seeds 722300, 732000 and 742149 | `RowContents` omits that value, which no edit can reveal |
 
-These seeds are **not fixed**. Only the causes marked as confirmed were checked by instrumenting the code.
+[Simulator bugs](simulator-bugs.md) has the later state of the simulator's seeds.
 
-| Promise | Seeds | Cause |
+## Tests against release 0.1.0
+
+A regression test proves nothing until it has failed. The tests of this release's fixes were compiled against `3e3f69f` and
+run there, without their calls of newer classes. That found four weaknesses:
+
+| Weakness | Change |
+|---|---|
+| The test of a moved installation passed, because `sql` never loads the native zstd library | It also runs `backup` |
+| The test of a paused virtual machine passed, because the old simulated clock has no uptime | None. It fails once the old code treats the clock as it does on Linux |
+| Assigned keys, a host's second address, a long reader, health metrics and Windows arguments had tests of new classes only, or none | New tests use the command line and plain SQL; `distribution/test-wine.sh` |
+| `/fleet.json` still sent row keys, inside problem and warning texts | Fixed; `FailureReportTest` |
+
+## Transforms, restored devices, mixed releases and collection
+
+| Addition | Design |
+|---|---|
+| Transforms and a rebuild | Each transform adds a prefix, and the reader removes exactly the prefix of its version. A missed or repeated transform is then a value that nobody wrote, and the verifier is unchanged |
+| Restored devices | The device inserts a marker row at once, which forks its edits. It resumes numbered transactions only after it has regained the earlier ones, if necessary from `replaced-N` |
+| Mixed releases | Sites run the previous launcher until a fixed fraction of the load. They get wrong clocks, flipped bits, single old files and emptied disks only afterwards |
+| Collection | `status` gives each site's collected time. A run fails unless a later read lacks an older transaction and a still later one has it |
+| Flipped bits | The recorder confirms that the value changed. Before, a second flip could undo the first, and the short run reached a flip only as a depot's third fault |
+
+`SharedRowModel` does not use `ReferenceModel`, which needs each edit's timestamp. The record has only a partial order from
+true time and causality, and timestamps taken from the product would hide a wrong restamping.
+
+Every run is listed. Seeds 301 to 403 ran on 22 two-core virtual machines in two regions 40 ms apart, three fleets at a time.
+Together they had 29 power losses that discarded unsynced writes, 12 partitions and 18 pauses. The others ran on one busy machine.
+M is `--previous-release`, C is `--history-seconds`, R is `--revoke-depot`, B is `--bulk-rows`, 1 is an only depot, and P forces the page writer.
+
+| Seed | Code | Options | Transactions | Result |
+|---|---|---|---|---|
+| 201, 202 | `fec1fbd` | none; M | 1,735; 1,709 | **Failed**, by the checker. Its first rotation restored all servers at once, so `migrate` waited for every site until the timeout. It also joined with 0.1.0 at an upgraded depot |
+| 203, 204 | `fec1fbd` | M; 1 | 2,092; 1,164 | Passed |
+| 205, 206 | `762e9ca` | P B R; 1 | 2,150; 1,930 | Passed |
+| 207 | `762e9ca` | M B R | 3,079 | **Failed**: finding 1 |
+| 208 | after `abf6d838` | C | 2,649 | **Failed**: findings 2, 3 and 4 |
+| 209 | the same | M C R | 2,990 | Passed |
+| 210 | the same | P C B | 2,874 | **Failed**: one process exited with 129 (SIGHUP), probably because the starting shell ended |
+| 211 | after `9bd4c7cc` | C | 2,897 | **Failed**: finding 4, twice |
+| 212 | the same | 1 M C | 3,016 | Passed |
+| 213 | `92a8568f` | C | 2,661 | **Failed**: findings 3 and 6 |
+| 301 | `e98ff7f8` | P M C B | 6,757 | **Failed**: findings 5 and 6 |
+| 302 | `e98ff7f8` | M C B R | 6,837 | **Failed**: finding 6 |
+| 303 | `e98ff7f8` | 1 C B | 2,833 | Passed |
+| 401 | `51b774d7` | P M C B | 7,583 | **Failed**: findings 5 and 6 |
+| 402, 403 | `51b774d7` | M C B R; 1 C B | 7,864; 3,301 | Passed |
+| 501 | `3af55dc7` | P M C B | 4,228 | **Failed**: findings 6 and 7 |
+| 502 | `3af55dc7` | M C B R | 3,641 | **Failed**: finding 7 |
+
+No run lost an edit, and all sites that reached their final audit had equal contents.
+
+| | Finding | State |
 |---|---|---|
-| P9 | 745290 | An UPDATE that lost to a DELETE is not listed. A device had shown it before the DELETE, and inserted the row again |
-| P9 | 722036, 725338, 734027 | A write that lost to its own site's clone is not listed. In two, both wrote in one millisecond |
-| P9 | 722066, 733225, 735101, 742253, 742285 | A knowingly replaced write is listed as `deleted` or `duplicate_key`, probably after a snapshot |
-| P7 | 714808, 724016, 734033 | Headquarters keeps a flipped bit. In the first two, both other depots are stolen |
-| P3 | 713715, 724059 | A round ends before the lost migration is published again |
-| P5 | 710470, 744389 | Edits made under a right clock are moved by 69 minutes forward or eight hours back, on devices with other clock errors and pauses of eight hours. 710470 ran only at `e34886c` |
-| P5 | 720173, 721336, 740004 | Edits made under a clock that reads 1970 are dated a day, 4.4 s and 2.3 s early; the limit is 2 s |
-| P5 | 715658 | The checker measures the run from its first read, which here follows a pause of a day |
-| P1 | 745280 | Simulator, confirmed: `SimulatedDisk` does not see an application's fsync, and attributes its frame to the next empty unsynced transaction |
-| P3, P4 | 734118 | Simulator, confirmed: every site starts with an apparent clock step of one hour against its template, which a later error of minus one hour cancels |
+| 1 | P7: after a SQL `BEGIN IMMEDIATE`, the JDBC driver waited for a WAL restart while it held the write lock | Fixed in `625ad35d` |
+| 2 | P6: fetching a row's collected clocks showed one derived value of a transaction that had not arrived | Fixed |
+| 3 | A late edit showed over a newer collected write until a still newer one arrived. The manual called that intended | Fixed twice, last in `51b774d7` |
+| 4 | P9: conflicts on transformed columns were not listed | Fixed in `9bd4c7cc`, `9be51c9c` and `20071746` |
+| 5 | P7: a restored or emptied depot held up to 220,000 edits as `history` for minutes, without a log line. In run 401 a device's `compare` also made no progress | Fixed in `3af55dc7`: each advance of the horizon had restarted the fetch |
+| 6 | P6: a restored device regains its transactions 1 to n and commits n + 1. Other sites can show n + 1 before n, because its predecessor is on the other fork. The final rows are right | **Not fixed**, and not exempted |
+| 7 | P2, P7: a depot with a flipped bit serves a snapshot before it compares. Depots that join from it keep the wrong value, and outvote devices that have the right one. The checker flips the same bit on every depot, which makes such a majority likelier | **Not fixed** |
 
-The process checker's record does not cover transforms, assigned keys, constraints, files of release 0.1.0, restored
-devices, forged messages, full disks or replicas of 2 GB. For P9 it covers the conflict list and dropped values only.
+The record does not cover assigned keys, constraints, clones, forged messages, full disks or replicas of 2 GB. For P9 it
+covers the conflict list and dropped values only, and it allows either answer for about three quarters of the contended writes.
