@@ -38,6 +38,10 @@ final class ExpectedRow {
       exists = write.kind() == RecordKind.INSERT_END;
       hasMissedDelete = false;
       knownValues.clear();
+    } else if (!exists) {
+      // The update proves an insert without an end record.
+      exists = true;
+      hasMissedDelete = true;
     }
     write.values().forEach(value -> knownValues.put(value.columnId(), value.value()));
   }
