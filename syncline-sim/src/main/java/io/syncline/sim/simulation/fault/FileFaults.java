@@ -43,7 +43,7 @@ final class FileFaults implements FaultGroup {
 
   /** A depot that was stopped in order compares its contents only after an hour. */
   private static boolean isComparedSoon(SimulatedSite site) {
-    return site.hasReplica() && (site.isRunning() || !site.isDepot());
+    return site.hasReplica() && (site.findDepot().isPresent() || !site.isDepot());
   }
 
   private void flipBit(SimulatedSite site) {
