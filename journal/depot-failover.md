@@ -13,3 +13,19 @@ takes over 0.75 s makes several, and may use another depot than its first.
 
 Four voters could all lie in one region. Regions would need a new option that an operator must set correctly. Instead
 every depot that has answered votes, and a publication opens one connection per depot.
+
+## With real processes
+
+Eight depots on loopback, silenced with SIGSTOP, at a load average of 50 to 80 on 32 cores. Six samples each, from three
+alternating runs. The edit is committed at the moment of the silence, and timed until a running depot shows it.
+
+| Case | Before | After |
+|---|---|---|
+| Extra time of a sync whose first depot is silent | 0.28 to 0.73 s | 0.46 to 0.82 s |
+| The same with half of the depots silent | 0.43 to 0.90 s | 0.53 to 0.87 s |
+| A watching laptop's edit, its depot silent | 1.6 to 3.2 s | 1.1 to 2.1 s |
+| The same with half of the depots silent | 2.1 to 3.1 s | 1.1 to 1.8 s |
+
+Counting two silent heartbeats took up to 3 s. A timer now ends the link 2 s after its last frame, the device redials
+without backoff, and no depot gets a head start. The three were measured only together; the first two rows did not
+change. One earlier sample took 3.2 s, with a script that did not wait for the laptop's first round.

@@ -23,6 +23,10 @@ one. It differs when other regions have a backlog that is older than anything in
 region waits for at most one part, which is one merge transaction. Between depots the own stream still goes first,
 because those entries have the fewest copies.
 
+A later storm defeated that rule. With a backlog of 540,000 edits, the last 35,000 waited behind up to 500,000 newer
+edits of the region, which took three or four merges instead of two and a p99 of 20.7 s. The region and the oldest
+stream now get equal shares of the bytes, between depots too.
+
 ## Parts
 
 The depot counts edits from the batch headers, and pauses in the range in which the count exceeds the part. That one
@@ -97,14 +101,11 @@ passes, each of which decoded every chunk, and two transactions. Packing them by
 the transaction's start to its first row from 0.9 to 1.0 s down to 0.2 to 0.5 s, and the sync to 7.6 and 9.7 s. With one
 transaction as well, an eight-core VM took 5.8, 8.2 and 8.5 s against 4.0, 5.3 and 5.5 s for large batches.
 
-## Not done
+## Own batches
 
-A device still downloads its own batches in its next round. Its log must have every entry of a stream, since it
-verifies the hash chain and relays ranges.
+A device's log must have every entry of a stream, since it verifies the hash chain and relays ranges.
 
-| Design | Why not |
+| Design | Verdict |
 |---|---|
 | The receipt carries the signatures, and the device appends its own bytes | Works only if nobody else pushed in between. It also gives a device that has only pushed a depot's ranges, which changes what a revocation must undo |
-| The depot sends references, and the device fills in the bytes | Needs reads of `data.db` on the log's path, and a fallback for a restored or cloned site |
-
-Both are sound, and save 4% of the download.
+| The depot sends references, and the device fills in the bytes | [Built later](working-day.md#own-batches), with a fallback for a restored or cloned site |

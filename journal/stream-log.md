@@ -70,8 +70,4 @@ before the first had finished. One run each:
 | 500,000 edits | 9.9 GB | 54 s | 379 MB | 351 MB |
 | 5 million edits (`--writers 250`) | 99 GB | 448 s | 660 MB | 633 MB |
 
-## Not done
-
-A device pulls its own batches back in its next round, because its log must have every entry of a stream. That adds
-4% to the usual backlog, but doubles the traffic of a device that is the only writer.
-[The pull's journal](pull-pipeline.md#not-done) has the two designs that would avoid it.
+[The working day](working-day.md) has the later work on packing and on own batches.
