@@ -98,14 +98,14 @@ Three or four benchmarks shared the machine, each on its own cores. Rows marked 
 | Eight cores | 134.7 + 6.3; 562 MB | 426,000/s | 1,000,000 | Not profiled. A table resolves on one thread, few fit the heap at once, and checkpoints are serial |
 | Ten times the backlog | 14.55; 507 MB | 1.20x | 0.4x | Not profiled. Its seven parts rewrite shared pages |
 | 2 million held edits, tmpfs | 4.52; slowest save 580 ms | 0.28 of 16 s | 0.2; 250 ms | Four commits, so that a live edit waits at most 1.5 s |
-| Wide * | 3.52, 2.63 | 0.48x for the first | 0.6x: met | The invocation timed out before the second run's check |
+| Wide * | 3.52, 2.63 | 0.48x for the first | 0.6x: met | The invocation timed out before the second run's check. On the busy machine without fsync: 0.38x, 480 MB |
 | Narrow * | 1.43, 1.58, 1.49 | 1.34x | 0.6x | Fixed costs |
 | Hot rows * | 1.53, 0.80, 0.76 | 0.80 s | 0.5 s | Fixed costs |
 | Large transactions * | 3.96, 1.60, 1.46 | 0.62x | 0.6x | As the reference |
 | Cold cache * | 6.16, 3.73, 2.82 | 1.11x | 0.6x | Not profiled. Each thread waits for its own reads |
 | Many indexes and large drops, half scale * | 2.99; slowest save 120 ms; 496 MB | 0.53x | | Its file is 1.20x the plain one |
 | FTS5 index * | 12.21; slowest save 582 ms; 473 MB | 5.1x | | 25 SQL transactions that rewrite shared pages, each followed by a pause of 100 ms |
-| The same with transactions of 100,000 edits, busy machine, fsync disabled | 11.28, 9.91; slowest save 1,978 ms; 460 MB | 3.8x, 3.4x | | Each stays whole |
+| The same with transactions of 100,000 edits, busy machine, fsync disabled | 11.28, 9.91; slowest save 1,978 ms; 460 MB | 3.8x, 3.4x | | Each stays whole, and held the lock for 1.5 to 2.4 s |
 | Late edits of a converted column against none, tmpfs | 3.00, 6.38, 2.74 against 2.93, 4.51, 2.50 | 1.02x | 1.15x: met, within wide noise | |
 | The same with every edit on that column * | 2.84, 2.80, 3.81 against 3.21, 3.48, 2.79 | 0.88x | Met | |
 
