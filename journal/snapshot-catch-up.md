@@ -83,3 +83,82 @@ The fixture enrols 4,000 sites that the laptop does not know. The depot counted 
 complete once it had the laptop's, and sent ranges between its own remaining records. The laptop holds ranges back
 until it has all records, and stops reading at 4 MiB, so each attempt ended in the handshake's timeout. No data now
 precedes a site's last record (`BulkEnrolmentTest`).
+
+# The missed week, with saves going on
+
+The sections above describe the first design. Its single transaction made saves fail, and the targets were 30 s at
+1 Gbit/s, 200 s at 35 Mbit/s, 40 s each for 25 laptops, saves within 250 ms (p99 100 ms) and 512 MB.
+
+## Loading outside the lock
+
+| Option | Verdict |
+|---|---|
+| Build copies beside the tables and exchange root pages, as migrations do | Not built. The file would hold both versions, and free pages never return |
+| Merge the snapshot's rows in many short transactions | Not built. Transactions would not become visible whole |
+| Chosen: run the join inside the downloaded file, then replace the B-trees in one staged commit | The SQL loader's logic is reused. Roots stay, and old pages are overwritten |
+
+The downloaded file takes the site's internal tables and local indexes, and all writes stay in its WAL. Saves are repeated
+there, and each rebase copies only the pages that changed on either side. The last hold of a 1.26 million frame commit took
+64 ms. A table with a local trigger is copied into that file and joined row by row. A local table that both a save and
+the join change cannot be merged in general, so the device then uses the log. A full-text index keyed by rowid holds
+only derived data, and is taken over.
+
+## The whole snapshot against the changed rows
+
+Both were built, and both stay: `b3b71ff` has the staged load, and `74e97051` the changed rows. The device starts the
+snapshot, and switches after 2 s if it arrives at under 40 MB of the file a second. The estimate's constants are now
+4 µs per edit, 8.5 ns per byte for the snapshot and 30 ns for its changed rows.
+
+| 80 million edits | MB received | 1 Gbit/s | 35 Mbit/s |
+|---|---|---|---|
+| Log | 1,324 (file size) | Not run | At least 303 s, computed |
+| Snapshot | 1,517 | 70.2, 45.3, 60.3, 35.7 s | At least 347 s, computed |
+| Changed rows | 778 | About 100 s to encode, extrapolated from the first 444 MB | 202.2, 199.7 s |
+
+A first version ran its stages in sequence. At a tenth of the size and 1 Gbit/s it took 8.6 s to encode, 0.7 s to send and
+12.8 s to merge, against 10.1 s for a whole sync by snapshot. So the stages now overlap, and serve only slow links.
+Rows are selected by each author's least clock in the log after the device's vector: with one bound for all, a single late
+laptop would select weeks of rows. Each row carries all its edited cells, because the receiver may have collected clocks.
+
+## Measurements
+
+The machine was shared, at load averages of 30 to 150, so the runs differ widely, and they were not alternated with the old
+version. The link is a throttling proxy. The laptop had four cores and the disk, and the depot's files were in memory.
+A plain client inserted ten rows a second into one table. Every run below passed the contents check, unless stated.
+
+| Run | Seconds | Saves: p99, maximum, ms | Private MB |
+|---|---|---|---|
+| 1 Gbit/s, building the snapshot | 70.2; 45.3; 60.3; 35.7 | 5,512, 6,192; 104, 331; 146, 428; 340, 538 | 502 to 512 |
+| 35 Mbit/s, before and after syncing the copy every 10 ms and halving the frame buffer | 202.2; 199.7 | 4,690, 6,582; 56, 474 | 558; 520 |
+| 25 copies of one laptop in ten minutes, one link, files in memory, unpinned | Median 39.2, 27.9 to 69.4; 13 within 40 | Maxima 269 to 1,800, and once 7,254 | 507 to 515 |
+| Fallback: SQL under the lock | 76.6 | Maximum 39,141 | 513 |
+| A tenth, with a full-text index, in memory: staged; SQL | 35.4; 39.0 | Maximum 352; 18,834 | 327; 358 |
+| A tenth, beside 12,700 more saves a second; contents check cut short | 46.9 | Maximum 5,242 | 509 |
+
+**30 s is missed.** The best first run spent 5.2 s on control records, migrations, the probe's merge and the push, 5.8 s
+waiting for the build, 14.1 s on the transfer (12.1 s is the link's limit) and 10.6 s on the load. With a cached snapshot,
+four of the 25 laptops took under 30 s. The last eleven all missed 40 s, while other jobs raised the load average to 150.
+
+**250 ms is missed.** The slowest saves fall in the migrations and first merge, or near the commit; their cause was not isolated.
+A 6 s save came at the end of a run in which Syncline had nothing left to checkpoint, so the client's automatic checkpoint
+had most likely copied the WAL. The checkpoint's barrier was fixed after these runs, and they were not repeated.
+
+| Change | Its own effect |
+|---|---|
+| zstd 3 instead of 1, compressed once | 9% fewer bytes; level 9 would save 3% more at a quarter of the speed |
+| The benchmark compacts the depot's clocks first, as a week would | 2,239 to 1,517 MB; before it, runs took 61.1 and 82.5 s |
+
+Not measured: an aged laptop, and a depot with a year of row clocks, all of which a whole snapshot carries.
+
+## Gates
+
+| Gate | Result |
+|---|---|
+| Staged against SQL loads, beside a saving client | 300 seeds equal. The lost value of a conflict that the site's own DELETE won can differ, and is not compared |
+| Changed rows against the whole snapshot | 300 seeds equal |
+| Replacing random tables beside clients | 3,000 without a difference |
+| The page commit: `kill -9` at 264 steps; I/O errors and interrupts at 468 | Whole commits |
+| The page commit: 10,000 power-loss images | Passed once the harness recorded a client's automatic checkpoint; without that it failed |
+
+The differential fuzzer found two bugs. Merging the site's rows back listed writes that the site had replaced itself. And the
+staged file's empty outbox made earlier edits name the wrong writes as replaced.
