@@ -90,3 +90,7 @@ If the log no longer has the write, a rebuild leaves the flipped value everywher
 
 Collection first broke the log's evidence: timestamps before the horizon count as zero, so logged writes were ignored. The depot now
 keeps those that its own clock shows.
+
+The process checker then showed depots that had joined from a damaged one overwriting healthy devices. The main cause was that another value with an equal
+timestamp counted as a further write, so one depot without the log sufficed. A new depot now compares all its rows at once,
+and a site asks headquarters before it follows a majority: a value that its log confirms stays. If headquarters does not answer, the majority still wins.

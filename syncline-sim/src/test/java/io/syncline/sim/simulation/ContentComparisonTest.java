@@ -7,6 +7,7 @@ import io.syncline.sim.simulation.fleet.BitFlips;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.Replica;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.integrity.Resolution;
@@ -151,6 +152,40 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
 
     assertThat(readJobs(laptop)).containsExactly("a=done", "b=other", "c=open");
     assertThat(laptop.getReplica().getStatus().quarantinedEditCount()).isZero();
+  }
+
+  @Test
+  void logOfHeadquartersOverrulesMajorityOfDepots() {
+    fleet.addSite("north", Role.DEPOT);
+    fleet.addSite("south", Role.DEPOT);
+    fleet.getScheduler().runFor(20_000);
+
+    SimulatedSite east = fleet.addSite("east", Role.DEPOT);
+    SimulatedSite west = fleet.addSite("west", Role.DEPOT);
+    fleet.getScheduler().runFor(70_000);
+    for (SimulatedSite depot : List.of(east, west)) {
+      try (StreamLog log = depot.findSite().orElseThrow().openLog()) {
+        log.getHeads().createCopy().getOffsets().forEach(log::restartStream);
+      }
+      flipBit(depot, "value-0".getBytes(StandardCharsets.UTF_8));
+    }
+
+    syncDevice(laptop, east, west);
+
+    assertThat(fleet.awaitResult(laptop.callDevice(DeviceNode::awaitComparison)).problem())
+        .isNull();
+    assertThat(readJobs(east)).isEqualTo(readJobs(west)).contains("a=value-1");
+    assertThat(readJobs(laptop)).contains("a=value-0");
+  }
+
+  @Test
+  void newDepotComparesAllRowsAtOnce() {
+    SimulatedSite north = fleet.addSite("north", Role.DEPOT);
+    flipBit(north, "value-0".getBytes(StandardCharsets.UTF_8));
+
+    fleet.getScheduler().runFor(70_000);
+
+    assertThat(readJobs(north)).contains("a=value-0");
   }
 
   @Test

@@ -70,7 +70,7 @@ public final class RowContents {
     if (!isConsistent || !other.isConsistent) {
       return isConsistent;
     }
-    return !isSameState(state, other.state)
+    return !isSameState(removeValues(state), removeValues(other.state))
         && resultsFrom(other, state.withCells(selectCells(table, state, collectedClock)));
   }
 
@@ -168,6 +168,10 @@ public final class RowContents {
 
   private static boolean hasSameTimestamp(Cell cell, @Nullable Cell other) {
     return other != null && cell.timestamp().equals(other.timestamp());
+  }
+
+  private static RowState removeValues(RowState row) {
+    return row.withCells(row.cells().stream().map(cell -> cell.withValue(null)).toList());
   }
 
   private static boolean isSameState(RowState left, RowState right) {

@@ -123,7 +123,8 @@ public record RowVersion(
     return new RowVersion(table, key, clock, written);
   }
 
-  private boolean isShown(Cell write) {
+  /** Returns whether the clock says that the row has the value of {@code write}. */
+  public boolean isShown(Cell write) {
     if (clock == null) {
       return false;
     }

@@ -153,6 +153,9 @@ final class ComparisonResponder {
     }
     ComparedRow.Builder answer =
         ComparisonMessages.encodeVersion(version, request.getCollectedClock());
+    loggedWrites.cells().stream()
+        .filter(version::isShown)
+        .forEach(cell -> answer.addLoggedColumnIds(cell.columnId()));
     if (canPeerVote()) {
       votes.recordVote(row, answer.getContentHash(), peer, peerRow.getContentHash());
     }

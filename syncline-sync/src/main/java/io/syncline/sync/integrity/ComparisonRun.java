@@ -9,15 +9,18 @@ import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.protocol.wire.ComparisonReply;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.Role;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Compares the suspect rows and then each due part. Confined to the event loop; use an instance
@@ -160,7 +163,19 @@ final class ComparisonRun {
   private CompletableFuture<Void> reconcileRows(Set<RowReference> rows) {
     return depots.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : new RowReconciler(reader, writer, depots, resolution).reconcileRows(rows);
+        : new RowReconciler(reader, writer, depots, findHeadquarters(), resolution)
+            .reconcileRows(rows);
+  }
+
+  private Optional<Supplier<ComparisonConnection>> findHeadquarters() {
+    return services.getControl().getView().getDepots().stream()
+        .filter(
+            depot ->
+                depot.identity().role() == Role.HEADQUARTERS
+                    && depot.identity().siteId() != services.getSiteId())
+        .flatMap(depot -> Stream.ofNullable(depot.address()))
+        .findFirst()
+        .map(address -> () -> getConnection(address));
   }
 
   private CompletableFuture<Boolean> finishPart(LocalPart part) {

@@ -4,6 +4,7 @@ import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.integrity.ReplicaPosition;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.sync.files.FileFailures;
@@ -80,7 +81,12 @@ final class ComparisonSchedule {
       throw FileFailures.describeFailure("read", file, e);
     }
     boolean isRestored = readPositionSum(replica) < positionSum;
-    if (isRestored) {
+    // A depot must not vote for days with the damage of the snapshot from which it was created.
+    long copyStartMillis = FileWarnings.readCopyStartMillis(replica.getDatabase());
+    boolean isNewDepot =
+        site.getIdentity().role().isDepot()
+            && copyStartMillis > (Files.exists(file) ? lastPassMillis : 0);
+    if (isRestored || (isNewDepot && !isFullPassDue)) {
       requestFullPass();
     }
     recordPosition(replica);

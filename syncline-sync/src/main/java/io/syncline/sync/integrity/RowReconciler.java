@@ -1,7 +1,9 @@
 package io.syncline.sync.integrity;
 
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.RowContents;
@@ -20,11 +22,13 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +41,12 @@ final class RowReconciler {
   private final StorageWorker<Replica> reader;
   private final RepairWriter writer;
   private final List<Supplier<ComparisonConnection>> depots;
+  private final Optional<Supplier<ComparisonConnection>> headquarters;
   private final Resolution resolution;
+
+  /** The replacements that only a majority supports, until headquarters has been asked. */
+  private final Map<RowReference, RowRepair> majorityRepairs = new TreeMap<>();
+
   private final Map<RowReference, Dispute> disputes = new TreeMap<>();
 
   /**
@@ -62,7 +71,9 @@ final class RowReconciler {
       StorageWorker<Replica> reader,
       RepairWriter writer,
       List<Supplier<ComparisonConnection>> depots,
+      Optional<Supplier<ComparisonConnection>> headquarters,
       Resolution resolution) {
+    this.headquarters = headquarters;
     this.reader = reader;
     this.writer = writer;
     this.depots = depots;
@@ -73,18 +84,46 @@ final class RowReconciler {
   CompletableFuture<Void> reconcileRows(Collection<RowReference> rows) {
     CompletableFuture<Void> work = askDepot(depots.get(0), List.copyOf(rows));
     for (Supplier<ComparisonConnection> depot : depots.subList(1, depots.size())) {
-      work =
-          work.thenCompose(
-              unused ->
-                  askDepot(depot, List.copyOf(disputes.keySet()))
-                      .exceptionallyCompose(
-                          failure ->
-                              Futures.unwrapFailure(failure) instanceof PostponedException
-                                  ? CompletableFuture.completedFuture(null)
-                                  : CompletableFuture.failedFuture(failure)));
+      work = work.thenCompose(unused -> tryAskDepot(depot, disputes.keySet()));
+    }
+    if (headquarters
+        .isPresent()) { // Depots that joined from a damaged one have neither its log nor an
+      // independent copy.
+      work = work.thenCompose(unused -> tryAskDepot(headquarters.get(), majorityRepairs.keySet()));
     }
     return work.thenCompose(
-        unused -> writer.applyRepairs(disputes.values().stream().map(Dispute::listing).toList()));
+        unused ->
+            writer.applyRepairs(
+                Stream.concat(
+                        majorityRepairs.values().stream(),
+                        disputes.values().stream().map(Dispute::listing))
+                    .toList()));
+  }
+
+  private CompletableFuture<Void> tryAskDepot(
+      Supplier<ComparisonConnection> depot, Set<RowReference> rows) {
+    return askDepot(depot, List.copyOf(rows))
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrapFailure(failure) instanceof PostponedException
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Returns whether the log of the answering depot has a column in which the two versions differ.
+   */
+  private static boolean isDifferenceLogged(RowRepair repair, ComparedRow answer) {
+    List<Value> values = repair.compared().values();
+    List<Value> otherValues = Objects.requireNonNull(repair.other()).values();
+    List<Column> columns = repair.compared().table().getCellColumns();
+    return values != null
+        && otherValues != null
+        && IntStream.range(0, columns.size())
+            .anyMatch(
+                index ->
+                    !values.get(index).equals(otherValues.get(index))
+                        && answer.getLoggedColumnIdsList().contains(columns.get(index).id()));
   }
 
   private CompletableFuture<Void> askDepot(
@@ -136,6 +175,11 @@ final class RowReconciler {
     }
     long collectedClock = local.request().getCollectedClock();
     RowContents contents = version.toContents(collectedClock);
+    RowRepair majorityRepair = majorityRepairs.get(row);
+    if (majorityRepair != null && !isDifferenceLogged(majorityRepair, answer)) {
+      return Optional.empty();
+    }
+    majorityRepairs.remove(row);
     Dispute earlier = disputes.remove(row);
     if (contents.computeHash() == answer.getContentHash()) {
       return Optional.of(new RowRepair(RowRepair.Action.UNLIST, version, null, depotName))
@@ -153,12 +197,19 @@ final class RowReconciler {
         && other.isConsistent()
         && (resolution == Resolution.KEEP_DEPOT
             || other.toContents(collectedClock).shouldReplace(contents, isConfirmed))) {
-      return Optional.of(
+      RowRepair repair =
           new RowRepair(
               RowRepair.Action.REPLACE,
               version,
               other.keepEqualClock(version, collectedClock),
-              depotName));
+              depotName);
+      if (resolution == Resolution.KEEP_DEPOT
+          || isDifferenceLogged(repair, answer)
+          || other.toContents(collectedClock).shouldReplace(contents, false)) {
+        return Optional.of(repair);
+      }
+      majorityRepairs.put(row, repair);
+      return Optional.empty();
     }
     if (resolution == Resolution.KEEP_SITE) {
       return Optional.of(new RowRepair(RowRepair.Action.REPLICATE, version, other, depotName));
