@@ -54,3 +54,49 @@ so the first one still exempts any edit that had not spread when the deferred on
 No seed found a fault in the row merge or the quarantine's replay, which an earlier model had covered. The
 bugs were in snapshots, retention, clocks and enrolment, which it had not. Six involve a snapshot: it is a
 second way for data to travel, and each rule of the first way had to be stated again for it.
+
+## Release 0.2.0
+
+Fresh seeds ran continuously while collection, staged snapshot loads and the packed log were built. With mixed releases,
+each site starts on the classes and files of 0.1.0, in a class loader of their own. Emulating that release was rejected, because it would have tested the emulation.
+
+| Failed of all seeds | Default writer | Page writer | Mixed releases |
+|---|---|---|---|
+| 16 commits from `96803e0` to `51b774d7` | 19 of 3,200 | 7 of 1,440 | 7 of 1,280 |
+| `1527a6c7`, `3af55dc7` and `8068cb04` | 1 of 1,200 | 1 of 560 | 2 of 560 |
+| `844413e6` and `00ecd3a6` | 0 of 600 | 0 of 280 | 0 of 280 |
+
+The 2,320 seeds of the second row merged 9,443 edits after a later edit's clock had been collected, restored 261 depots from before a revocation,
+and started 4,623 rounds of an old device with an upgraded depot. A table rebuild lay inside 83 pins, 105 restores, 102 clones and 239 snapshot loads.
+
+| Promise | Seeds | Cause, now fixed |
+|---|---|---|
+| P9 | 745290, 742285 | One seen state served all unsealed edits of a row. [Conflicts](conflicts.md) has this and the next two |
+| P9 | 722036, 725338, 734027 | Two copies of a site wrote equal timestamps |
+| P9 | 722066, 733225, 735101, 742253 | An INSERT of a missing row was taken to have seen nothing |
+| P5 | 710470, 720173, 740004, 744389 | [A step in the wrong gap](restamping.md). 721336 no longer reproduced |
+| P9 | 800345 | A snapshot's derived value was taken for a tied write |
+| P7, P9 | 801314, 802377 | A staged load read its own empty outbox's sequence, and damaged a seen record |
+| P9 | 802109, 802142 | Restoring collected clocks took a clone's pending write as applied |
+| P9 | 811169 | A snapshot had collected the winner's clock. Inferred from the trace, and reproduced in a test |
+| P3 | 803146, 805042, 808089 | A late edit showed over a collected one until a pending write arrived |
+| P7 | 804006, 805619, 809105 | The last depot kept a flipped bit |
+| P7 | 813000, 813078 and eight more | One commit made late batches wait for ever, and listed equal rows as different |
+
+| Not fixed | Seeds | Cause |
+|---|---|---|
+| P5 | 807113 | A clock read 2099 twice around a pause of eight hours, and a right edit moved back by the pause |
+| P3 | 808638, 820330 | A pinned site that has collected holds a late batch until it is unpinned |
+| P9 | 822275 | A snapshot of a depot with 20 s of history removed the clock of the site's own write, which then lost unlisted |
+| P9 | 806608 | A write that lost to a DELETE stays listed, although a site on 0.1.0 also replaced it knowingly |
+
+| Mistake in the simulator | Seeds |
+|---|---|
+| Processes did not read their host's uptime, so reboots had no effect and each run began with an apparent step | 734118 |
+| The disk did not see the application's fsync | 745280 |
+| The clock checker measured the run from its first read, and ignored a clone's errors for a copied edit | 715658 |
+| A frame from a site without the revocation erased all evidence of leaks, and revoked devices stopped trying by themselves | |
+| Faults beyond the limits: two depots that boot with one wrong time; a flipped bit whose comparison is due after the run; an only depot that loses its edits from both files | 800627, 801629, 821669, 823669, 807037 |
+
+Each of the 15 planted bugs was detected, the slowest at seed 264. Two had to be rewritten, because other code masked them:
+a revoked depot stops by itself, and an unknown column now raises an exception.
