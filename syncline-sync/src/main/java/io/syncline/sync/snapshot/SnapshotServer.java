@@ -91,8 +91,9 @@ public final class SnapshotServer implements AutoCloseable {
    */
   public void prepareCatchUp(long editCount) {
     mergedEditCount = editCount;
+    // The device may be resuming, so only its own request may replace the cached snapshot.
     Futures.handleOutcome(
-        acquireSnapshot(ManifestRequest.newBuilder().setIsCatchUp(true).build()),
+        acquireSnapshot(ManifestRequest.newBuilder().setIsResuming(true).build()),
         snapshot -> {},
         failure -> {}); // The device's request builds again and reports the failure.
   }
