@@ -58,15 +58,6 @@ final class RollbackGuard {
     return updateState((state, latest) -> state.getOwnHeadHash().equals(encodeHeadHash(view)));
   }
 
-  /** Returns the depots whose answer is still needed. */
-  Set<Integer> listPendingDepotIds() {
-    return updateState(
-        (state, view) ->
-            listConfirmingPeerIds(state, view).stream()
-                .filter(siteId -> !hasConfirmed(state, view, siteId))
-                .collect(Collectors.toSet()));
-  }
-
   /** Fails, naming the sites that have not answered, unless the chain is confirmed. */
   void checkConfirmed(Map<Address, String> depotFailures) {
     if (!isConfirmed()) {
