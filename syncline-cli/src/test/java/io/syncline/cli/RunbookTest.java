@@ -102,14 +102,20 @@ class RunbookTest {
   }
 
   @Test
-  void fleetMarksVoters() throws IOException {
-    fleet.addDepot("north");
-    fleet.publishMigration("ALTER TABLE job ADD hours REAL");
+  void fleetMarksVoters() {
+    assertThat(listVoters()).isEmpty();
 
-    assertThat(fleet.readReport("fleet", HEADQUARTERS).get("sites"))
-        .filteredOn(site -> site.get("is_voter").asBoolean())
+    fleet.addDepot("north");
+
+    TestFleet.waitUntil("headquarters has appointed a voter", () -> !listVoters().isEmpty());
+    assertThat(listVoters()).containsExactly("north");
+  }
+
+  private List<String> listVoters() {
+    return fleet.readReport("fleet", HEADQUARTERS).findParents("is_voter").stream()
+        .filter(site -> site.get("is_voter").asBoolean())
         .map(site -> site.get("name").asText())
-        .containsExactly("north");
+        .toList();
   }
 
   @Test
