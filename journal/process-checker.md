@@ -186,8 +186,8 @@ run there, without their calls of newer classes. That found four weaknesses:
 `SharedRowModel` does not use `ReferenceModel`, which needs each edit's timestamp. The record has only a partial order from
 true time and causality, and timestamps taken from the product would hide a wrong restamping.
 
-Every run is listed. Seeds 301 to 403 ran on 22 two-core virtual machines in two regions 40 ms apart, three fleets at a time.
-Together they had 29 power losses that discarded unsynced writes, 12 partitions and 18 pauses. The others ran on one busy machine.
+Every run is listed. Seeds 301 to 403 and 601 to 603 ran on 22 two-core virtual machines in two regions 40 ms apart, three fleets at a time.
+Together they had 48 power losses that discarded unsynced writes, 22 partitions and 22 pauses. The others ran on one busy machine.
 M is `--previous-release`, C is `--history-seconds`, R is `--revoke-depot`, B is `--bulk-rows`, 1 is an only depot, and P forces the page writer.
 
 | Seed | Code | Options | Transactions | Result |
@@ -209,8 +209,13 @@ M is `--previous-release`, C is `--history-seconds`, R is `--revoke-depot`, B is
 | 402, 403 | `51b774d7` | M C B R; 1 C B | 7,864; 3,301 | Passed |
 | 501 | `3af55dc7` | P M C B | 4,228 | **Failed**: findings 6 and 7 |
 | 502 | `3af55dc7` | M C B R | 3,641 | **Failed**: finding 7 |
+| 501, 502 again | `e91601cb` | the same | 5,232; 4,323 | **Failed**: finding 6. The missing transactions also broke `BULK_CONTENTS` and a pinned audit in those reads |
+| 601 | `e91601cb` | P M C B | 8,033 | Passed |
+| 602 | `e91601cb` | M C B R | 7,743 | **Failed**: finding 8 |
+| 603 | `e91601cb` | 1 C B | 3,181 | Passed |
 
-No run lost an edit, and all sites that reached their final audit had equal contents.
+No run lost an edit, and all sites that reached their final audit had equal contents. `distribution/test-upgrade.sh` passed at
+`92a8568f`, `3af55dc7` and `e91601cb`.
 
 | | Finding | State |
 |---|---|---|
@@ -220,7 +225,8 @@ No run lost an edit, and all sites that reached their final audit had equal cont
 | 4 | P9: conflicts on transformed columns were not listed | Fixed in `9bd4c7cc`, `9be51c9c` and `20071746` |
 | 5 | P7: a restored or emptied depot held up to 220,000 edits as `history` for minutes, without a log line. In run 401 a device's `compare` also made no progress | Fixed in `3af55dc7`: each advance of the horizon had restarted the fetch |
 | 6 | P6: a restored device regains its transactions 1 to n and commits n + 1. Other sites can show n + 1 before n, because its predecessor is on the other fork. The final rows are right | **Not fixed**, and not exempted |
-| 7 | P2, P7: a depot with a flipped bit serves a snapshot before it compares. Depots that join from it keep the wrong value, and outvote devices that have the right one. The checker flips the same bit on every depot, which makes such a majority likelier | **Not fixed** |
+| 7 | P2, P7: a depot with a flipped bit serves a snapshot before it compares. Depots that join from it keep the wrong value, and outvote devices that have the right one. The checker flips the same bit on every depot, which makes such a majority likelier | Fixed in `e91601cb`. The majority still wins if headquarters does not answer |
+| 8 | P9: a pinned device was unpinned and rebuilt from a snapshot after a depot's revocation. Six of the run's 1,731 required conflicts, all on that device's last writes of transformed columns, are not listed | **Not fixed**; the cause is unknown |
 
 The record does not cover assigned keys, constraints, clones, forged messages, full disks or replicas of 2 GB. For P9 it
 covers the conflict list and dropped values only, and it allows either answer for about three quarters of the contended writes.
