@@ -149,6 +149,27 @@ class CollectedConflictTest {
         .containsExactly("'done','undetermined'");
   }
 
+  @Test
+  void listsWriteOfTransformedColumnThatASnapshotReplacesWithoutAClock() {
+    fleet.publishMigration("UPDATE job SET state = upper(state)");
+    fleet.applyMigrations(ben);
+    fleet.commitBatch(ben, UPDATE_SQL);
+    mergeBatches(ben, fleet.commitBatch(ana, "UPDATE job SET state = 'kept' WHERE id = 2"));
+    Replica depot = fleet.joinFrom(ben);
+    fleet.advanceClock(11 * DAY_MILLIS);
+    collectClocks(depot, 2);
+    Path snapshotFile = directory.resolve("snapshot.db");
+    depot.writeSnapshot(snapshotFile);
+    fleet.applyMigrations(ana);
+
+    ana.rebuildFromSnapshot(snapshotFile, () -> {});
+
+    assertThat(queryRows(ana, "SELECT state FROM job ORDER BY id"))
+        .containsExactly("'billed'", "'KEPT'");
+    assertThat(queryRows(ana, "SELECT lost_value, kind FROM syncline_conflicts"))
+        .containsExactly("'done','undetermined'");
+  }
+
   private void recordContactAfter(int dayCount) {
     fleet.advanceClock(dayCount * DAY_MILLIS);
     new DeliveryTimes(ana.getDatabase()).recordContact(fleet.getEpochMillis(), HISTORY_MILLIS);
@@ -156,7 +177,11 @@ class CollectedConflictTest {
 
   private void collectClocksAfter(Replica replica, int dayCount) {
     fleet.advanceClock(dayCount * DAY_MILLIS);
-    new Horizon(Timestamp.toClock(fleet.getEpochMillis() - HISTORY_MILLIS), 1)
+    collectClocks(replica, 1);
+  }
+
+  private void collectClocks(Replica replica, int schemaVersion) {
+    new Horizon(Timestamp.toClock(fleet.getEpochMillis() - HISTORY_MILLIS), schemaVersion)
         .storeHorizon(replica.getDatabase());
     while (replica.compactRowClocks()) {
       // Each call is one bounded step.

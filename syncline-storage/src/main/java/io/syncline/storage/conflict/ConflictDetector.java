@@ -157,15 +157,26 @@ public final class ConflictDetector {
         cell ->
             cell.columnId() > SiteWrite.INSERT_COLUMN_ID
                 && cell.timestamp().clock() < horizonClock
-                && !table.getColumn(cell.columnId()).isDropped()
+                && table.getLineage().isContinued(cell.columnId())
                 && isShown(cell, shown));
     for (SiteWrite write : writes) {
-      Cell other = snapshotRow.findCell(write.cell().columnId());
-      if (other == null
-          || !findValue(clock.key(), other.columnId(), write.cell()).equals(other.value())) {
+      if (!hasValueOfWrite(snapshotRow, write.cell())) {
         storeLoss(clock, write, new Loss(Conflict.Kind.UNDETERMINED, null));
       }
     }
+  }
+
+  /** Once a hidden column is collected, only the live column that replaces it shows its write. */
+  private boolean hasValueOfWrite(RowState snapshotRow, Cell write) {
+    RowKey key = snapshotRow.key();
+    for (Column column : table.getLineage().getDerivedColumns()) {
+      Cell successor = snapshotRow.findCell(column.id());
+      if (successor != null && table.getLineage().replaces(column.id(), write.columnId())) {
+        return findValue(key, column.id(), null).equals(successor.value());
+      }
+    }
+    Cell other = snapshotRow.findCell(write.columnId());
+    return other != null && findValue(key, write.columnId(), write).equals(other.value());
   }
 
   private List<SeenRows.Version> listSeenVersions(RowKey key, @Nullable RowState clock) {
