@@ -93,3 +93,9 @@ machines with eight AMD EPYC cores.
 | Migrations applied, snapshots, clones | 415,816, 44,930 and 48,094 |
 | Comparisons with the model, and those with held edits | 971,139 and 50,721 |
 | **Failed histories** | **0** |
+
+## 100,000 histories with collection
+
+Eight of the seeds from 6000000 failed at `1527a6c`. Seven required the drop of a column that one file had added and dropped,
+which only held a batch too long. In the other, `RAISE(FAIL)` stopped two key changes, a cascade recorded an UPDATE under the
+intermediate key, and the author could not merge another site's row with that key. Both causes are fixed.

@@ -226,7 +226,7 @@ No run lost an edit, and all sites that reached their final audit had equal cont
 | 5 | P7: a restored or emptied depot held up to 220,000 edits as `history` for minutes, without a log line. In run 401 a device's `compare` also made no progress | Fixed in `3af55dc7`: each advance of the horizon had restarted the fetch |
 | 6 | P6: a restored device regains its transactions 1 to n and commits n + 1. Other sites can show n + 1 before n, because its predecessor is on the other fork. The final rows are right | **Not fixed**, and not exempted |
 | 7 | P2, P7: a depot with a flipped bit serves a snapshot before it compares. Depots that join from it keep the wrong value, and outvote devices that have the right one. The checker flips the same bit on every depot, which makes such a majority likelier | Fixed in `e91601cb`. The majority still wins if headquarters does not answer |
-| 8 | P9: a pinned device was unpinned and rebuilt from a snapshot after a depot's revocation. Six of the run's 1,731 required conflicts, all on that device's last writes of transformed columns, are not listed | **Not fixed**; the cause is unknown |
+| 8 | P9: a pinned device was unpinned and rebuilt from a snapshot after a depot's revocation. Six of the run's 1,731 required conflicts, all on that device's last writes of transformed columns, are not listed | `2cc06e8` fixes a case with this symptom: a write of a hidden column was not examined if the snapshot had collected the winner's clock. The run on real machines was not repeated |
 
 The record does not cover assigned keys, constraints, clones, forged messages, full disks or replicas of 2 GB. For P9 it
 covers the conflict list and dropped values only, and it allows either answer for about three quarters of the contended writes.

@@ -162,3 +162,9 @@ Not measured: an aged laptop, and a depot with a year of row clocks, all of whic
 
 The differential fuzzer found two bugs. Merging the site's rows back listed writes that the site had replaced itself. And the
 staged file's empty outbox made earlier edits name the wrong writes as replaced.
+
+## After the checkpoint barrier's fix
+
+Three runs at `7872007` and 1 Gbit/s, with all files on the disk and a load average near 40, took 33.8, 33.7 and 36.8 s and
+at most 509 MB. The contents were right. No save stalled for seconds, but the slowest took 1.19, 1.09 and 0.76 s. Each came 9 to
+10 s into the sync, before the download, while the depot built the snapshot on the same disk. Whether that is the cause is unknown.
