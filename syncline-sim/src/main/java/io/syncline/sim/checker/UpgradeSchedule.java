@@ -7,9 +7,6 @@ import java.util.Set;
  * {@code docs/upgrading.md} requires.
  */
 final class UpgradeSchedule {
-  /** The last migration that the previous release may publish. */
-  static final int LAST_PREVIOUS_VERSION = 2;
-
   private static final int DEVICE_PERIOD = 12;
 
   private UpgradeSchedule() {}
