@@ -77,6 +77,11 @@ public final class StagedEdits {
         != 0;
   }
 
+  /** Deletes the edits of every attempt to publish {@code version}. */
+  void deleteVersion(int version) {
+    database.execute("DELETE FROM _syncline_staged_edit WHERE version = ?", version);
+  }
+
   /** Deletes the edits of every attempt to publish a version up to {@code version}. */
   public void deleteThrough(int version) {
     database.execute("DELETE FROM _syncline_staged_edit WHERE version <= ?", version);

@@ -51,6 +51,18 @@ class MigrationWorkflowTest extends TwoSiteTest {
   }
 
   @Test
+  void keepsResidualEditsOfEveryFile() throws IOException {
+    writeFile("V1__initial.sql", JOB + "INSERT INTO job VALUES ('j1', 'first')");
+    writeFile("V2__copy.sql", "INSERT INTO job SELECT 'j2', fax FROM job");
+    writeFile("V3__add.sql", "ALTER TABLE job ADD mail");
+
+    headquarters.applyMigrations(headquarters.workflow.prepareToPublish(planFiles(), directory));
+
+    assertThat(headquarters.queryRows("SELECT id, fax FROM job"))
+        .containsExactly("'j1','first'", "'j2','first'");
+  }
+
+  @Test
   void refusesEditedPublishedFile() throws IOException {
     writeFile("V1__initial.sql", JOB);
     planFiles().forEach(headquarters::publishPlan);
