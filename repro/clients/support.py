@@ -1,0 +1,32 @@
+"""Shared steps of the reproductions in this directory."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import SetupError, get_class_path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parent / "support"
+
+
+def get_java_command(class_name: str, *arguments: object) -> list[str]:
+    """The command for support/`class_name`.java, with the driver of the checkout or of SYNCLINE_JDBC_JAR."""
+    class_path = os.getenv("SYNCLINE_JDBC_JAR", get_class_path())
+    return ["java", "-Xmx1g", "-cp", class_path, str(SOURCE_DIRECTORY / f"{class_name}.java"), *map(str, arguments)]
+
+
+def run_java(class_name: str, *arguments: object, timeout_s: float = 300) -> dict[str, str]:
+    """Run support/`class_name`.java and return the NAME=VALUE lines of its standard output."""
+    result = subprocess.run(
+        get_java_command(class_name, *arguments),
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=timeout_s,
+    )
+    if result.returncode != 0:
+        raise SetupError(f"{class_name}: exit {result.returncode}: {result.stderr[-1500:]}")
+    print(result.stdout, end="")
+    return dict(line.split("=", 1) for line in result.stdout.splitlines() if "=" in line)

@@ -1,0 +1,214 @@
+"""Clocks and a TCP proxy for scenarios that span days. The host's clock never changes."""
+
+import contextlib
+import json
+import mmap
+import os
+import queue
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import HEADQUARTERS, Fleet, SetupError, get_skewed_environment, wait_until
+
+MINUTE_S = 60
+HOUR_S = 3600
+DAY_S = 86400
+JOB_SCHEMA_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT); INSERT INTO job VALUES (1, 'new'), (2, 'new');"
+PHOTO_SCHEMA_SQL = "CREATE TABLE photo(id INTEGER PRIMARY KEY, data BLOB); INSERT INTO photo VALUES (1, NULL);"
+NOTE_SQL = "SELECT note FROM job WHERE id = 1"
+LOST_VALUE_SQL = "SELECT lost_value FROM syncline_conflicts WHERE row_key = 1"
+
+
+class FaketimeClocks:
+    """One wall clock for the whole fleet, shifted by libfaketime. Servers restart at each advance."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.elapsed_s = 0
+        run_command, start_server = fleet.run_command, fleet.start_server
+        fleet.run_command = lambda command, site, *arguments, **options: run_command(
+            command, site, *arguments, **options, environment=self.get_environment(site)
+        )
+        fleet.start_server = lambda site, *arguments: start_server(
+            site, *arguments, environment=self.get_environment(site)
+        )
+
+    def get_environment(self, site: str) -> dict[str, str]:
+        return get_skewed_environment(f"+{self.elapsed_s}")
+
+    def advance_time(self, duration_s: int) -> None:
+        sites = list(self.fleet.servers)
+        for site in sites:
+            stop_server(self.fleet, site)
+        self.elapsed_s += duration_s
+        for site in sites:
+            self.fleet.start_server(site)
+
+    def execute_sql(self, site: str, sql: str) -> None:
+        """Run `sql` in the sqlite3 shell, under the clock of `site`."""
+        subprocess.run(
+            ["sqlite3", "-bail", "-cmd", ".timeout 60000", self.fleet.root / site / "data.db", sql],
+            stdin=subprocess.DEVNULL,
+            env=self.get_environment(site),
+            check=True,
+        )
+        time.sleep(0.02)
+
+
+class MachineClocks(FaketimeClocks):
+    """A wall clock, an uptime and a boot id per site; see support/machine_clock.c. Needs `cc`."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        super().__init__(fleet)
+        subprocess.run(
+            [
+                "cc",
+                "-O2",
+                "-shared",
+                "-fPIC",
+                "-o",
+                fleet.root / "machine_clock.so",
+                Path(__file__).resolve().parent / "support/machine_clock.c",
+                "-ldl",
+            ],
+            check=True,
+        )
+        (fleet.root / "clocks").write_bytes(bytes(4096))
+        with open(fleet.root / "clocks", "r+b") as clock_file:
+            self.state = memoryview(mmap.mmap(clock_file.fileno(), 4096)).cast("q")
+        self.machine_indexes: dict[str, int] = {}
+
+    def get_machine_index(self, site: str) -> int:
+        return self.machine_indexes.setdefault(site, len(self.machine_indexes) + 1)
+
+    def get_environment(self, site: str) -> dict[str, str]:
+        return os.environ | {
+            "LD_PRELOAD": str(self.fleet.root / "machine_clock.so"),
+            "CLOCK_FILE": str(self.fleet.root / "clocks"),
+            "CLOCK_MACHINE": str(self.get_machine_index(site)),
+        }
+
+    def advance_time(self, duration_s: int) -> None:
+        """Advance wall clocks and uptimes equally, so that no site observes a clock step."""
+        self.state[0] += duration_s
+
+    def set_clock_error(self, site: str, error_s: int) -> None:
+        self.state[3 * self.get_machine_index(site)] = error_s
+
+    def reboot_machine(self, site: str, error_s: int = 0) -> None:
+        """Give `site`, which must have no running process, a new boot id, an uptime of 0 and the clock error
+        `error_s`."""
+        self.state[3 * self.get_machine_index(site) + 1] = int(time.clock_gettime(time.CLOCK_BOOTTIME)) + self.state[0]
+        self.state[3 * self.get_machine_index(site) + 2] += 1
+        self.set_clock_error(site, error_s)
+
+    def slew_clock(self, site: str, adjustment_s: int) -> None:
+        """Apply the result of adjtimex(2) slewing, which changes wall clock and uptime equally."""
+        self.state[3 * self.get_machine_index(site)] += adjustment_s
+        self.state[3 * self.get_machine_index(site) + 1] -= adjustment_s
+
+
+def create_clocks(fleet: Fleet) -> FaketimeClocks:
+    """libfaketime by default; with `--uptime`, the uptimes advance too and servers keep running."""
+    return MachineClocks(fleet) if "--uptime" in sys.argv else FaketimeClocks(fleet)
+
+
+def stop_server(fleet: Fleet, site: str) -> None:
+    process = fleet.servers[site]
+    process.terminate()
+    process.wait(120)
+    del fleet.servers[site]
+
+
+def run_sync(fleet: Fleet, site: str, depot: str = HEADQUARTERS, expected_code: int | None = 0) -> dict[str, object]:
+    """Return the JSON result of one round, with `exit_code` and `stderr`."""
+    result = fleet.run_command("sync", site, "--depot", fleet.addresses[depot], "--json", expected_code=expected_code)
+    return json.loads(result.stdout or "{}") | {"exit_code": result.returncode, "stderr": result.stderr.strip()}
+
+
+def collect_row_clocks(clocks: FaketimeClocks, site: str, depot: str = HEADQUARTERS) -> None:
+    """Insert an unrelated row and sync, which moves the horizon of `site` to 10 days ago."""
+    clocks.execute_sql(site, "INSERT INTO job(note) VALUES ('unrelated')")
+    run_sync(clocks.fleet, site, depot)
+    if clocks.fleet.get_status(site)["collected_before_time"] is None:
+        raise SetupError(f"site={site} has collected_before_time=null")
+
+
+def start_watch(clocks: FaketimeClocks, site: str, depot: str = HEADQUARTERS) -> None:
+    fleet = clocks.fleet
+    with open(fleet.root / f"{site}.log", "ab") as log_file:
+        fleet.servers[site] = subprocess.Popen(
+            [fleet.launcher, "sync", fleet.root / site, "--watch", "--depot", fleet.addresses[depot]],
+            stdin=subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=log_file,
+            start_new_session=True,
+            env=clocks.get_environment(site),
+        )
+
+
+def create_backlog(clocks: FaketimeClocks, site: str) -> None:
+    """Push 18 MB from `site`, so that an absent device catches up from a snapshot."""
+    fleet = clocks.fleet
+    start_watch(clocks, site)
+    for _ in range(9):
+        clocks.execute_sql(site, "UPDATE photo SET data = randomblob(2000000)")
+        wait_until(
+            lambda: fleet.query_rows(site, "SELECT pending_edit_count FROM syncline_status") == [(0,)],
+            f"{site} pushes its edit",
+        )
+    stop_server(fleet, site)
+
+
+class Proxy:
+    """A loopback TCP proxy to `target_address`, with a download rate limit and a one-way delay."""
+
+    def __init__(self, target_address: str, bytes_per_s: int = 0, delay_s: float = 0) -> None:
+        host, port = target_address.split(":")
+        self.target = (host, int(port))
+        self.bytes_per_s = bytes_per_s
+        self.delay_s = delay_s
+        self.downloaded_byte_count = 0
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        start_thread(self.accept_connections)
+
+    def accept_connections(self) -> None:
+        while True:
+            client, _ = self.listener.accept()
+            server = socket.socket()
+            if server.connect_ex(self.target) != 0:
+                client.close()
+                server.close()
+                continue
+            for source, target in (client, server), (server, client):
+                chunks: queue.Queue[tuple[float, bytes]] = queue.Queue(64)
+                start_thread(self.read_chunks, source, chunks)
+                start_thread(self.write_chunks, chunks, target, target is client)
+
+    def read_chunks(self, source: socket.socket, chunks: queue.Queue[tuple[float, bytes]]) -> None:
+        with contextlib.suppress(OSError):
+            while data := source.recv(16384):
+                chunks.put((time.monotonic() + self.delay_s, data))
+        chunks.put((0, b""))
+
+    def write_chunks(self, chunks: queue.Queue[tuple[float, bytes]], target: socket.socket, is_download: bool) -> None:
+        with contextlib.suppress(OSError):
+            for deadline, data in iter(chunks.get, (0, b"")):
+                time.sleep(max(0, deadline - time.monotonic()))
+                target.sendall(data)
+                if is_download:
+                    self.downloaded_byte_count += len(data)
+                    bytes_per_s = self.bytes_per_s
+                    time.sleep(len(data) / bytes_per_s if bytes_per_s else 0)
+            target.shutdown(socket.SHUT_RDWR)
+
+
+def start_thread(function: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=function, args=arguments, daemon=True).start()
