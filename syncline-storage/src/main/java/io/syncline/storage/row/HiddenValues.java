@@ -32,20 +32,26 @@ import org.jspecify.annotations.Nullable;
  * expression with one source is evaluated again only when that source gets a newer value.
  */
 public final class HiddenValues {
-  /** Storing this many bytes of clocks holds the write lock for about 10 ms. */
-  private static final int STEP_BYTES = 2 << 20;
+  /** The heap size of one step's clocks. */
+  private static final int STEP_BYTES = 8 << 20;
 
-  private static final int CLOCK_BYTES_PER_ROW = 16;
+  private static final int HEAP_BYTES_PER_ROW = 96;
+  private static final int HEAP_BYTES_PER_CELL = 56;
 
   private final Database database;
   private final Table previous;
   private final Table table;
+  private final long schemaCookie;
   private final List<Column> sources;
   private final BitSet jointlyReadIds = new BitSet();
   private List<ClockRun> expectedRuns;
   private RowKey lastKey = RowKey.MINIMUM;
 
-  private HiddenValues(Database database, Table previous, Table table) {
+  /** Whether another connection has changed the schema or the table's clocks. */
+  private boolean isInterrupted;
+
+  private HiddenValues(Database database, Table previous, Table table, long schemaCookie) {
+    this.schemaCookie = schemaCookie;
     this.database = database;
     this.previous = previous;
     this.table = table;
@@ -68,38 +74,51 @@ public final class HiddenValues {
 
   /** Call in the migration's transaction, while the stored table still matches {@code previous}. */
   public static void saveValues(Database database, Table previous, Table table) {
-    new HiddenValues(database, previous, table).saveSources(database, Runnable::run);
+    new HiddenValues(database, previous, table, database.readSchemaCookie())
+        .trySaveSources(database, Runnable::run);
   }
 
   /**
    * Does the work of {@link #saveValues} before the migration, in short transactions. The saved
    * values have no effect if the migration does not follow. Call it outside a transaction.
    *
+   * @param schemaCookie that of a snapshot in which the stored table matched {@code previous};
+   *     nothing is read or written under another
    * @return what to run in the migration's transaction; it repeats the work if another connection
-   *     has changed the table's clocks
+   *     has interrupted it or changed the table's clocks
    */
   public static Runnable saveValuesInSteps(
-      Database database, Table previous, Table table, Consumer<Runnable> transactionRunner) {
-    HiddenValues values = new HiddenValues(database, previous, table);
+      Database database,
+      Table previous,
+      Table table,
+      long schemaCookie,
+      Consumer<Runnable> transactionRunner) {
+    HiddenValues values = new HiddenValues(database, previous, table, schemaCookie);
+    boolean isComplete;
     try (Database reader = Database.openReadOnly(database.getFile())) {
-      values.saveSources(reader, transactionRunner);
+      isComplete =
+          reader.callInSnapshot(
+              () ->
+                  reader.readSchemaCookie() == schemaCookie
+                      && values.trySaveSources(reader, transactionRunner));
     }
     return () -> {
-      if (!values.hasExpectedRuns()) {
+      if (!isComplete || !values.hasExpectedRuns()) {
         saveValues(database, previous, table);
       }
     };
   }
 
   /** Scans the table through {@code reader}, unless only the rows with a clock are needed. */
-  private void saveSources(Database reader, Consumer<Runnable> transactionRunner) {
+  private boolean trySaveSources(Database reader, Consumer<Runnable> transactionRunner) {
     if (!jointlyReadIds.isEmpty()) {
       try (Statement rows = reader.prepare(formatQuery())) {
-        runSteps(step -> step.saveScannedRows(rows), transactionRunner);
+        runSteps(step -> step.readScannedRows(rows), transactionRunner);
       }
     } else if (!sources.isEmpty() && !expectedRuns.isEmpty()) {
-      runSteps(Step::saveEditedRows, transactionRunner);
+      runSteps(Step::readEditedRows, transactionRunner);
     }
+    return !isInterrupted;
   }
 
   private void runSteps(Consumer<Step> filler, Consumer<Runnable> transactionRunner) {
@@ -108,20 +127,18 @@ public final class HiddenValues {
           database.callInSnapshot(
               () -> {
                 Step filled = new Step();
-                if (hasExpectedRuns()) {
-                  filler.accept(filled);
-                  filled.cursor.finish();
-                }
+                runUnlessInterrupted(() -> filler.accept(filled));
                 return filled;
               });
-      transactionRunner.accept(
-          () -> {
-            if (hasExpectedRuns()) {
-              step.clocks.flushBlocks();
-              expectedRuns = readRuns(database, table);
-            }
-          });
-      hasMoreRows = step.isFull();
+      transactionRunner.accept(() -> runUnlessInterrupted(step::writeClocks));
+      hasMoreRows = step.isFull() && !isInterrupted;
+    }
+  }
+
+  private void runUnlessInterrupted(Runnable work) {
+    isInterrupted |= database.readSchemaCookie() != schemaCookie || !hasExpectedRuns();
+    if (!isInterrupted) {
+      work.run();
     }
   }
 
@@ -138,15 +155,14 @@ public final class HiddenValues {
    * fails.
    */
   private final class Step {
-    private final RowClocks clocks = new RowClocks(database);
-    private RowClocks.Cursor cursor = clocks.openCursor(previous, database);
+    private final List<RowState> states = new ArrayList<>();
     private long byteCount;
 
     boolean isFull() {
       return byteCount >= STEP_BYTES;
     }
 
-    void saveEditedRows() {
+    void readEditedRows() {
       try (Statement row = database.prepare(formatRowQuery())) {
         new RowClocks(database)
             .forEachClock(
@@ -157,7 +173,7 @@ public final class HiddenValues {
                   if (lacksSourceValue(clock)) {
                     row.bindAll(KeyVersions.toStoredValues(previous, lastKey).toArray());
                     if (row.step()) {
-                      putClock(addValues(lastKey, clock, row::getValue));
+                      addClock(addValues(lastKey, clock, row::getValue));
                     }
                     row.reset();
                   }
@@ -166,27 +182,41 @@ public final class HiddenValues {
       }
     }
 
-    void saveScannedRows(Statement rows) {
+    void readScannedRows(Statement rows) {
+      RowClocks.Cursor cursor = new RowClocks(database).openCursor(previous);
       while (!isFull() && rows.step()) {
         List<Value> keyValues = new ArrayList<>(previous.getKeyColumns().size());
         while (keyValues.size() < previous.getKeyColumns().size()) {
           keyValues.add(rows.getValue(sources.size() + keyValues.size()));
         }
         RowKey key = RowKey.of(table, keyValues);
-        if (!cursor.isBefore(key)) { // SQL orders reals among the integers, and RowKey after them.
-          cursor.finish();
-          cursor = clocks.openCursor(previous, database);
-        }
-        putClock(addValues(key, cursor.findClock(key), rows::getValue));
+        addClock(addValues(key, cursor.findClock(key), rows::getValue));
       }
     }
 
-    private void putClock(RowState clock) {
-      cursor.putClock(clock, true);
-      byteCount += CLOCK_BYTES_PER_ROW + clock.key().getBytes().length;
+    private void addClock(RowState clock) {
+      states.add(clock);
+      byteCount += HEAP_BYTES_PER_ROW + clock.key().getBytes().length;
       for (Cell cell : clock.cells()) {
-        byteCount += cell.value() == null ? 0 : cell.value().getByteCount();
+        byteCount += HEAP_BYTES_PER_CELL + (cell.value() == null ? 0 : cell.value().getByteCount());
       }
+    }
+
+    /** Needs the write lock from its start, because all tables share one sequence of block ids. */
+    void writeClocks() {
+      RowClocks clocks = new RowClocks(database);
+      RowClocks.Cursor cursor = clocks.openCursor(previous);
+      for (RowState state : states) {
+        // SQL orders reals among the integers, and RowKey after them.
+        if (!cursor.isBefore(state.key())) {
+          cursor.finish();
+          cursor = clocks.openCursor(previous);
+        }
+        cursor.putClock(state, true);
+      }
+      cursor.finish();
+      clocks.flushBlocks();
+      expectedRuns = readRuns(database, table);
     }
   }
 

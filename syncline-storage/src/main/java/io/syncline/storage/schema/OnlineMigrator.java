@@ -75,7 +75,9 @@ public final class OnlineMigrator {
 
   /** Returns the bytes that {@code group} would scan under the lock, by id in {@code catalog}. */
   private Map<Integer, Long> estimateScans(Catalog catalog, List<Migration> group) {
-    return environment == null || database.isInTransaction()
+    // Another process can have applied the group since it was chosen.
+    boolean isNext = !group.isEmpty() && group.get(0).getVersion() == catalog.getVersion() + 1;
+    return environment == null || database.isInTransaction() || !isNext
         ? Map.of()
         : estimator.estimateMigrations(catalog, group);
   }
@@ -149,7 +151,8 @@ public final class OnlineMigrator {
       if (rebuilds.isEmpty()) {
         return false;
       }
-      Map<Integer, Runnable> completions = saveHiddenValues(rebuilds, group.get(0).getCatalog());
+      Map<Integer, Runnable> completions =
+          saveHiddenValues(rebuilds, group.get(0).getCatalog(), plannedCookie);
       long expectedCookie = createCopies(rebuilds, plannedCookie);
       try (BulkTransaction copies = writer.beginBulkTransaction()) {
         checkSchemaCookie(expectedCookie);
@@ -199,7 +202,8 @@ public final class OnlineMigrator {
   }
 
   /** Returns, by table id, what remains for the migration's transaction. */
-  private Map<Integer, Runnable> saveHiddenValues(List<TableRebuild> rebuilds, Catalog catalog) {
+  private Map<Integer, Runnable> saveHiddenValues(
+      List<TableRebuild> rebuilds, Catalog catalog, long plannedCookie) {
     Map<Integer, Runnable> completions = new HashMap<>();
     for (TableRebuild rebuild : rebuilds) {
       Table successor = catalog.getTable(rebuild.getTable().getId());
@@ -207,7 +211,7 @@ public final class OnlineMigrator {
         completions.put(
             successor.getId(),
             HiddenValues.saveValuesInSteps(
-                database, rebuild.getTable(), successor, this::runTransaction));
+                database, rebuild.getTable(), successor, plannedCookie, this::runTransaction));
       }
     }
     return completions;
