@@ -71,6 +71,11 @@ class OnlineMigrationTest {
         ALTER TABLE part RENAME TO item; ALTER TABLE item RENAME stock TO amount;
         ALTER TABLE item DROP COLUMN unused; ALTER TABLE item ADD COLUMN bin TEXT DEFAULT 'a';
         CREATE INDEX item_bin ON item(bin, amount)""",
+        "ALTER TABLE job ADD copy INTEGER; UPDATE job SET copy = hours",
+        """
+        CREATE TABLE next(code TEXT NOT NULL PRIMARY KEY, stock INTEGER, unused TEXT, copy TEXT);
+        INSERT INTO next SELECT *, unused FROM part; DROP TABLE part;
+        ALTER TABLE next RENAME TO part""",
         "DROP TABLE job; CREATE INDEX b ON part(stock)"
       })
   void keepsRowsSavedWhileTablesAreCopied(String migration) {
@@ -131,6 +136,16 @@ class OnlineMigrationTest {
         "UPDATE tag SET label = coalesce(label, name); UPDATE tag SET label = label || name");
     fixture.applyMigrations(online);
     assertThat(queryRows(online, "SELECT label FROM tag")).containsExactly("'AA'");
+  }
+
+  @Test
+  void removesFieldOfStoredColumnThatLaterVersionAddsAsVirtual() {
+    fixture.publishMigration("ALTER TABLE job DROP minutes");
+    fixture.publishMigration("ALTER TABLE job ADD minutes INTEGER AS (hours * 60) VIRTUAL");
+    fixture.applyMigrations(online);
+    fixture.publishMigration("ALTER TABLE job ADD discount DEFAULT 0");
+    fixture.applyMigrations(online);
+    assertThat(queryRows(online, "SELECT DISTINCT discount FROM job")).containsExactly("0");
   }
 
   @Test

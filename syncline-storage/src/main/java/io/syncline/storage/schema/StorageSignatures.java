@@ -83,7 +83,8 @@ final class StorageSignatures {
             .toList()
             .toString(),
         generated.isPresent()
-            ? "AS " + describeTokens(generated.get().operand())
+            ? (layout.isStoredGenerated(name) ? "STORED " : "VIRTUAL ")
+                + describeTokens(generated.get().operand())
             : "id " + valueIdsByName.get(name));
   }
 

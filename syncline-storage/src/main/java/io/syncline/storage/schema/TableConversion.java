@@ -180,7 +180,15 @@ final class TableConversion {
                         && source
                             .layout()
                             .getDefaultSql(before.get(index).name())
-                            .equals(target.layout().getDefaultSql(after.get(index).name())));
+                            .equals(target.layout().getDefaultSql(after.get(index).name())))
+        && after.stream().skip(before.size()).noneMatch(this::needsField);
+  }
+
+  /** Returns whether a record that ends before the appended {@code column} shows a wrong value. */
+  private boolean needsField(TableInfo.ColumnInfo column) {
+    return column.isGenerated()
+        ? target.layout().isStoredGenerated(column.name())
+        : sourceColumnsByTarget.containsKey(column.name());
   }
 
   private boolean hasSameValues(TableInfo.ColumnInfo before, TableInfo.ColumnInfo after) {

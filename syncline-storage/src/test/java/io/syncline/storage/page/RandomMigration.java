@@ -20,8 +20,17 @@ final class RandomMigration {
       List.of("k INTEGER", "k INT NOT NULL", "k TEXT NOT NULL", "k TEXT NOT NULL COLLATE NOCASE");
   private static final List<String> TRANSFORMS =
       List.of(
+          "%s",
+          "%s",
+          "NULL",
+          "3",
           "upper(%s)",
-          "%s * 2", "%s || %s", "coalesce(%s, k)", "2.5", "json(%s)", "CAST(%s AS INTEGER)");
+          "%s * 2",
+          "%s || %s",
+          "coalesce(%s, k)",
+          "2.5",
+          "json(%s)",
+          "CAST(%s AS INTEGER)");
 
   private final Random random;
   private final Map<String, String> typesByColumn = new LinkedHashMap<>();
@@ -94,13 +103,17 @@ final class RandomMigration {
     StringBuilder sql = new StringBuilder();
     do {
       sql.append(
-          switch (random.nextInt(9)) {
+          switch (random.nextInt(11)) {
             case 0, 1 -> createIndex();
             case 2 -> dropIndexes(terms -> random.nextBoolean());
             case 3 -> dropColumn();
             case 4 -> createAddedColumn().replace(";", random.nextBoolean() ? " CHECK (1);" : ";");
             case 5 -> rebuildTable();
             case 6 -> renameColumn();
+            case 7 -> addCopiedColumn();
+            case 8 ->
+                Text.format(
+                    "UPDATE t SET %1$s = %2$s, %2$s = %1$s;", chooseColumn(), chooseColumn());
             default -> transformColumn();
           });
     } while (random.nextInt(3) > 0);
@@ -148,6 +161,15 @@ final class RandomMigration {
     typesByColumn.put(newName, typesByColumn.remove(name));
     termsByIndex.replaceAll((index, terms) -> terms.replaceAll("\\b" + name + "\\b", newName));
     return Text.format("ALTER TABLE t RENAME COLUMN %s TO %s;", name, newName);
+  }
+
+  private String addCopiedColumn() {
+    String source = chooseColumn();
+    String name = "e" + objectCount++;
+    typesByColumn.put(name, typesByColumn.get(source));
+    return Text.format(
+        "ALTER TABLE t ADD %1$s %2$s; UPDATE t SET %1$s = %3$s;",
+        name, typesByColumn.get(name), source);
   }
 
   private String transformColumn() {

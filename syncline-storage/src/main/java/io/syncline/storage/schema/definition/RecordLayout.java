@@ -68,6 +68,16 @@ public record RecordLayout(
         .orElse("NULL");
   }
 
+  /** Returns whether the column is generated and has a field in the records. */
+  public boolean isStoredGenerated(String columnName) {
+    return definition
+        .findColumn(columnName)
+        .flatMap(column -> column.findConstraint(Constraint.Kind.GENERATED))
+        .map(Constraint::tokens)
+        .filter(tokens -> tokens.get(tokens.size() - 1).matches("STORED"))
+        .isPresent();
+  }
+
   private boolean hasSameColumn(RecordLayout other, int index) {
     ColumnInfo column = table.columns().get(index);
     ColumnInfo otherColumn = other.table.columns().get(index);
