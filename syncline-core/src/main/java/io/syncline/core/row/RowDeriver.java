@@ -5,8 +5,12 @@ import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Derivation;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -148,27 +152,37 @@ public final class RowDeriver {
   /** Derives each column of one row at most once, because chains can share their sources. */
   private final class Evaluation {
     private final RowState row;
-    private final List<Cell> derivedCells = new ArrayList<>(0);
+    private final Map<Integer, Value> derivedValuesById = new HashMap<>();
 
     Evaluation(RowState row) {
       this.row = row;
     }
 
     Cell deriveCell(Column column) {
-      if (column.derivation() == null) {
-        return new Cell(column.id(), Timestamp.ZERO, column.defaultValue());
-      }
-      for (Cell cell : derivedCells) {
-        if (cell.columnId() == column.id()) {
-          return cell;
-        }
-      }
-      Cell cell = new Cell(column.id(), Timestamp.ZERO, evaluateColumn(column));
-      derivedCells.add(cell);
-      return cell;
+      return new Cell(column.id(), Timestamp.ZERO, resolveValue(column));
     }
 
+    /** Does not recurse, because each UPDATE of each migration can extend a chain of sources. */
     Value resolveValue(Column column) {
+      Value value = findValue(column);
+      if (value != null) {
+        return value;
+      }
+      Deque<Column> pendingColumns = new ArrayDeque<>();
+      pendingColumns.push(column);
+      while (!pendingColumns.isEmpty()) {
+        Column missingSource = evaluateOrFindMissingSource(pendingColumns.element());
+        if (missingSource == null) {
+          pendingColumns.pop();
+        } else {
+          pendingColumns.push(missingSource);
+        }
+      }
+      return Objects.requireNonNull(derivedValuesById.get(column.id()));
+    }
+
+    /** Returns null if {@code column} must be evaluated first. */
+    private @Nullable Value findValue(Column column) {
       Cell cell = findShownCell(column, row);
       if (cell != null) {
         // A row that an unsealed DELETE had removed left no hidden values.
@@ -181,14 +195,29 @@ public final class RowDeriver {
           return index < values.size() ? values.get(index) : column.defaultValue();
         }
       }
-      return deriveCell(column).requireValue();
+      return column.derivation() == null
+          ? column.defaultValue()
+          : derivedValuesById.get(column.id());
     }
 
-    private Value evaluateColumn(Column column) {
+    private @Nullable Column evaluateOrFindMissingSource(Column column) {
       List<Value> sourceValues = new ArrayList<>(column.getSources().size());
       for (Derivation.Source source : column.getSources()) {
-        sourceValues.add(resolveValue(table.getColumn(source.columnId())));
+        Column sourceColumn = table.getColumn(source.columnId());
+        Value sourceValue = findValue(sourceColumn);
+        if (sourceValue == null) {
+          return sourceColumn;
+        }
+        sourceValues.add(sourceValue);
       }
+      Value value = evaluateColumn(column, sourceValues);
+      // A chain of conditional UPDATEs would otherwise retain one copy of the value for each.
+      int equalIndex = sourceValues.indexOf(value);
+      derivedValuesById.put(column.id(), equalIndex < 0 ? value : sourceValues.get(equalIndex));
+      return null;
+    }
+
+    private Value evaluateColumn(Column column, List<Value> sourceValues) {
       Value value =
           lineage.isExactCopy(column.id())
               ? sourceValues.get(0)
