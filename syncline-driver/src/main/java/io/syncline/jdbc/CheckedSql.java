@@ -18,8 +18,10 @@ record CheckedSql(String text, Access access) {
     /** BEGIN, which the driver repeats with the write lock once SQLite has accepted it. */
     BEGIN,
     BEGIN_DEFERRED,
-    /** COMMIT or ROLLBACK. */
-    END,
-    SAVEPOINT
+    COMMIT,
+    ROLLBACK,
+    SAVEPOINT,
+    /** RELEASE or ROLLBACK TO. */
+    END_SAVEPOINT
   }
 }

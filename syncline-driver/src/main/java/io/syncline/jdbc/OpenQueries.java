@@ -39,7 +39,18 @@ final class OpenQueries {
     attachedQueries.put(query, query);
   }
 
-  /** Call before {@code statement} runs again or closes. */
+  /** Call before {@code statement} runs again, so that no transaction begins on its snapshot. */
+  <T extends CoreStatement & Query> void endResult(T statement) throws SQLException {
+    removeQuery(statement);
+    if (statement.pointer != null && !statement.pointer.isClosed()) {
+      statement.pointer.safeRunInt(DB::reset);
+      if (statement.getRows().isOpen()) {
+        statement.getRows().close();
+      }
+    }
+  }
+
+  /** Call before {@code statement} closes. */
   synchronized void removeQuery(CoreStatement statement) throws SQLException {
     attachedQueries.remove(statement);
     DetachedQuery detached = detachedQueries.remove(statement);

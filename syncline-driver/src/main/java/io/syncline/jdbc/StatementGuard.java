@@ -96,8 +96,14 @@ final class StatementGuard {
           connection.isReadOnly() || statement.containsSequence("DEFERRED")
               ? new CheckedSql(sql, Access.BEGIN_DEFERRED)
               : new CheckedSql("BEGIN", Access.BEGIN);
-      case COMMIT, ROLLBACK -> new CheckedSql(sql, Access.END);
-      case SAVEPOINT -> new CheckedSql(sql, Access.SAVEPOINT);
+      case COMMIT -> new CheckedSql(sql, Access.COMMIT);
+      case ROLLBACK -> new CheckedSql(sql, Access.ROLLBACK);
+      case SAVEPOINT ->
+          new CheckedSql(
+              sql,
+              statement.getTokens().get(0).matches("SAVEPOINT")
+                  ? Access.SAVEPOINT
+                  : Access.END_SAVEPOINT);
       case PRAGMA, MAINTENANCE, OTHER -> {
         checkUtilityStatement(statement);
         yield new CheckedSql(sql, changesPages(statement) ? Access.MAINTENANCE : Access.UTILITY);

@@ -75,7 +75,7 @@ final class SynclineConnection extends JDBC4Connection {
   /** Runs {@code call}, which executes {@code statement} and ends its previous result. */
   synchronized <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
       S statement, CheckedSql sql, SqlCall<T> call) throws SQLException {
-    openQueries.removeQuery(statement);
+    openQueries.endResult(statement);
     SqlCall<T> trackedCall =
         () -> {
           T result = call.call();

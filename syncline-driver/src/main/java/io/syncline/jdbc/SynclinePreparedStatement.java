@@ -91,8 +91,12 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
-    connection.prepareBatch();
-    return connection.runStatement(this, checkedSql, super::executeLargeBatch);
+    try {
+      connection.prepareBatch();
+      return connection.runStatement(this, checkedSql, super::executeLargeBatch);
+    } finally {
+      clearBatch(); // The superclass is not called if the transaction cannot begin.
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.outbox.Outbox;
@@ -35,6 +36,9 @@ final class TransactionControl {
   /** Whether that transaction began with the write lock. */
   private boolean isImmediate;
 
+  /** Whether SAVEPOINT began it, so that the application ends it without ROLLBACK. */
+  private boolean isBegunBySavepoint;
+
   private boolean isAutoCommit = true;
   private boolean isReadOnly;
   private boolean hasOtherDatabase;
@@ -48,7 +52,9 @@ final class TransactionControl {
     commitStatement = new JDBC4PreparedStatement(connection, "COMMIT").pointer;
     this.site = site;
     this.openQueries = openQueries;
-    restarts = new WalRestartControl(connection, site.getDatabaseFile(), openQueries);
+    restarts =
+        new WalRestartControl(
+            connection, site.getDatabaseFile(), openQueries, site.getWalVerifier());
   }
 
   /** Call before the connection closes. */
@@ -100,8 +106,10 @@ final class TransactionControl {
       return statement.call();
     }
     T result;
+    boolean isDeferred;
     try {
       result = callWithRetry(sql, statement);
+      isDeferred = restarts.isProtecting();
     } finally {
       endRestartProtection();
     }
@@ -114,14 +122,14 @@ final class TransactionControl {
       isTransactionExpected = isInTransaction();
     }
     if (!isTransactionExpected && access != Access.READ) {
-      reportCommit();
+      reportCommit(isDeferred);
     }
     return result;
   }
 
   void commitTransaction() throws SQLException {
     if (isTransactionExpected) {
-      runStatement(new CheckedSql("COMMIT", Access.END), () -> database._exec("COMMIT"));
+      runStatement(new CheckedSql("COMMIT", Access.COMMIT), () -> database._exec("COMMIT"));
     }
   }
 
@@ -185,8 +193,11 @@ final class TransactionControl {
   }
 
   private void prepareTransaction(Access access) throws SQLException {
-    reconcileState();
-    isImmediate &= isTransactionExpected;
+    reconcileState(access);
+    if (!isTransactionExpected) {
+      isImmediate = false;
+      isBegunBySavepoint = access == Access.SAVEPOINT;
+    }
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
     } else if (isTransactionExpected
@@ -195,6 +206,7 @@ final class TransactionControl {
       return;
     } else if (isReadOnly) {
       if (!isAutoCommit) {
+        openQueries.detachQueries(); // They hold the snapshot of an earlier transaction.
         database._exec("BEGIN");
         isTransactionExpected = true;
       }
@@ -227,17 +239,24 @@ final class TransactionControl {
     }
   }
 
-  private void reconcileState() throws SQLException {
+  private void reconcileState(Access access) throws SQLException {
     if (isInTransaction() == isTransactionExpected) {
       return;
     } else if (!isTransactionExpected) {
       // sqlite-jdbc runs BEGIN and COMMIT after an auto-commit statement, and that COMMIT can fail.
       database._exec("COMMIT");
-    } else if (isAutoCommit) {
+    } else if (access == Access.ROLLBACK) {
+      database._exec("BEGIN"); // SQLite fails a ROLLBACK outside a transaction.
+    } else if (isAutoCommit
+        && (access == Access.BEGIN
+            || access == Access.BEGIN_DEFERRED
+            || (access == Access.END_SAVEPOINT && isBegunBySavepoint))) {
       isTransactionExpected = false;
     } else {
       throw new SQLTransactionRollbackException(
-          "an earlier error rolled this transaction back; call rollback() and run it again");
+          Text.format(
+              "an earlier error rolled this transaction back; %s and run it again",
+              isAutoCommit ? "end it with ROLLBACK" : "call rollback()"));
     }
   }
 
@@ -250,12 +269,14 @@ final class TransactionControl {
     }
   }
 
-  private void reportCommit() throws SQLException {
+  private void reportCommit(boolean isDeferred) throws SQLException {
     long changeCount = database.total_changes();
     if (changeCount != reportedChangeCount) {
       site.recordCommit(changeCount - reportedChangeCount);
       reportedChangeCount = changeCount;
-      restarts.awaitValidChecksums(site.getWalVerifier());
+      if (isDeferred) {
+        restarts.awaitRecoverableCommit();
+      }
     }
   }
 

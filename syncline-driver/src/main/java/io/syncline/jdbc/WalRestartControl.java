@@ -22,26 +22,36 @@ import org.sqlite.jdbc4.JDBC4PreparedStatement;
  * checkpoint. {@link WalGuard} makes the restart for it, under the checkpoint lock.
  */
 final class WalRestartControl implements AutoCloseable {
+  private static final String UNSAFE_WRITE_PROBLEM =
+      "nothing was written, because a crash could undo it";
+
   private final SQLiteConnection connection;
   private final OpenQueries openQueries;
   private final WalGuard guard;
   private final RestartBarrier barrier;
+  private final WalVerifier verifier;
 
-  WalRestartControl(SQLiteConnection connection, Path file, OpenQueries openQueries) {
+  WalRestartControl(
+      SQLiteConnection connection, Path file, OpenQueries openQueries, WalVerifier verifier) {
+    this.verifier = verifier;
     this.connection = connection;
     this.openQueries = openQueries;
     guard = new WalGuard(file);
     barrier = new RestartBarrier(file, guard);
   }
 
-  /** Runs BEGIN IMMEDIATE once no restart is due. If it throws, no transaction is open. */
+  /**
+   * Runs BEGIN IMMEDIATE once no restart is due and recovery would keep a commit. If it throws, no
+   * transaction is open.
+   */
   void beginImmediateTransaction() throws SQLException {
     waitUntil(
         () -> {
+          awaitValidChecksums(UNSAFE_WRITE_PROBLEM);
           connection.getDatabase()._exec("BEGIN IMMEDIATE");
           boolean isSafe = false;
           try {
-            isSafe = !guard.isRestartDue();
+            isSafe = !guard.isRestartDue() && verifier.verifyChecksums();
           } finally {
             if (!isSafe) {
               connection.getDatabase()._exec("ROLLBACK");
@@ -64,8 +74,15 @@ final class WalRestartControl implements AutoCloseable {
     }
   }
 
-  /** Call after a commit. Returns once recovery would keep it. */
-  void awaitValidChecksums(WalVerifier verifier) throws SQLException {
+  /**
+   * Call after the commit of a transaction that began without the write lock, which another client
+   * can have taken first. Returns once recovery would keep the commit.
+   */
+  void awaitRecoverableCommit() throws SQLException {
+    awaitValidChecksums("the transaction is committed, but a crash could undo it");
+  }
+
+  private void awaitValidChecksums(String problem) throws SQLException {
     waitUntil(
         () -> {
           if (verifier.verifyChecksums()) {
@@ -77,7 +94,8 @@ final class WalRestartControl implements AutoCloseable {
         },
         () ->
             new SQLException(
-                "the transaction is committed, but a crash could undo it: an older SQLite client wrote an invalid WAL checksum, and an open transaction prevents the repair"));
+                problem
+                    + ": an older SQLite client wrote an invalid WAL checksum, and an open transaction prevents the repair"));
   }
 
   boolean isProtecting() {

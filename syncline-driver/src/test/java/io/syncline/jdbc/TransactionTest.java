@@ -113,6 +113,40 @@ class TransactionTest extends FleetTestBase {
   }
 
   @Test
+  void refusesToContinueSqlTransactionThatSqliteRolledBack() throws SQLException {
+    for (String beginSql : List.of("BEGIN IMMEDIATE", "BEGIN DEFERRED", "SAVEPOINT s")) {
+      executeSql(connection, beginSql + ";" + INSERT);
+      assertThatThrownBy(
+              () -> executeSql(connection, INSERT.replace("INSERT", "INSERT OR ROLLBACK")))
+          .hasMessageContaining("UNIQUE");
+      for (String sql : List.of(INSERT, "SAVEPOINT t", "COMMIT")) {
+        assertThatThrownBy(() -> executeSql(connection, sql))
+            .isInstanceOf(SQLTransactionRollbackException.class);
+      }
+      if (beginSql.startsWith("BEGIN")) {
+        executeSql(connection, "ROLLBACK");
+      } else {
+        assertThatThrownBy(() -> executeSql(connection, "ROLLBACK TO s"))
+            .hasMessageContaining("no such savepoint");
+      }
+      assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
+    }
+  }
+
+  @Test
+  void readOnlyTransactionSeesCommitsDespiteEarlierOpenResult() throws SQLException {
+    executeSql(other, INSERT);
+    connection.setReadOnly(true);
+    connection.setAutoCommit(false);
+    try (var statement = connection.createStatement()) {
+      assertThat(statement.executeQuery(SELECT_IDS).next()).isTrue();
+      connection.commit();
+      executeSql(other, "DELETE FROM work_order");
+      assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
+    }
+  }
+
+  @Test
   void waitsWhileAnotherWriterHoldsLock() throws Exception {
     FutureTask<List<String>> write =
         new FutureTask<>(() -> queryColumn(connection, INSERT + " RETURNING id"));

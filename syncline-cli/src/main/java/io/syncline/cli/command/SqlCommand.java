@@ -53,8 +53,11 @@ final class SqlCommand extends SiteCommand {
   @Override
   int runOnSite(Site site) throws IOException, SQLException {
     RowFormat format = isJson ? RowFormat.JSON : isCsv ? RowFormat.CSV : RowFormat.TABLE;
-    try (Connection connection = SynclineDriver.openConnection(directory, site.getClock())) {
-      SqlExecutor executor = new SqlExecutor(connection, getContext().standardOutput(), format);
+    SqlExecutor.ConnectionFactory factory =
+        () -> SynclineDriver.openConnection(directory, site.getClock());
+    try (Connection connection = factory.openConnection()) {
+      SqlExecutor executor =
+          new SqlExecutor(connection, factory, getContext().standardOutput(), format);
       executeInput(site, executor);
       if (executor.rollBackOpenTransaction()) {
         throw new SynclineException("the open transaction was rolled back; end it with COMMIT");

@@ -16,15 +16,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs SQL scripts on one connection and prints their rows. Stops at the first error. */
 public final class SqlExecutor {
+  /** Opens another connection to the same database. */
+  public interface ConnectionFactory {
+    Connection openConnection() throws SQLException;
+  }
 
   private static final int ROWS_PER_FLUSH = 1000;
 
   private final Connection connection;
+  private final ConnectionFactory connectionFactory;
   private final PrintWriter output;
   private RowFormat format;
   private volatile @Nullable Statement runningStatement;
 
-  public SqlExecutor(Connection connection, PrintWriter output, RowFormat format) {
+  public SqlExecutor(
+      Connection connection,
+      ConnectionFactory connectionFactory,
+      PrintWriter output,
+      RowFormat format) {
+    this.connectionFactory = connectionFactory;
     this.connection = connection;
     this.output = output;
     this.format = format;
@@ -42,18 +52,47 @@ public final class SqlExecutor {
     while (endIndex > startIndex && statements.get(endIndex - 1).isPragmaOrVacuum()) {
       endIndex--;
     }
+    List<ScriptStatement> trailingStatements = statements.subList(endIndex, statements.size());
+    trailingStatements.forEach(this::checkStatement);
     statements.subList(0, startIndex).forEach(this::executeStatement);
     executeBody(statements.subList(startIndex, endIndex));
-    statements.subList(endIndex, statements.size()).forEach(this::executeStatement);
+    try {
+      trailingStatements.forEach(this::executeStatement);
+    } catch (SynclineException exception) {
+      throw new SynclineException(
+          exception.getMessage()
+              + "; the statements before it are committed, so do not run them again",
+          exception);
+    }
+  }
+
+  /** Compiles {@code statement} on another connection, because that applies many pragmas. */
+  private void checkStatement(ScriptStatement statement) {
+    try (Connection otherConnection = connectionFactory.openConnection()) {
+      otherConnection.prepareStatement(statement.sql()).close();
+    } catch (SQLException exception) {
+      // The script may still create the table or attach the database.
+      if (!String.valueOf(exception.getMessage())
+          .matches("(?s).*\\((no such table|unknown database).*")) {
+        throw createFailure(statement, exception);
+      }
+    }
+  }
+
+  private static SynclineException createFailure(ScriptStatement statement, SQLException cause) {
+    return new SynclineException(cause.getMessage() + "; " + statement.describeLocation(), cause);
   }
 
   private void executeBody(List<ScriptStatement> body) throws SQLException {
+    boolean hasWrite =
+        body.stream()
+            .map(ScriptStatement::kind)
+            .anyMatch(kind -> kind != StatementKind.QUERY && kind != StatementKind.OTHER);
     boolean needsTransaction =
-        body.size() > 1
-            && body.stream().anyMatch(statement -> statement.kind() != StatementKind.QUERY)
+        (hasWrite || body.size() > 1)
             && body.stream().noneMatch(ScriptStatement::conflictsWithTransaction);
     if (needsTransaction) {
-      executeSql("BEGIN IMMEDIATE");
+      executeSql(hasWrite ? "BEGIN IMMEDIATE" : "BEGIN DEFERRED");
     }
     body.forEach(this::executeStatement);
     if (needsTransaction) {
@@ -110,8 +149,7 @@ public final class SqlExecutor {
     try {
       executeSql(statement.sql());
     } catch (SQLException exception) {
-      throw new SynclineException(
-          exception.getMessage() + "; " + statement.describeLocation(), exception);
+      throw createFailure(statement, exception);
     }
   }
 

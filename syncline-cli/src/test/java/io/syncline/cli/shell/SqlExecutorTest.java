@@ -27,13 +27,15 @@ class SqlExecutorTest {
   private static final String VALUE_QUERY =
       "SELECT NULL AS a, '' AS a, 'x,\"y\"' || char(10, 27) AS t, x'00ff' AS b, 9e999 AS r,"
           + " 9007199254740993 AS i";
+  private static final SqlExecutor.ConnectionFactory FACTORY =
+      () -> DriverManager.getConnection("jdbc:sqlite::memory:");
 
   private final StringWriter output = new StringWriter();
   private Connection connection;
 
   @BeforeEach
   void openConnection() throws SQLException {
-    connection = DriverManager.getConnection("jdbc:sqlite::memory:");
+    connection = FACTORY.openConnection();
   }
 
   @AfterEach
@@ -77,6 +79,22 @@ class SqlExecutorTest {
                     "INSERT INTO t VALUES (2); INSERT INTO t VALUES (1); " + utilitySql))
         .hasMessageContaining("UNIQUE");
     assertThat(executor.rollBackOpenTransaction()).isTrue();
+    assertThat(executor.queryStrings("SELECT v FROM t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OR FAIL INTO t VALUES (2), (1)",
+        "INSERT INTO t VALUES (2); PRAGMA user_version =",
+        "INSERT INTO t VALUES (2); VACUUM INTO"
+      })
+  void failedScriptChangesNothing(String script) throws SQLException {
+    SqlExecutor executor = createExecutor(RowFormat.CSV);
+    executor.executeAtomically(
+        "CREATE TABLE t(v UNIQUE); INSERT INTO t VALUES (1); PRAGMA foreign_key_check(t)");
+    assertThatThrownBy(() -> executor.executeAtomically(script)).hasMessageContaining("line 1");
+    executor.rollBackOpenTransaction();
     assertThat(executor.queryStrings("SELECT v FROM t")).containsExactly("1");
   }
 
@@ -134,11 +152,13 @@ class SqlExecutorTest {
     String query =
         "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s) SELECT n FROM s";
     assertThatThrownBy(
-            () -> new SqlExecutor(connection, closedOutput, RowFormat.CSV).executeAtomically(query))
+            () ->
+                new SqlExecutor(connection, FACTORY, closedOutput, RowFormat.CSV)
+                    .executeAtomically(query))
         .hasMessageContaining("standard output is closed");
   }
 
   private SqlExecutor createExecutor(RowFormat format) {
-    return new SqlExecutor(connection, new PrintWriter(output), format);
+    return new SqlExecutor(connection, FACTORY, new PrintWriter(output), format);
   }
 }

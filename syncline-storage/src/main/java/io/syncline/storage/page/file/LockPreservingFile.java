@@ -80,6 +80,11 @@ final class LockPreservingFile implements PositionalFile {
     return sharedFile;
   }
 
+  /** Opens {@code file}, on which SQLite holds no lock, for reads that no interrupt can fail. */
+  static LockPreservingFile openUnlockedFile(Path file) throws IOException {
+    return new LockPreservingFile(file, false, null);
+  }
+
   static synchronized void closeUnlinkedFiles() throws IOException {
     for (LockPreservingFile sharedFile : List.copyOf(FILES_BY_INODE.values())) {
       if (!sharedFile.isAtPath() && sharedFile.hasNoLinks()) {

@@ -45,7 +45,7 @@ public final class WalInspector implements AutoCloseable {
       if (state.frameCount() == 0 || state.equals(verifiedState)) {
         return true;
       }
-      PositionalFile wal = ChannelFile.openWal(resolveSibling("-wal"));
+      PositionalFile wal = LockPreservingFile.openUnlockedFile(resolveSibling("-wal"));
       try {
         verifiedState = verifiedFrames.verifyFrames(wal, state, new BitSet()) ? state : null;
         return verifiedState != null;
@@ -62,7 +62,7 @@ public final class WalInspector implements AutoCloseable {
     try {
       WalState state = readState();
       if (frameCount > 0 && frameCount <= state.frameCount() && !state.equals(verifiedState)) {
-        PositionalFile wal = ChannelFile.openWal(resolveSibling("-wal"));
+        PositionalFile wal = LockPreservingFile.openUnlockedFile(resolveSibling("-wal"));
         try {
           verifiedFrames.skipFrames(wal, state, frameCount);
           verifiedState = frameCount == state.frameCount() ? state : null;
