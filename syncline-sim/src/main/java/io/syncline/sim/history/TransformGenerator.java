@@ -45,6 +45,9 @@ final class TransformGenerator {
   /** For each assigned or added column, the columns of {@code table} that determine it. */
   private final Map<ColumnDefinition, Set<ColumnDefinition>> sources = new LinkedHashMap<>();
 
+  /** Those of {@link #sources} that determine the column in every row. */
+  private final Map<ColumnDefinition, Set<ColumnDefinition>> unconditionalSources = new HashMap<>();
+
   /** For a column that a rebuild converts, the column that had its name. */
   private final Map<ColumnDefinition, ColumnDefinition> predecessors = new HashMap<>();
 
@@ -68,8 +71,11 @@ final class TransformGenerator {
       ColumnDefinition target =
           random.nextBoolean(50) ? addColumn() : random.chooseElement(valueColumns);
       Set<ColumnDefinition> readColumns = new LinkedHashSet<>();
+      Set<ColumnDefinition> unconditional = new LinkedHashSet<>();
       String sql =
-          target.quoteName() + " = " + generateExpression(target, scriptColumns, readColumns);
+          target.quoteName()
+              + " = "
+              + generateExpression(target, scriptColumns, readColumns, unconditional);
       if (random.nextBoolean(40)) {
         ColumnDefinition tested = random.chooseElement(scriptColumns);
         sql +=
@@ -79,9 +85,16 @@ final class TransformGenerator {
                 random.chooseString("=", "IS NOT", ">="),
                 tested.type().chooseValue(random));
         readColumn(target, readColumns);
+        if (readColumns.size() == 1 && sql.endsWith(" IS NOT NULL")) {
+          unconditional.addAll(getUnconditionalSources(tested));
+          unconditional.addAll(getUnconditionalSources(target));
+        } else {
+          unconditional.retainAll(getUnconditionalSources(target));
+        }
       }
       draft.addStatement("UPDATE " + table.quoteName() + " SET " + sql);
       assignments.add(new Assignment(target, sql));
+      unconditionalSources.put(target, unconditional);
       sources.put(target, readColumns);
     }
     ColumnDefinition dropped = random.chooseElement(table.valueColumns());
@@ -151,10 +164,13 @@ final class TransformGenerator {
     boolean isImplicit =
         !target.clauses().isNotNull()
             && (column.type() == ColumnType.TEXT) != (target.type() == ColumnType.TEXT);
+    Set<ColumnDefinition> unconditional =
+        new LinkedHashSet<>(isImplicit ? Set.of(column) : Set.of());
     String expression =
         isImplicit
             ? readColumn(column, readColumns)
-            : generateExpression(target, table.getColumns(), readColumns);
+            : generateExpression(target, table.getColumns(), readColumns, unconditional);
+    unconditionalSources.put(target, unconditional);
     assignments.add(new Assignment(target, target.quoteName() + " = " + expression));
     sources.put(target, readColumns);
     predecessors.put(target, column);
@@ -175,13 +191,15 @@ final class TransformGenerator {
             random, draft.allocateId(), draft.allocateName("c"), table.isStrict());
     scriptColumns.add(column);
     sources.put(column, Set.of());
+    unconditionalSources.put(column, Set.of());
     return column;
   }
 
   private String generateExpression(
       ColumnDefinition target,
       List<ColumnDefinition> candidates,
-      Set<ColumnDefinition> readColumns) {
+      Set<ColumnDefinition> readColumns,
+      Set<ColumnDefinition> unconditional) {
     String template =
         mayFail && random.nextBoolean(10) ? "abs(%1$s)" : random.chooseElement(EXPRESSIONS);
     ColumnDefinition first =
@@ -190,9 +208,19 @@ final class TransformGenerator {
         template
             .replace("%3$s", first.type().chooseValue(random).toString())
             .replace("%1$s", readColumn(first, readColumns));
+    unconditional.addAll(getUnconditionalSources(first));
     if (template.contains("%2$s")) {
-      expression =
-          expression.replace("%2$s", readColumn(random.chooseElement(candidates), readColumns));
+      ColumnDefinition second = random.chooseElement(candidates);
+      expression = expression.replace("%2$s", readColumn(second, readColumns));
+      if (template.startsWith("CASE")) {
+        unconditional.retainAll(getUnconditionalSources(second));
+      } else {
+        unconditional.addAll(getUnconditionalSources(second));
+      }
+    }
+    if (readColumns.size() > 1
+        && (template.startsWith("coalesce") || target.clauses().isNotNull())) {
+      unconditional.clear();
     }
     if (!mayFail && table.isStrict() && target.type() != ColumnType.ANY) {
       expression = Text.format("CAST(%s AS %s)", expression, target.type());
@@ -200,6 +228,10 @@ final class TransformGenerator {
     return target.clauses().isNotNull()
         ? Text.format("coalesce(%s, %s)", expression, target.clauses().defaultValue())
         : expression;
+  }
+
+  private Set<ColumnDefinition> getUnconditionalSources(ColumnDefinition column) {
+    return unconditionalSources.getOrDefault(column, Set.of(column));
   }
 
   private String readColumn(ColumnDefinition column, Set<ColumnDefinition> readColumns) {
@@ -240,7 +272,11 @@ final class TransformGenerator {
             readColumns.stream()
                 .collect(toMap(ColumnDefinition::id, ColumnDefinition::defaultValue)),
             readColumns.stream()
-                .filter(source -> source.equals(predecessor) || !continued.contains(source))
+                .filter(
+                    source ->
+                        source.equals(predecessor)
+                            || (!continued.contains(source)
+                                && getUnconditionalSources(column).contains(source)))
                 .map(ColumnDefinition::id)
                 .collect(toSet()),
             new RowScript(scriptColumns, table.isStrict(), assignments, column)));

@@ -132,7 +132,10 @@ final class CatalogTableBuilder {
       } else {
         Set<Integer> replacedIds = new TreeSet<>(value.getStoredColumnIds());
         replacedIds.removeIf(
-            id -> !continuationsById.getOrDefault(id, column.name()).equals(column.name()));
+            id ->
+                continuationsById.containsKey(id)
+                    ? !column.name().equals(continuationsById.get(id))
+                    : !value.getUnconditionalColumnIds().contains(id));
         table.getKeyColumns().forEach(key -> replacedIds.remove(key.id()));
         addChangedColumn(column, value, replacedIds);
       }

@@ -1,5 +1,6 @@
 package io.syncline.storage.schema.plan;
 
+import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.isSameName;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,7 +48,7 @@ final class DataTracer {
 
   /** Traces a data statement or CREATE TABLE AS, and returns whether late edits go through it. */
   boolean traceStatement(MigrationScript.Entry entry, boolean enforcesForeignKeys) {
-    SqlStatement statement = entry.parsed();
+    SqlStatement statement = entry.isOutline() ? expandOutline(entry.parsed()) : entry.parsed();
     List<SqlStatement> indirectStatements =
         StatementReach.findIndirectStatements(statement, draft, enforcesForeignKeys);
     if (!indirectStatements.isEmpty()) {
@@ -62,6 +64,26 @@ final class DataTracer {
     }
     indirectStatements.forEach(footprint::addStatement);
     return isTransform;
+  }
+
+  /** Returns {@code outline} with clauses that read and assign every column that it can use. */
+  private SqlStatement expandOutline(SqlStatement outline) {
+    StringBuilder sql = new StringBuilder();
+    if (outline.containsSequence("SET")) {
+      outline.findWrittenTables().stream()
+          .map(draft::findColumnNames)
+          .flatMap(List::stream)
+          .forEach(name -> sql.append("SET ").append(quoteIdentifier(name)).append(" = NULL; "));
+    }
+    if (outline.containsSequence("SELECT")
+        || outline.containsSequence("FROM")
+        || outline.containsSequence("IN")) {
+      draft.getLineages().stream()
+          .map(TableLineage::getName)
+          .filter(outline::containsName)
+          .forEach(name -> sql.append("SELECT * FROM ").append(quoteIdentifier(name)).append("; "));
+    }
+    return SqlStatement.parse(sql + outline.getSql());
   }
 
   /** Traces the foreign-key actions of the DELETE that DROP TABLE implies. */
@@ -160,12 +182,25 @@ final class DataTracer {
   }
 
   private void traceSelection(CopyStatement copy, TableLineage source, TableLineage target) {
+    if (!copy.selection().isEmpty() || source.hasDeletedRows()) {
+      target.markDeletedRows();
+    }
     if (copy.canMergeRows()
+        || target.hasConflictAction("ignore")
+        || target.hasConflictAction("replace")
+        || (target.hasDeletedRows() && target.hasResidualRows())
         || copy.selection().stream()
             .anyMatch(
-                token -> token.matchesAny("GROUP", "CONFLICT", "UNION", "EXCEPT", "INTERSECT"))) {
+                token ->
+                    token.matchesAny(
+                        "GROUP", "CONFLICT", "UNION", "EXCEPT", "INTERSECT", "LIMIT"))) {
       footprint.addAllColumns(source);
     }
+    Set<String> selectionNames = Expressions.findColumnNames(copy.selection());
+    copy.results().stream() // A condition can name a result by its alias.
+        .filter(
+            result -> selectionNames.contains(foldCase(result.get(result.size() - 1).getName())))
+        .forEach(result -> footprint.addReads(source, result));
     if (!copy.selection().isEmpty()
         || target.hasResidualRows()
         || target.getInfo().getStoredColumns().stream()

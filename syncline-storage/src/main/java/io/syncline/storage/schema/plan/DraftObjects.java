@@ -79,6 +79,12 @@ final class DraftObjects {
         .findFirst();
   }
 
+  /** Returns the names of the columns of the table or view {@code name}. */
+  List<String> findColumnNames(String name) {
+    return database.queryList(
+        "SELECT name FROM pragma_table_info(?)", row -> row.getString(0), name);
+  }
+
   /** Must be called after each DDL statement. Every virtual table is local, with its storage. */
   void invalidateObjects() {
     objects = null;

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +32,6 @@ public final class MigrationScript {
   private static final int MAX_NESTING_DEPTH = 1_000;
 
   private static final int MAX_TOKEN_COUNT = 100_000;
-  private static final int OUTLINE_HEAD_TOKEN_COUNT = 8;
-
-  private static final Set<String> TABLE_MARKERS =
-      Set.of("into", "update", "delete", "from", "join", "or", "ignore", "replace", ".");
 
   private final String text;
   private final List<SqlScript.Span> spans = new ArrayList<>();
@@ -48,8 +45,14 @@ public final class MigrationScript {
    * One statement.
    *
    * @param parsed {@code sql}; or, if {@code isOutline}, only its first tokens and distinct names
+   * @param isRebuildDrop whether it drops a table only to rebuild it
    */
-  public record Entry(String sql, int line, SqlStatement parsed, boolean isOutline) {
+  public record Entry(
+      String sql, int line, SqlStatement parsed, boolean isOutline, boolean isRebuildDrop) {
+    Entry(String sql, int line, SqlStatement parsed, boolean isOutline) {
+      this(sql, line, parsed, isOutline, false);
+    }
+
     public static Entry of(SqlStatement statement) {
       return new Entry(statement.getSql(), statement.getLine(), statement, false);
     }
@@ -81,7 +84,21 @@ public final class MigrationScript {
   }
 
   public Stream<Entry> streamEntries() {
-    return spans.stream().map(this::parseEntry);
+    Set<Integer> dropIndexes =
+        canRebuildTable()
+            ? RebuildDrops.findIndexes(spans.stream().map(span -> parseEntry(span).parsed()))
+            : Set.of();
+    return IntStream.range(0, spans.size())
+        .mapToObj(
+            index -> {
+              Entry entry = parseEntry(spans.get(index));
+              return new Entry(
+                  entry.sql(),
+                  entry.line(),
+                  entry.parsed(),
+                  entry.isOutline(),
+                  dropIndexes.contains(index));
+            });
   }
 
   /** Returns whether the script creates one table and drops or renames one. */
@@ -150,19 +167,10 @@ public final class MigrationScript {
       return Entry.of(span.parseStatement(text));
     }
     String sql = text.substring(span.start(), span.end());
-    List<String> words = new ArrayList<>();
-    Set<String> names = new HashSet<>();
-    SqlScript.scanStatements(
-        sql,
-        token -> {
-          if ((words.size() < OUTLINE_HEAD_TOKEN_COUNT && !token.matchesAny("(", ")"))
-              || (words.size() < MAX_TOKEN_COUNT && isOutlineToken(token, words, names))) {
-            words.add(token.text());
-          }
-        },
-        unused -> {});
-    SqlStatement outline = SqlStatement.parse(String.join(" ", words) + " NULL");
-    if (outline.getKind() != StatementKind.DATA_CHANGE || words.size() == MAX_TOKEN_COUNT) {
+    StatementOutline builder = new StatementOutline(MAX_TOKEN_COUNT);
+    SqlScript.scanStatements(sql, builder::addToken, unused -> {});
+    SqlStatement outline = builder.toStatement();
+    if (outline.getKind() != StatementKind.DATA_CHANGE || builder.isTruncated()) {
       throw new SchemaRefusedException(
           "the statement",
           List.of(
@@ -174,15 +182,6 @@ public final class MigrationScript {
                   "split it into several statements")));
     }
     return new Entry(sql, span.line(), outline, true);
-  }
-
-  /** Keeps each name once, and whatever shows which tables the statement reads and writes. */
-  private static boolean isOutlineToken(Token token, List<String> words, Set<String> names) {
-    return TABLE_MARKERS.contains(foldCase(token.text()))
-        || (token.isIdentifier() && names.add(token.text()))
-        || (!words.isEmpty()
-            && !token.matchesAny("(", ")")
-            && TABLE_MARKERS.contains(foldCase(words.get(words.size() - 1))));
   }
 
   private void scanToken(Token token) {

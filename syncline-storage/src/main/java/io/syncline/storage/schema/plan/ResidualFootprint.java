@@ -94,9 +94,14 @@ final class ResidualFootprint {
     boolean canInsert = statement.containsSequence("INTO");
     boolean canDelete = StatementReach.canDelete(statement, draft);
     table.markWritten();
-    Set<String> assignedNames = StatementReach.findAssignedColumns(statement);
+    Set<String> assignedNames = StatementReach.findAssignedColumns(statement, draft);
     addColumns(table, assignedNames);
     assignedNames.forEach(table::markResidual);
+    // An assigned key can be the former key of another row, whose late edits then reach this one.
+    if (assignedNames.stream().anyMatch(name -> isKeyColumn(table, name))
+        || resolvesConflicts(statement, table)) {
+      addAllColumns(table);
+    }
     if (canDelete) {
       table.markDeletedRows();
     }
@@ -106,6 +111,35 @@ final class ResidualFootprint {
         addAllColumns(table); // An inserted row can replace one with the same key.
       }
     }
+  }
+
+  private static boolean isKeyColumn(TableLineage table, String name) {
+    Table origin = table.getOrigin();
+    ColumnState state = table.findState(name);
+    return table.getInfo().findColumn(name).filter(ColumnInfo::isKey).isPresent()
+        || (origin != null
+            && state != null
+            && origin.getKeyColumns().stream().anyMatch(key -> key.equals(state.predecessor())));
+  }
+
+  /**
+   * Returns whether a constraint on columns that {@code statement} does not name can decide which
+   * rows it writes.
+   */
+  private boolean resolvesConflicts(SqlStatement statement, TableLineage table) {
+    return statement.containsSequence("UPDATE", "OR", "IGNORE")
+        || ((statement.containsSequence("OR", "IGNORE")
+                || statement.containsSequence("OR", "REPLACE")
+                || statement.containsSequence("REPLACE", "INTO")
+                || statement.containsSequence("CONFLICT")
+                || table.hasConflictAction("ignore")
+                || table.hasConflictAction("replace"))
+            && draft
+                    .getDatabase()
+                    .queryLong(
+                        "SELECT count(*) FROM pragma_index_list(?) WHERE \"unique\" AND origin <> 'pk'",
+                        table.getName())
+                > 0);
   }
 
   private static boolean isNamedAsTable(String name, List<Token> tokens) {

@@ -1,6 +1,5 @@
 package io.syncline.storage.schema.plan;
 
-import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.isSameName;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.core.sql.SqlText.quoteString;
@@ -9,7 +8,6 @@ import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.Tokenizer;
-import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -89,18 +87,11 @@ final class RowExpressions {
 
   /** Returns the SQL for {@code name}, or null if its value is not a function of the row. */
   private @Nullable String resolveName(Token name, Map<String, ValueLineage.Input> inputs) {
-    TableInfo info = table.getInfo();
-    ColumnInfo column = info.findColumn(name.getName()).orElse(null);
-    if (column == null && foldCase(name.getName()).matches("rowid|_rowid_|oid")) {
-      if (!info.hasRowidAlias()) {
-        return null;
-      }
-      column = info.findColumn(info.key().get(0).name()).orElseThrow();
-    }
+    ColumnInfo column = table.resolveColumn(name.getName()).orElse(null);
     if (column == null) {
       // SQLite reads a double-quoted name that matches no column as a string.
       String literal = name.text().startsWith("\"") ? quoteString(name.getName()) : name.text();
-      return hasJoin ? null : literal;
+      return hasJoin || TableLineage.isRowidName(name.getName()) ? null : literal;
     }
     ValueLineage source = findSource(column);
     if (source == null) {

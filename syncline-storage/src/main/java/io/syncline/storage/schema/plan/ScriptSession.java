@@ -18,7 +18,9 @@ import org.sqlite.SQLiteLimits;
  * Runs the statements of a migration file on a plain database, under the file's pragmas.
  *
  * <p>Until the file sets {@code foreign_keys}, they are enforced for its data statements, unless it
- * rebuilds a table: the tools that omit the pragma from such a file turn it off themselves.
+ * rebuilds a table: the tools that omit the pragma from such a file turn it off themselves. They
+ * are never enforced for the DROP TABLE of a rebuild, which would delete or orphan the rows that
+ * reference the table.
  */
 public final class ScriptSession {
   private static final Set<String> EXECUTED_PRAGMAS =
@@ -157,9 +159,8 @@ public final class ScriptSession {
     String previousTarget = lastTarget;
     lastTarget = "";
     if (foreignKeysSetting != null) {
-      return;
-    }
-    if (entry.getKind() == StatementKind.DROP_TABLE || !enforcesForeignKeysByDefault) {
+      setForeignKeys(foreignKeysSetting && !entry.isRebuildDrop());
+    } else if (entry.getKind() == StatementKind.DROP_TABLE || !enforcesForeignKeysByDefault) {
       setForeignKeys(false);
     } else if (entry.getKind() == StatementKind.DATA_CHANGE) {
       // A foreign key without a parent table cannot be enforced.

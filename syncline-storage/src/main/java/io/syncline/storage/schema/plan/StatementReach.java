@@ -3,7 +3,6 @@ package io.syncline.storage.schema.plan;
 import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.TokenCursor;
@@ -15,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Finds what else a data statement runs: views, triggers and foreign-key actions. Matching is by
@@ -61,15 +59,14 @@ final class StatementReach {
         || statement.findWrittenTables().stream()
             .map(draft::findLineage)
             .filter(Objects::nonNull)
-            .flatMap(
-                table ->
-                    Stream.of(Constraint.Kind.PRIMARY_KEY, Constraint.Kind.UNIQUE)
-                        .flatMap(kind -> table.getDefinition().getConstraints(kind).stream()))
-            .anyMatch(constraint -> constraint.conflictAction().equals("replace"));
+            .anyMatch(table -> table.hasConflictAction("replace"));
   }
 
-  /** Returns the case-folded names of the columns that follow SET in {@code statement}. */
-  static Set<String> findAssignedColumns(SqlStatement statement) {
+  /**
+   * Returns the case-folded names that follow SET in {@code statement}, and for a name of the rowid
+   * also that of its column.
+   */
+  static Set<String> findAssignedColumns(SqlStatement statement, DraftObjects draft) {
     Set<String> names = new HashSet<>();
     for (TokenCursor cursor = new TokenCursor(statement.getTokens()); cursor.hasNext(); ) {
       if (cursor.readToken().matches("SET")) {
@@ -77,6 +74,14 @@ final class StatementReach {
           cursor.readUntil("=", "==").forEach(token -> names.add(foldCase(token.getName())));
           cursor.readUntil(",", ";", "FROM", "WHERE", "ON", "RETURNING");
         } while (cursor.skipIfAt(","));
+      }
+    }
+    for (String tableName : statement.findWrittenTables()) {
+      TableLineage table = draft.findLineage(tableName);
+      if (table != null) {
+        List.copyOf(names).stream()
+            .flatMap(name -> table.resolveColumn(name).stream())
+            .forEach(column -> names.add(foldCase(column.name())));
       }
     }
     return names;
@@ -101,7 +106,7 @@ final class StatementReach {
     cursor.readUntil("INSERT", "UPDATE", "DELETE");
     if (cursor.skipIfAt("UPDATE", "OF")) {
       return !Collections.disjoint(
-          Expressions.findColumnNames(cursor.readUntil("ON")), findAssignedColumns(source));
+          Expressions.findColumnNames(cursor.readUntil("ON")), findAssignedColumns(source, draft));
     }
     return cursor.isAt("DELETE")
         ? canDelete(source, draft)
@@ -109,7 +114,7 @@ final class StatementReach {
   }
 
   private void addForeignKeyActions(SqlStatement source, String parentName) {
-    Set<String> assignedNames = findAssignedColumns(source);
+    Set<String> assignedNames = findAssignedColumns(source, draft);
     TableLineage parent = draft.findLineage(parentName);
     boolean assignsKey =
         parent != null

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where the rows and values of one table come from, at the present point of a migration file. */
@@ -149,6 +151,24 @@ final class TableLineage {
         && column != null
         && column.equals(state.predecessor())
         && origin.getKeyColumns().contains(column);
+  }
+
+  /** Returns whether a constraint declares ON CONFLICT with the case-folded {@code action}. */
+  boolean hasConflictAction(String action) {
+    return Stream.of(Constraint.Kind.PRIMARY_KEY, Constraint.Kind.UNIQUE)
+        .flatMap(kind -> definition.getConstraints(kind).stream())
+        .anyMatch(constraint -> constraint.conflictAction().equals(action));
+  }
+
+  /** Returns the column that {@code name} denotes, also as a name of the rowid. */
+  Optional<TableInfo.ColumnInfo> resolveColumn(String name) {
+    boolean isRowidAlias = info.hasRowidAlias() && isRowidName(name);
+    return info.findColumn(name)
+        .or(() -> isRowidAlias ? info.findColumn(info.key().get(0).name()) : Optional.empty());
+  }
+
+  static boolean isRowidName(String name) {
+    return foldCase(name).matches("rowid|_rowid_|oid");
   }
 
   Collation getCollation(String columnName) {

@@ -22,6 +22,7 @@ final class ValueLineage {
   private final String expression;
   private final List<Input> inputs;
   private final Set<Integer> storedColumnIds = new TreeSet<>();
+  private final Set<Integer> unconditionalColumnIds;
 
   /**
    * A value that an expression reads under {@code name}.
@@ -61,6 +62,8 @@ final class ValueLineage {
       storedColumnIds.add(storedColumn.id());
     }
     inputs.forEach(input -> storedColumnIds.addAll(input.source().storedColumnIds));
+    unconditionalColumnIds =
+        storedColumn != null ? storedColumnIds : UnconditionalInputs.findColumnIds(expression);
   }
 
   static ValueLineage ofStoredColumn(Column column) {
@@ -97,6 +100,11 @@ final class ValueLineage {
   /** Returns the ids of the previous version's columns that determine this value. */
   Set<Integer> getStoredColumnIds() {
     return storedColumnIds;
+  }
+
+  /** Returns those of {@link #getStoredColumnIds} that determine this value in every row. */
+  Set<Integer> getUnconditionalColumnIds() {
+    return unconditionalColumnIds;
   }
 
   boolean isConstant() {

@@ -1,0 +1,153 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.storage.Replica;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A late edit shows in the result, or headquarters and its author list it. */
+class LateEditListingTest {
+  private static final String CREATE_COPY =
+      "CREATE TABLE copy(id INTEGER PRIMARY KEY, phone TEXT, mobile TEXT, price INT);";
+  private static final String RENAME_COPY =
+      "; DROP TABLE customer; ALTER TABLE copy RENAME TO customer;";
+
+  private MigrationFleet fleet;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) {
+    fleet = new MigrationFleet(directory);
+    fleet.migrate(
+        """
+        CREATE TABLE customer(id INTEGER PRIMARY KEY, phone TEXT, mobile TEXT, price INT, UNIQUE (phone, mobile));
+        INSERT INTO customer VALUES (1, 'old', 'a', 100), (2, NULL, 'b', 100), (3, 'c', 'c', 100)
+        """);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE customer SET id = id - 1",
+        "UPDATE customer SET rowid = rowid - 1",
+        "UPDATE customer SET id = -id; UPDATE customer SET id = 1 + -id % 3",
+        CREATE_COPY
+            + "INSERT INTO copy SELECT * FROM customer WHERE id <> 2"
+            + RENAME_COPY
+            + "INSERT INTO customer VALUES (2, 'x', 'x', 100)",
+        CREATE_COPY
+            + "INSERT INTO copy VALUES (2, 'x', 'x', 100); INSERT INTO copy SELECT * FROM customer WHERE id <> 2"
+            + RENAME_COPY,
+        CREATE_COPY
+            + "INSERT INTO copy SELECT id, phone, mobile, price AS cost FROM customer WHERE cost < 120"
+            + RENAME_COPY,
+        CREATE_COPY
+            + "INSERT INTO copy SELECT id, phone, mobile, price FROM customer ORDER BY 4, 1 LIMIT 2"
+            + RENAME_COPY
+      })
+  void listsWriteOfRowThatStatementRenumbersOrSelects(String sql) {
+    fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 WHERE id = 2");
+    fleet.migrate(sql);
+    assertListedValues("missed_migration [2] {price=150}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE OR REPLACE customer SET phone = 'c'",
+        "UPDATE OR IGNORE customer SET phone = 'c'",
+        "INSERT OR IGNORE INTO customer VALUES (9, 'old', 'a', 1)",
+        "INSERT INTO customer VALUES (9, 'old', 'a', 1) ON CONFLICT DO NOTHING"
+      })
+  void listsWriteThatChangesUniqueConflict(String sql) {
+    fleet.editRows(fleet.laptop, "UPDATE customer SET mobile = 'c' WHERE id = 1");
+    fleet.migrate(sql);
+    assertListedValues("missed_migration [1] {mobile='c'}");
+  }
+
+  @Test
+  void listsWriteOfColumnThatLongStatementReads() {
+    fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 WHERE id = 2");
+    fleet.migrate(
+        CREATE_COPY
+            + "WITH ids(n) AS (VALUES (2)"
+            + ", (0)".repeat(30_000)
+            + ") INSERT INTO copy SELECT * FROM customer WHERE id IN ids");
+    assertListedValues("missed_migration [2] {price=150}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE customer SET phone = mobile WHERE phone IS NULL",
+        "UPDATE customer SET phone = coalesce(phone, mobile)",
+        "UPDATE customer SET phone = iif(id = 2, mobile, phone)",
+        "UPDATE customer SET phone = 'none' WHERE mobile = 'b'",
+        "UPDATE customer SET phone = mobile WHERE id = 2; UPDATE customer SET phone = trim(phone)",
+        "UPDATE customer SET phone = NULL; UPDATE customer SET phone = mobile WHERE mobile = 'b'"
+      })
+  void conditionalInputDoesNotRevertWriteOfResult(String sql) {
+    writeResultAndThenInput(sql);
+    assertPhone("'new'");
+    assertListedValues("dropped [1] {mobile='0171'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE customer SET phone = trim(mobile)",
+        "UPDATE customer SET phone = substr(phone, 9) || coalesce(mobile, '')",
+        "UPDATE customer SET phone = CASE id WHEN 1 THEN mobile ELSE upper(mobile) END",
+        "UPDATE customer SET phone = NULL; UPDATE customer SET phone = mobile WHERE mobile IS NOT NULL"
+      })
+  void laterWriteOfUnconditionalInputWins(String sql) {
+    writeResultAndThenInput(sql);
+    assertPhone("'0171'");
+    assertListedValues();
+  }
+
+  private void writeResultAndThenInput(String sql) {
+    fleet.laptop.getSchema().setPin(1);
+    fleet.migrate(
+        sql
+            + "; CREATE TABLE copy(id INTEGER PRIMARY KEY, phone TEXT); INSERT INTO copy SELECT id, phone FROM customer"
+            + RENAME_COPY);
+    fleet.editRows(fleet.headquarters, "UPDATE customer SET phone = 'new' WHERE id = 1");
+    fleet.editRows(fleet.laptop, "SELECT 'advances the clock'");
+    fleet.laptop.getDatabase().executeScript("UPDATE customer SET mobile = '0171' WHERE id = 1");
+    unpinLaptop();
+  }
+
+  private void unpinLaptop() {
+    fleet.laptop.getSchema().clearPin();
+    fleet.laptop.getSchema().applyPendingMigrations();
+    fleet.syncAll();
+  }
+
+  private void assertPhone(String expectedPhone) {
+    for (Replica site : fleet.replicas) {
+      assertThat(TestSite.queryRows(site.getDatabase(), "SELECT phone FROM customer WHERE id = 1"))
+          .containsExactly(expectedPhone);
+    }
+  }
+
+  private void assertListedValues(String... expectedEntries) {
+    for (Replica site : List.of(fleet.headquarters, fleet.laptop)) {
+      assertThat(site.getQuarantine().listDroppedValues(0, 100))
+          .as("siteId=%d", site.getSiteId())
+          .map(entry -> entry.reason() + " " + entry.edit().key() + " " + entry.edit().values())
+          .containsExactlyInAnyOrder(expectedEntries);
+    }
+  }
+}
