@@ -21,6 +21,7 @@ import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.Merger;
+import io.syncline.storage.merge.ResidualMerger;
 import io.syncline.storage.merge.RowRepairer;
 import io.syncline.storage.merge.SealPreparer;
 import io.syncline.storage.merge.SnapshotLoader;
@@ -68,6 +69,7 @@ public final class Replica implements AutoCloseable {
   private final WriteScheduler scheduler;
   private final SealPreparer sealPreparer;
   private @Nullable Merger merger;
+  private MergeResult unreportedResult = new MergeResult();
   private WriterMode writerMode = WriterMode.readProperty();
   private StorageExecutors executors = StorageExecutors.PARALLEL;
 
@@ -86,6 +88,9 @@ public final class Replica implements AutoCloseable {
     walManager = new WalManager(database.getFile(), task -> executors.checkpoint().execute(task));
     scheduler = new WriteScheduler(walManager, clock, LockSupport::parkNanos);
     scheduler.registerConnection(database);
+    schema
+        .getPendingMigrations()
+        .setResidualMerger(batches -> unreportedResult.addResult(mergeResidualBatches(batches)));
     configureOnlineMigrations();
   }
 
@@ -265,6 +270,11 @@ public final class Replica implements AutoCloseable {
     schema.applyPendingMigrations();
   }
 
+  /** Runs {@link ResidualMerger#mergeBatches} in the open transaction of {@link #getDatabase}. */
+  public MergeResult mergeResidualBatches(List<Batch> batches) {
+    return new ResidualMerger(database, siteId, clock, scheduler).mergeBatches(batches);
+  }
+
   /** Returns how many edits to pass to {@link #mergeBatches}. */
   public long getMaxMergeEditCount() {
     return getMerger().getMaxEditCount();
@@ -281,11 +291,15 @@ public final class Replica implements AutoCloseable {
 
   /**
    * Applies a bounded part of the quarantine. Repeat it while the result has progress, and now and
-   * then while idle: it also releases the space of an idle WAL.
+   * then while idle: it also releases the space of an idle WAL. The result includes the residual
+   * batches that migrations have merged since the previous call.
    */
   public MergeResult replayBatches() {
     scheduler.trimIdleWal(database);
-    return heldBatches.isEmpty() ? new MergeResult() : getMerger().replayBatches();
+    MergeResult result = heldBatches.isEmpty() ? new MergeResult() : getMerger().replayBatches();
+    result.addResult(unreportedResult);
+    unreportedResult = new MergeResult();
+    return result;
   }
 
   /** Lets the successors of a batch that was lost everywhere apply. Idempotent. */

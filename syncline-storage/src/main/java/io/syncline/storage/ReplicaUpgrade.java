@@ -10,6 +10,7 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.ResidualBlocks;
 import io.syncline.storage.schema.StagedEdits;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -37,7 +38,9 @@ final class ReplicaUpgrade {
     }
   }
 
-  /** Upgrades a downloaded snapshot in place. A depot on the previous release sends version 1. */
+  /**
+   * Upgrades a downloaded snapshot in place. A depot on an earlier release sends its own format.
+   */
   static void upgradeSnapshot(Path snapshotFile, Clock clock) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       if (isCurrent(snapshot)) {
@@ -63,8 +66,10 @@ final class ReplicaUpgrade {
   private static void extendVersion2(Database database, Clock clock) {
     ReplicaFormat.recordFormat(database);
     HeldBatches.extendTable(database);
+    ResidualBlocks.extendTable(database);
     StateViews.createViews(database);
     Differences.createView(database);
+    Conflicts.createView(database);
     int siteId = (int) new Metadata(database).getLong(Replica.SITE_ID);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {

@@ -185,7 +185,8 @@ class LateEditTest {
         new ResidualEffects(
             List.of(new TableUse(1, Set.of(3), Set.of(insertedKey), false)),
             0,
-            Map.of(1, early.header().maxClock(), 2, early.header().maxClock()));
+            Map.of(1, early.header().maxClock(), 2, early.header().maxClock()),
+            List.of());
     Migration migration =
         new Migration(empty.getHeader(), empty.getSteps(), empty.getCatalog(), effects);
     headquarters.getSchema().addMigration(migration);

@@ -1,6 +1,7 @@
 package io.syncline.cli.report;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
 import io.syncline.sync.site.Site;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +18,7 @@ public final class SiteNames {
   /** Returns the name, or {@code #siteId} if the site's enrollment has not arrived. */
   public String getName(int siteId) {
     return namesById.computeIfAbsent(
-        siteId,
+        Migration.getReportedSiteId(siteId),
         id ->
             site.getControlStore()
                 .findSite(id)

@@ -32,7 +32,25 @@ public final class WriteReports {
 
   public List<Report> listRowWrites(Table table, RowKey key) {
     return describeWrites(
-        () -> replica.getWriteHistory().listRowWrites(table, key, this::forEachRetainedBatch));
+        () ->
+            replica
+                .getWriteHistory()
+                .listRowWrites(
+                    table,
+                    key,
+                    consumer -> {
+                      forEachResidualBatch(table, consumer);
+                      forEachRetainedBatch(consumer);
+                    }));
+  }
+
+  private void forEachResidualBatch(Table table, Consumer<Batch> consumer) {
+    replica.getSchema().getMigrations().stream()
+        .limit(replica.getSchema().getVersion())
+        .flatMap(migration -> migration.getResidualEffects().batches().stream())
+        .filter(batch -> batch.tableId() == table.getId())
+        .forEach(
+            batch -> consumer.accept(batch.openBatch(site.getControlStore()::findResidualBlock)));
   }
 
   /** Returns whether the log still has every write since the fleet was created. */

@@ -44,6 +44,8 @@ public record BatchHeader(
   /** The version that this release writes. */
   public static final int FORMAT_VERSION = 2;
 
+  public static final int HEADQUARTERS_SITE_ID = 1;
+
   static final int MAX_BYTE_COUNT = 128;
 
   private static final long MAX_COUNT = 1L << 40;

@@ -2,7 +2,6 @@ package io.syncline.core.batch;
 
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.core.migration.Migration;
 import io.syncline.core.util.Text;
 
 /**
@@ -18,7 +17,7 @@ public record Envelope(boolean isRelease, Batch batch) {
   /** Opens a batch for which {@link Batch#isEnvelope} is true. */
   public static Envelope decode(Batch carrier) {
     int kind = carrier.body().getSize() == 0 ? -1 : carrier.body().read(0, 1)[0];
-    if (kind != 0 && (kind != 1 || carrier.header().siteId() != Migration.AUTHOR_SITE_ID)) {
+    if (kind != 0 && (kind != 1 || carrier.header().siteId() != BatchHeader.HEADQUARTERS_SITE_ID)) {
       throw new MalformedDataException(
           Text.format(
               "siteId=%d cannot send an empty batch of kind=%d", carrier.header().siteId(), kind));

@@ -1,17 +1,22 @@
 package io.syncline.core.migration;
 
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import java.util.List;
 
 /**
- * One schema version: the steps that every site runs and the catalog that results. The edits of the
- * file's residual statements are not part of it. Immutable; the signature is added by the record
+ * One schema version: the steps that every site runs and the catalog that results. It names the
+ * edits of the file's residual statements by hash. Immutable; the signature is added by the record
  * that carries it.
  */
 public final class Migration {
   /** The site id of headquarters, which publishes every migration. */
-  public static final int AUTHOR_SITE_ID = 1;
+  public static final int AUTHOR_SITE_ID = BatchHeader.HEADQUARTERS_SITE_ID;
+
+  /** The author of every {@link ResidualBatch}. No site is enrolled with this id. */
+  public static final int RESIDUAL_SITE_ID = Timestamp.MAX_SITE_ID;
 
   /** The limit on {@link #encode}. */
   public static final int MAX_ENCODED_BYTES = 1 << 20;
@@ -64,6 +69,11 @@ public final class Migration {
 
   public byte[] encode() {
     return encoded.clone();
+  }
+
+  /** Returns the site to name to users as the author of a write of {@code siteId}. */
+  public static int getReportedSiteId(int siteId) {
+    return siteId == RESIDUAL_SITE_ID ? AUTHOR_SITE_ID : siteId;
   }
 
   public int getVersion() {

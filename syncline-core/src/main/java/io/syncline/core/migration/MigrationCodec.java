@@ -7,6 +7,7 @@ import static io.syncline.core.schema.FieldCodec.writeFlag;
 import static io.syncline.core.schema.FieldCodec.writeList;
 import static io.syncline.core.schema.FieldCodec.writeText;
 
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
@@ -26,17 +27,19 @@ import java.util.TreeSet;
 
 /**
  * The byte format of a migration; see also {@code FieldCodec} and {@link CatalogCodec}. Format
- * version 1 has statement texts for steps, and ends after the catalog.
+ * version 1 has statement texts for steps, and ends after the catalog. Version 2 has no batches.
  *
  * <pre>
  * migration  formatVersion, name, createdAtMillis, isAdopted, sourceHash[16], previousHash[16],
- *            list of step, catalog, list of table use, clock, list of (siteId, appliedClock)
+ *            list of step, catalog, list of table use, clock, list of (siteId, appliedClock),
+ *            list of batch
  * step       id of the redefined table or 0, sql
  * table use  tableId, list of column id, list of key, hasUnlistedKeys
+ * batch      tableId, batch header, hash[16], bodyByteCount, list of block hash[16]
  * </pre>
  */
 final class MigrationCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private MigrationCodec() {}
 
@@ -80,7 +83,7 @@ final class MigrationCodec {
             input -> formatVersion == 1 ? new ExecuteSql(readText(input)) : readStep(input));
     Catalog catalog = new CatalogCodec(formatVersion).readCatalog(reader);
     ResidualEffects effects =
-        formatVersion == 1 ? ResidualEffects.NONE : readResidualEffects(reader);
+        formatVersion == 1 ? ResidualEffects.NONE : readResidualEffects(reader, formatVersion);
     if (reader.hasRemaining()) {
       throw new MalformedDataException(reader.getRemaining() + " bytes follow the migration");
     }
@@ -108,15 +111,35 @@ final class MigrationCodec {
           output.writeVarint(entry.getKey());
           output.writeVarint(entry.getValue());
         });
+    writeList(writer, effects.batches(), MigrationCodec::writeBatch);
   }
 
-  private static ResidualEffects readResidualEffects(ByteReader reader) {
+  private static ResidualEffects readResidualEffects(ByteReader reader, int formatVersion) {
     List<TableUse> tables = readList(reader, MigrationCodec::readTableUse);
     long clock = reader.readVarint();
     Map<Integer, Long> appliedClocks = new TreeMap<>();
     readList(reader, input -> Map.entry(input.readInt("siteId"), input.readVarint()))
         .forEach(entry -> appliedClocks.put(entry.getKey(), entry.getValue()));
-    return new ResidualEffects(tables, clock, Map.copyOf(appliedClocks));
+    List<ResidualBatch> batches =
+        formatVersion == 2 ? List.of() : readList(reader, MigrationCodec::readBatch);
+    return new ResidualEffects(tables, clock, Map.copyOf(appliedClocks), batches);
+  }
+
+  private static void writeBatch(ByteWriter writer, ResidualBatch batch) {
+    writer.writeVarint(batch.tableId());
+    writer.writeBytes(batch.header().encode());
+    writer.writeBytes(batch.hash().toBytes());
+    writer.writeVarint(batch.bodyByteCount());
+    writeList(writer, batch.blockHashes(), (output, hash) -> output.writeBytes(hash.toBytes()));
+  }
+
+  private static ResidualBatch readBatch(ByteReader reader) {
+    return new ResidualBatch(
+        reader.readInt("tableId"),
+        BatchHeader.read(reader),
+        Hash.read(reader),
+        reader.readVarint(),
+        readList(reader, Hash::read));
   }
 
   private static void writeTableUse(ByteWriter writer, TableUse use) {

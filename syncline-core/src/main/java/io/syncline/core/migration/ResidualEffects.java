@@ -1,5 +1,6 @@
 package io.syncline.core.migration;
 
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowKey;
 import java.util.List;
 import java.util.Map;
@@ -11,13 +12,25 @@ import java.util.Set;
  *
  * @param clock at least the clock of the statements' edits; a site's clock passes it on migrating
  * @param appliedClocks by site id, the clock of the last edit that headquarters had when they ran
+ * @param batches the statements' edits, which every site merges in the migration's transaction;
+ *     empty before format version 3, where they are ordinary edits of headquarters
  */
-public record ResidualEffects(List<TableUse> tables, long clock, Map<Integer, Long> appliedClocks) {
-  public static final ResidualEffects NONE = new ResidualEffects(List.of(), 0, Map.of());
+public record ResidualEffects(
+    List<TableUse> tables,
+    long clock,
+    Map<Integer, Long> appliedClocks,
+    List<ResidualBatch> batches) {
+  public static final ResidualEffects NONE = new ResidualEffects(List.of(), 0, Map.of(), List.of());
+
+  /** Returns the hashes of the blocks of all {@link #batches}. */
+  public List<Hash> listBlockHashes() {
+    return batches.stream().flatMap(batch -> batch.blockHashes().stream()).toList();
+  }
 
   /** Returns whether the statements ran without the edit at {@code editClock} of {@code siteId}. */
   public boolean isLate(int siteId, long editClock) {
-    return editClock > appliedClocks.getOrDefault(siteId, 0L);
+    return siteId != Migration.RESIDUAL_SITE_ID
+        && editClock > appliedClocks.getOrDefault(siteId, 0L);
   }
 
   /**

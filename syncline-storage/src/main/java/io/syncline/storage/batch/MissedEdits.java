@@ -9,11 +9,15 @@ import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +64,47 @@ public final class MissedEdits {
                     .forEach(use -> checkRow(migration, use, row)));
       }
     }
+  }
+
+  /**
+   * At headquarters, checks the edits that it merged after the dry run of {@code migration}. Call
+   * it while the tables still have the schema of {@code previous}.
+   */
+  public void checkMergedRows(Catalog previous, Migration migration) {
+    ResidualEffects effects = migration.getResidualEffects();
+    if (siteId != Migration.AUTHOR_SITE_ID
+        || effects.tables().isEmpty()
+        || new AppliedBatches(database)
+            .getMaxClocks().entrySet().stream()
+                .noneMatch(entry -> effects.isLate(entry.getKey(), entry.getValue()))) {
+      return;
+    }
+    for (TableUse use : effects.tables()) {
+      Table table = previous.findTable(use.tableId());
+      if (table != null && !table.isDropped()) {
+        checkMergedRows(migration, use, table);
+      }
+    }
+  }
+
+  private void checkMergedRows(Migration migration, TableUse use, Table table) {
+    try (TableRows rows = new TableRows(database, table)) {
+      new RowClocks(database)
+          .forEachClock(
+              table,
+              row -> {
+                if (hasLateWrite(migration, row)) {
+                  checkRow(migration, use, row.isVisible() ? rows.loadValues(row.key(), row) : row);
+                }
+              });
+    }
+  }
+
+  private static boolean hasLateWrite(Migration migration, RowState row) {
+    return Stream.concat(
+            Stream.of(row.insertTime(), row.deleteTime()),
+            row.cells().stream().map(Cell::timestamp))
+        .anyMatch(time -> keepIfLate(migration, time) != null);
   }
 
   /** Checks the batches that this site sealed before it applies {@code migration}. */

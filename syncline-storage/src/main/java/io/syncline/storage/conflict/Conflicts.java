@@ -1,5 +1,6 @@
 package io.syncline.storage.conflict;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
@@ -7,6 +8,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.capture.ViolationQuery;
 import io.syncline.storage.conflict.SiteWrite.Loss;
@@ -40,14 +42,25 @@ public final class Conflicts {
         CREATE TABLE _syncline_conflict(table_id INTEGER, row_key BLOB, column_id INTEGER,
           clock INTEGER, kind TEXT NOT NULL, winner_clock INTEGER, winner_site_id INTEGER,
           detected_at INTEGER NOT NULL, table_name TEXT NOT NULL, column_name TEXT, shown_key, value,
-          PRIMARY KEY(table_id, row_key, column_id, clock)) WITHOUT ROWID;
+          PRIMARY KEY(table_id, row_key, column_id, clock)) WITHOUT ROWID"""));
+    createView(database);
+  }
+
+  /** Creates or replaces the view, which attributes a migration's writes to headquarters. */
+  public static void createView(Database database) {
+    database.executeScript(
+        SqlText.joinLines(
+            Text.format(
+                """
+        DROP VIEW IF EXISTS syncline_conflicts;
         CREATE VIEW syncline_conflicts AS SELECT table_name, shown_key AS row_key, column_name,
           value AS lost_value, kind,
-          strftime('%Y-%m-%d %H:%M:%f', (clock >> 16) / 1000.0, 'unixepoch') AS lost_time,
-          winner_site_id,
-          strftime('%Y-%m-%d %H:%M:%f', (winner_clock >> 16) / 1000.0, 'unixepoch') AS winner_time,
-          strftime('%Y-%m-%d %H:%M:%f', detected_at / 1000.0, 'unixepoch') AS detection_time
-        FROM _syncline_conflict"""));
+          strftime(%1$s, (clock >> 16) / 1000.0, 'unixepoch') AS lost_time,
+          iif(winner_site_id = %2$d, %3$d, winner_site_id) AS winner_site_id,
+          strftime(%1$s, (winner_clock >> 16) / 1000.0, 'unixepoch') AS winner_time,
+          strftime(%1$s, detected_at / 1000.0, 'unixepoch') AS detection_time
+        FROM _syncline_conflict""",
+                "'%Y-%m-%d %H:%M:%f'", Migration.RESIDUAL_SITE_ID, Migration.AUTHOR_SITE_ID)));
   }
 
   public long countConflicts() {

@@ -28,11 +28,32 @@ final class MergeConnection implements AutoCloseable {
 
   MergeConnection(Path file, Clock clock) {
     database = Database.openWithoutSchema(file, clock);
-    triggerFilter = new TriggerFilter(database);
+    triggerFilter = new TriggerFilter(database, /* hidesAutoincrement= */ true);
     triggerFilter.refreshSchema();
     database.executeScript(
         "PRAGMA ignore_check_constraints = ON; PRAGMA cache_size = -" + CACHE_KIBIBYTES);
     UnsealedRows.createTemporaryTable(database);
+  }
+
+  private MergeConnection(Database database) {
+    this.database = database;
+    // The counters must cover a migration's rows, or a later migration could reuse their keys.
+    triggerFilter = new TriggerFilter(database, /* hidesAutoincrement= */ false);
+  }
+
+  /**
+   * Hides the triggers of {@code database}, which is in a write transaction, until it reloads its
+   * schema.
+   */
+  static MergeConnection joinTransaction(Database database) {
+    UnsealedRows.createTemporaryTable(database);
+    MergeConnection connection = new MergeConnection(database);
+    connection.triggerFilter.hideTriggers();
+    return connection;
+  }
+
+  void checkTriggersHidden() {
+    triggerFilter.checkTriggersHidden();
   }
 
   /** Call before reading outside a transaction. See {@link TriggerFilter#refreshSchema}. */

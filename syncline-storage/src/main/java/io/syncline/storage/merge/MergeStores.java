@@ -51,18 +51,19 @@ final class MergeStores {
       WriterMode writerMode) {}
 
   MergeStores(Path file, Settings settings) {
-    this(file, settings, null);
+    this(new MergeConnection(file, settings.clock()), settings, null);
     scheduler.registerConnection(database);
   }
 
-  private MergeStores(Path file, Settings settings, @Nullable UnsealedRows liveUnsealedRows) {
+  MergeStores(
+      MergeConnection connection, Settings settings, @Nullable UnsealedRows liveUnsealedRows) {
     this.settings = settings;
     scheduler = settings.scheduler();
     executors = settings.executors();
     writerMode = settings.writerMode();
     siteId = settings.siteId();
     clock = settings.clock();
-    connection = new MergeConnection(file, clock);
+    this.connection = connection;
     database = connection.getDatabase();
     schema = new ReplicaSchema(database, siteId, clock);
     outbox = new Outbox(database, siteId, clock);
@@ -79,7 +80,7 @@ final class MergeStores {
    * closes the result's connection.
    */
   MergeStores openStagedCopy(Path file) {
-    return new MergeStores(file, settings, unsealedRows);
+    return new MergeStores(new MergeConnection(file, clock), settings, unsealedRows);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.syncline.storage.merge;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.UnverifiedBatches;
@@ -165,7 +166,8 @@ final class MergeTransaction {
   }
 
   private void checkSchemaHash(BatchHeader header) {
-    if (header.schemaVersion() <= catalog.getVersion()
+    if (header.siteId() != Migration.RESIDUAL_SITE_ID
+        && header.schemaVersion() <= catalog.getVersion()
         && header.schemaHash()
             != schemaHashes.computeIfAbsent(header.schemaVersion(), stores.schema::getSchemaHash)) {
       throw new ApplyException(

@@ -21,9 +21,11 @@ final class TriggerFilter {
       "name NOT LIKE 'local!_%' ESCAPE '!' AND tbl_name COLLATE NOCASE IN (SELECT tbl_name FROM sqlite_schema WHERE type = 'trigger' AND name GLOB '_syncline_*')";
 
   private final Database database;
+  private final boolean hidesAutoincrement;
   private long filteredSchemaCookie = -1;
 
-  TriggerFilter(Database database) {
+  TriggerFilter(Database database, boolean hidesAutoincrement) {
+    this.hidesAutoincrement = hidesAutoincrement;
     this.database = database;
   }
 
@@ -78,7 +80,9 @@ final class TriggerFilter {
     database.executeScript("SAVEPOINT hide");
     try {
       database.loadStubSchema();
-      removeAutoincrement();
+      if (hidesAutoincrement) {
+        removeAutoincrement();
+      }
       database.executeScript(
           Text.format(
               "DELETE FROM sqlite_schema WHERE (type = 'trigger' AND %s) OR (type = 'index' AND name GLOB '_syncline_*_guard_*')",

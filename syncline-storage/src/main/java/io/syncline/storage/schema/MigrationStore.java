@@ -78,10 +78,8 @@ final class MigrationStore {
         migration.encode());
   }
 
-  /** Also deletes the staged edits of every attempt to publish this version. */
   void markApplied(int version) {
     database.execute("UPDATE _syncline_migration SET is_applied = 1 WHERE version = ?", version);
-    new StagedEdits(database).deleteVersion(version);
   }
 
   private Migration readMigration(int version) {

@@ -1,6 +1,7 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
@@ -12,9 +13,12 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a replica's known migrations up to its pin, and records why one fails. */
 public final class PendingMigrations {
@@ -27,6 +31,7 @@ public final class PendingMigrations {
   private final SchemaState state;
   private final MigrationRunner runner;
   private final Clock clock;
+  private @Nullable Consumer<List<Batch>> residualMerger;
   private long failedSchemaCookie = -1;
   private long retryTimeNanos;
 
@@ -73,6 +78,18 @@ public final class PendingMigrations {
       throw new SynclineException("the schema has drifted (" + drift.get(0) + ")");
     }
     runner.runMigrations(previous, migrations, () -> recordMigrations(migrations));
+    for (Migration migration : migrations) {
+      List<Batch> batches = new ResidualBlocks(database).openBatches(migration);
+      if (!batches.isEmpty()) {
+        Objects.requireNonNull(residualMerger, "residualMerger").accept(batches);
+      }
+      new StagedEdits(database).deleteVersion(migration.getVersion());
+    }
+  }
+
+  /** Sets the function that merges a migration's residual batches in its transaction. */
+  public void setResidualMerger(Consumer<List<Batch>> residualMerger) {
+    this.residualMerger = residualMerger;
   }
 
   private void recordMigrations(List<Migration> migrations) {
@@ -86,7 +103,7 @@ public final class PendingMigrations {
   }
 
   /**
-   * Migrations share a transaction, and the cost of reinstalling capture, unless one has staged
+   * Migrations share a transaction, and the cost of reinstalling capture, unless one has residual
    * edits or an archive, or that would keep large tables under the write lock.
    */
   private List<Migration> findNextGroup() {
@@ -108,7 +125,8 @@ public final class PendingMigrations {
   }
 
   private boolean needsOwnTransaction(Migration migration) {
-    return new StagedEdits(database).hasEdits(migration)
+    return !migration.getResidualEffects().batches().isEmpty()
+        || new StagedEdits(database).hasEdits(migration)
         || !new DropArchive(schema).findDrops(migration).isEmpty();
   }
 
@@ -120,6 +138,7 @@ public final class PendingMigrations {
     Runnable transaction = () -> runner.runInTransaction(() -> runIfNext(group));
     long startNanos = clock.getMonotonicNanos();
     try {
+      new ResidualBlocks(database).checkBlocks(group.get(0));
       runner
           .getOnlineMigrator()
           .runMigration(
@@ -164,10 +183,12 @@ public final class PendingMigrations {
             ? Diagnostics.describeError(storageError)
             : error.getMessage();
     String failure =
-        Text.format(
-                "migration %s failed on this site: %s. Correct or drop the object that causes this; the",
-                migration, cause)
-            + " next sync tries again";
+        error instanceof ResidualBlocks.MissingBlocksException
+            ? String.valueOf(cause)
+            : Text.format(
+                    "migration %s failed on this site: %s. Correct or drop the object that causes this; the",
+                    migration, cause)
+                + " next sync tries again";
     if (!state.findFailure().equals(Optional.of(failure))) {
       state.setFailure(failure);
     }

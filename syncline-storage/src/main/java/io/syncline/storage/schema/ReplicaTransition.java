@@ -31,6 +31,7 @@ final class ReplicaTransition {
 
   /** Needs a transaction in which capture is suspended, and CHECK and foreign keys are off. */
   void applyMigration(Catalog previous, Migration migration) {
+    missedEdits.checkMergedRows(previous, migration);
     Optional<PreparedTables> prepared = onlineMigrator.findPreparedTables();
     for (Table table : previous.getLiveTables()) {
       Table successor = migration.getCatalog().getTable(table.getId());

@@ -1,7 +1,6 @@
 package io.syncline.storage.schema;
 
 import io.syncline.core.codec.ByteReader;
-import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
@@ -27,7 +26,7 @@ public record ResidualEdit(Operation operation, List<Value> key, Map<Integer, Va
     DELETE
   }
 
-  /** Reads what {@link #encodeTo} wrote for an edit of {@code table}. */
+  /** Reads an edit of {@code table} that release 0.2.0 has staged. */
   static ResidualEdit decode(ByteReader reader, Table table) {
     Operation operation = Operation.values()[reader.readInt("operation")];
     List<Value> key = new ArrayList<>();
@@ -39,27 +38,15 @@ public record ResidualEdit(Operation operation, List<Value> key, Map<Integer, Va
     return new ResidualEdit(operation, key, values);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  public void encodeTo(ByteWriter writer) {
-    writer.writeVarint(operation.ordinal());
-    key.forEach(value -> ValueCodec.writeValue(value, writer));
-    writer.writeVarint(values.size());
-    values.forEach(
-        (columnId, value) -> {
-          writer.writeVarint(columnId);
-          ValueCodec.writeValue(value, writer);
-        });
-  }
-
-  /** Returns this edit without a timestamp, as the outbox takes it. */
-  RowState toChange(Table table) {
+  /** Returns this edit as a change at {@code time}. */
+  public RowState toChange(Table table, Timestamp time) {
     RowKey rowKey = RowKey.of(table, key);
     List<Cell> cells = new ArrayList<>();
-    values.forEach((columnId, value) -> cells.add(new Cell(columnId, Timestamp.ZERO, value)));
+    values.forEach((columnId, value) -> cells.add(new Cell(columnId, time, value)));
     return switch (operation) {
-      case INSERT -> RowState.ofInsert(rowKey, Timestamp.ZERO, cells);
+      case INSERT -> RowState.ofInsert(rowKey, time, cells);
       case UPDATE -> RowState.ofUpdate(rowKey, cells);
-      case DELETE -> RowState.ofDelete(rowKey, Timestamp.ZERO);
+      case DELETE -> RowState.ofDelete(rowKey, time);
     };
   }
 }

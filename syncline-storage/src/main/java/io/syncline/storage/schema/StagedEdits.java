@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
@@ -12,8 +13,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * The residual edits that headquarters stores under a migration's hash before it publishes. They
- * are made in the transaction that applies that migration, so exactly once and only on this site.
+ * The residual edits of a migration that an earlier release has published, and that headquarters
+ * has not applied yet. They become its own edits in the transaction that applies that migration.
  */
 public final class StagedEdits {
   /** The table ids of the statements that format version 1 staged in place of edits. */
@@ -35,45 +36,23 @@ public final class StagedEdits {
           id INTEGER PRIMARY KEY, version INTEGER NOT NULL, migration_hash BLOB NOT NULL,
           table_id INTEGER NOT NULL, content BLOB NOT NULL)
         """);
+    ResidualBlocks.extendTable(database);
   }
 
   /** Converts the table of format version 1. */
   public static void upgradeTables(Database database) {
     createTables(database);
     database.execute(
-        "INSERT INTO _syncline_staged_edit SELECT id, version, migration_hash, iif(position = 0, ?, ?), sql FROM _syncline_staged_statement",
+        "INSERT INTO _syncline_staged_edit SELECT id, version, migration_hash, iif(position = 0, ?, ?), sql, NULL FROM _syncline_staged_statement",
         STATEMENT_BEFORE_STEPS,
         STATEMENT_AFTER_STEPS);
     database.executeScript("DROP TABLE _syncline_staged_statement");
   }
 
-  public void addBlock(Migration migration, int tableId, byte[] encodedEdits) {
-    database.execute(
-        "INSERT INTO _syncline_staged_edit VALUES (NULL, ?, ?, ?, ?)",
-        migration.getVersion(),
-        migration.getHash(),
-        tableId,
-        encodedEdits);
-  }
-
-  /**
-   * Replaces the edits of {@code migration} with those that {@code source} has for {@code draft}.
-   */
-  public void copyEdits(Migration migration, StagedEdits source, Migration draft) {
-    database.runInTransaction(
-        () -> {
-          database.execute(
-              "DELETE FROM _syncline_staged_edit WHERE migration_hash = ?", migration.getHash());
-          source.database.forEachRow(
-              "SELECT table_id, content FROM _syncline_staged_edit WHERE migration_hash = ? ORDER BY id",
-              row -> addBlock(migration, row.getInt(0), row.getBytes(1)),
-              draft.getHash());
-        });
-  }
-
-  public boolean hasEdits(Migration migration) {
+  boolean hasEdits(Migration migration) {
     return database.queryLong(
-            "SELECT 1 FROM _syncline_staged_edit WHERE migration_hash = ?", migration.getHash())
+            "SELECT 1 FROM _syncline_staged_edit WHERE migration_hash = ? AND block_hash IS NULL",
+            migration.getHash())
         != 0;
   }
 
@@ -111,7 +90,7 @@ public final class StagedEdits {
             for (ByteReader reader = new ByteReader(block); reader.hasRemaining(); ) {
               ResidualEdit edit = ResidualEdit.decode(reader, table);
               if (writer.writeEdit(edit)) {
-                recorder.accept(table, edit.toChange(table));
+                recorder.accept(table, edit.toChange(table, Timestamp.ZERO));
               }
             }
           });
@@ -127,7 +106,7 @@ public final class StagedEdits {
 
   private void forEachBlock(Migration migration, int tableId, Consumer<byte[]> consumer) {
     database.forEachRow(
-        "SELECT content FROM _syncline_staged_edit WHERE migration_hash = ? AND table_id = ? ORDER BY id",
+        "SELECT content FROM _syncline_staged_edit WHERE migration_hash = ? AND block_hash IS NULL AND table_id = ? ORDER BY id",
         row -> consumer.accept(row.getBytes(0)),
         migration.getHash(),
         tableId);

@@ -5,10 +5,10 @@ import io.syncline.core.util.Text;
 
 /** The version of the {@code _syncline_*} objects in a replica or snapshot file. */
 public final class ReplicaFormat {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
-  /** Counts the additions to {@link #VERSION}. */
-  private static final int REVISION = 1;
+  /** Counts the additions since version 2. */
+  private static final int REVISION = 2;
 
   private ReplicaFormat() {}
 
@@ -21,10 +21,10 @@ public final class ReplicaFormat {
     return new Metadata(database).getLong("format_revision") >= REVISION;
   }
 
-  /** Fails unless the file has the current version. */
+  /** Fails unless the rows, row clocks and batch records of the file are readable as they are. */
   public static void checkFormat(Database database) {
     long version = readVersion(database);
-    if (version != VERSION) {
+    if (version == 1) {
       throw new SynclineException(
           Text.format(
               "%s has the earlier formatVersion=%d; run 'syncline status' on its site to upgrade it",

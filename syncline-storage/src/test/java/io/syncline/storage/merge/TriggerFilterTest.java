@@ -29,7 +29,7 @@ class TriggerFilterTest {
         Database filtered = Database.openWithoutSchema(file, Clock.SYSTEM)) {
       application.executeScript(SCHEMA);
       TriggerFilter.createProbe(application);
-      TriggerFilter filter = new TriggerFilter(filtered);
+      TriggerFilter filter = new TriggerFilter(filtered, true);
       filter.refreshSchema();
       application.executeScript(LOCAL_TRIGGER);
 

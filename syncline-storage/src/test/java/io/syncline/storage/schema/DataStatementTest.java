@@ -22,7 +22,7 @@ class DataStatementTest extends TwoSiteTest {
   }
 
   @Test
-  void runsTransformsEverywhereAndResidualsAtHeadquarters() {
+  void appliesTransformsAndResidualEditsEverywhere() {
     migrateBothSites(
         """
         UPDATE job SET n = 2;
@@ -34,9 +34,10 @@ class DataStatementTest extends TwoSiteTest {
         CREATE TRIGGER forbid BEFORE INSERT ON state BEGIN SELECT RAISE(ABORT, 'closed'); END;
         """);
     assertThat(headquarters.queryRows("SELECT * FROM job")).containsExactly("'j1',2,4");
-    assertThat(headquarters.readEditVersions()).containsExactly(1, 2, 2);
+    assertThat(headquarters.readEditVersions()).containsExactly(1);
     assertThat(device.queryRows("SELECT * FROM job")).containsExactly("'j2',2,4");
-    assertThat(device.queryRows("SELECT * FROM state")).isEmpty();
+    assertThat(device.queryRows("SELECT * FROM state ORDER BY id"))
+        .containsExactly("1,'new'", "2,'done'");
     assertThat(device.readEditVersions()).containsExactly(1);
   }
 
@@ -74,8 +75,9 @@ class DataStatementTest extends TwoSiteTest {
     Migration published = headquarters.publishSql(INCREMENT);
     try (TestSite restored = new TestSite(backup, 1)) {
       restored.preparePlan(restored.planSql("again", INCREMENT));
-      restored.applyMigrations(List.of(published));
-      assertThat(restored.queryRows("SELECT n FROM job")).containsExactly("1");
+      restored.receiveMigration(headquarters, published);
+      assertThat(restored.queryRows("SELECT n FROM job")).containsExactly("2");
+      assertThat(restored.readEditVersions()).containsExactly(1);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlScript;
@@ -77,7 +78,11 @@ final class MigrationFleet implements Clock, AutoCloseable {
                 .runOnCopy(List.of(planner.planMigration("test", sql)), directory)) {
       description = String.join("\n", dryRun.getResults().get(0).describePlan());
       Migration migration = Migration.decode(dryRun.stageEdits().get(0).encode());
+      Map<Hash, byte[]> blocks = TestSite.readBlocks(headquarters.getDatabase(), migration);
       for (Replica replica : replicas) {
+        blocks
+            .values()
+            .forEach(block -> new ResidualBlocks(replica.getDatabase()).addBlock(migration, block));
         replica.getSchema().addMigration(migration);
         replica.getSchema().applyPendingMigrations();
         assertThat(replica.getSchema().getMigrationFailure()).isEmpty();

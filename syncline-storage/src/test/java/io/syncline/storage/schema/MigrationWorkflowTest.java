@@ -111,11 +111,12 @@ class MigrationWorkflowTest extends TwoSiteTest {
   void archivesValuesThatArriveBetweenPreparingAndApplying() {
     headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");
     MigrationPlan plan = headquarters.planSql("drop", "ALTER TABLE job DROP fax");
-    Path file = new DropArchive(headquarters.schema).getFile(headquarters.preparePlan(plan));
+    Migration migration = headquarters.preparePlan(plan);
+    Path file = new DropArchive(headquarters.schema).getFile(migration);
     headquarters.executeSql("UPDATE job SET fax = 'new'; INSERT INTO job VALUES ('j2', 'late')");
 
     try (TestSite otherProcess = new TestSite(headquarters.database.getFile(), 1)) {
-      otherProcess.applyMigrations(List.of(plan.migration()));
+      otherProcess.applyMigrations(List.of(migration));
     }
 
     try (Database archive = Database.openReadOnly(file)) {
@@ -159,10 +160,11 @@ class MigrationWorkflowTest extends TwoSiteTest {
   void postponesDropWhileArchiveCannotBeWritten() throws IOException {
     headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");
     MigrationPlan plan = headquarters.planSql("drop", "ALTER TABLE job DROP fax");
-    Path file = new DropArchive(headquarters.schema).getFile(headquarters.preparePlan(plan));
+    Migration migration = headquarters.preparePlan(plan);
+    Path file = new DropArchive(headquarters.schema).getFile(migration);
     Files.createDirectory(file);
 
-    headquarters.schema.addMigration(plan.migration());
+    headquarters.schema.addMigration(migration);
     headquarters.schema.applyPendingMigrations();
 
     assertThat(headquarters.schema.getMigrationFailure().orElseThrow())

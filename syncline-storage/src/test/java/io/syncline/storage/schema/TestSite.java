@@ -2,13 +2,10 @@ package io.syncline.storage.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.batch.DroppedValues;
-import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.conflict.Conflicts;
-import io.syncline.storage.merge.Merger;
+import io.syncline.storage.Replica;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.schema.definition.SchemaObject;
@@ -16,39 +13,40 @@ import io.syncline.storage.schema.plan.MigrationPlan;
 import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.schema.publish.MigrationWorkflow;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A replica's schema and outbox, without the merge. */
+/** A replica's schema and outbox. */
 final class TestSite implements AutoCloseable {
   final Database database;
   final ReplicaSchema schema;
   final MigrationWorkflow workflow;
   private final Outbox outbox;
+  private final Replica replica;
+  private final Map<Hash, byte[]> preparedBlocks = new HashMap<>();
 
   TestSite(Path file, int siteId) {
-    database = Database.create(file, Clock.SYSTEM);
+    replica =
+        isReplica(file)
+            ? Replica.open(file, Clock.SYSTEM)
+            : Replica.create(file, siteId, Clock.SYSTEM);
+    database = replica.getDatabase();
     database.executeScript("PRAGMA synchronous = OFF");
-    if (SchemaObject.find(database, "table", "_syncline_migration").isEmpty()) {
-      database.runInTransaction(
-          () -> {
-            Metadata.createTables(database);
-            ReplicaSchema.createTables(database);
-            Outbox.createTables(database);
-            Conflicts.createTables(database);
-            AppliedBatches.createTables(database);
-            SealedBatches.createTables(database);
-            DroppedValues.createTables(database);
-            Merger.createTables(database);
-          });
-    }
-    schema = new ReplicaSchema(database, siteId, Clock.SYSTEM);
+    schema = replica.getSchema();
     workflow = new MigrationWorkflow(schema);
     outbox = new Outbox(database, siteId, Clock.SYSTEM);
+  }
+
+  private static boolean isReplica(Path file) {
+    try (Database database = Database.create(file, Clock.SYSTEM)) {
+      return SchemaObject.find(database, "table", "_syncline_migration").isPresent();
+    }
   }
 
   /** Plans {@code sql} as the version after the newest known one. */
@@ -70,7 +68,26 @@ final class TestSite implements AutoCloseable {
   }
 
   Migration preparePlan(MigrationPlan plan) {
-    return workflow.prepareToPublish(List.of(plan), database.getFile().getParent()).get(0);
+    Migration migration =
+        workflow.prepareToPublish(List.of(plan), database.getFile().getParent()).get(0);
+    preparedBlocks.putAll(readBlocks(database, migration));
+    return migration;
+  }
+
+  static Map<Hash, byte[]> readBlocks(Database database, Migration migration) {
+    Map<Hash, byte[]> blocks = new HashMap<>();
+    for (Hash hash : migration.getResidualEffects().listBlockHashes()) {
+      blocks.put(hash, new ResidualBlocks(database).findBlock(migration, hash).orElseThrow());
+    }
+    return blocks;
+  }
+
+  /** Applies {@code migration} with the residual blocks that {@code publisher} has prepared. */
+  void receiveMigration(TestSite publisher, Migration migration) {
+    new ResidualBlocks(database)
+        .copyMissingBlocks(
+            migration, hash -> Optional.ofNullable(publisher.preparedBlocks.get(hash)));
+    applyMigrations(List.of(migration));
   }
 
   void applyMigrations(List<Migration> migrations) {
@@ -113,6 +130,6 @@ final class TestSite implements AutoCloseable {
 
   @Override
   public void close() {
-    database.close();
+    replica.close();
   }
 }

@@ -1,7 +1,6 @@
 package io.syncline.storage.schema;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +24,6 @@ abstract class TwoSiteTest {
   }
 
   void migrateBothSites(String sql) {
-    device.applyMigrations(List.of(headquarters.publishSql(sql)));
+    device.receiveMigration(headquarters, headquarters.publishSql(sql));
   }
 }

@@ -111,6 +111,18 @@ public final class Authority {
     return signRecord(RecordBody.newBuilder().setChainEntry(entry)).signed();
   }
 
+  /** Stores a block of a migration's rows. It has no issue time, so equal blocks are one record. */
+  void storeResidualBlock(byte[] block) {
+    ControlRecord record =
+        ControlRecord.signRecord(
+            RecordBody.newBuilder().setResidualBlock(ByteString.copyFrom(block)), 0, signer);
+    store.callInTransaction(
+        view -> {
+          store.appendOwnRecord(record);
+          return true;
+        });
+  }
+
   Ballot signBallot(BallotBody body) {
     return Ballot.signBallot(body, signer);
   }

@@ -5,6 +5,7 @@ import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,12 +44,16 @@ public final class AuthorityOperations {
                             () -> authority.enrollSites(requests, addresses, incarnation))));
   }
 
-  /** Reserves {@code publication} on the voters, stores it and sends it to the reachable depots. */
-  public CompletableFuture<Void> publishMigrations(Publication publication) {
+  /**
+   * Reserves {@code publication} on the voters, which first store its {@code residualBlocks},
+   * stores it and sends it to the reachable depots.
+   */
+  public CompletableFuture<Void> publishMigrations(
+      Publication publication, Iterator<byte[]> residualBlocks) {
     return runOperation(
         (service, incarnation) ->
             new ChainPublisher(service, authority, incarnation)
-                .publishChange(new MigrationChange(store, publication)));
+                .publishChange(new MigrationChange(store, publication, residualBlocks)));
   }
 
   /** Fetches the records of the reachable depots, which a restored headquarters may lack. */

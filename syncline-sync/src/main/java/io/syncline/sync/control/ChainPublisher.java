@@ -1,6 +1,9 @@
 package io.syncline.sync.control;
 
+import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.Publication;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.Signed;
@@ -39,6 +42,11 @@ final class ChainPublisher {
   interface Change {
     /** Returns false if the chain already has what the caller needs. */
     boolean applyChange(ChainEntry.Builder entry, FleetView view);
+
+    /** Stores one more record that the entry needs, or returns false if none is left. */
+    default boolean storeNextDependency(Authority authority) {
+      return false;
+    }
   }
 
   ChainPublisher(ControlService service, Authority authority, long incarnation) {
@@ -103,7 +111,8 @@ final class ChainPublisher {
             proposal ->
                 proposal.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : decideProposal(proposal.get())
+                    : storeDependencies(change)
+                        .thenCompose(unused -> decideProposal(proposal.get()))
                         .thenCompose(this::delayIfPreempted)
                         .thenCompose(unused -> attemptChange(change)));
   }
@@ -127,6 +136,36 @@ final class ChainPublisher {
         });
   }
 
+  /**
+   * Each voter stores this site's records before it gets a ballot, so they are as durable as its
+   * vote.
+   */
+  private CompletableFuture<Void> storeDependencies(Change change) {
+    return service
+        .submitTask(() -> change.storeNextDependency(authority))
+        .thenCompose(
+            isStored ->
+                isStored ? storeDependencies(change) : CompletableFuture.completedFuture(null));
+  }
+
+  /** A vote can be relayed ahead of the records, and no site could apply the entry without them. */
+  private Signed checkResidualBlocks(Signed entry) {
+    ByteString encoded = ControlRecord.fromSigned(entry).body().getChainEntry().getMigration();
+    if (encoded.isEmpty()) {
+      return entry;
+    }
+    for (Migration migration : Publication.decodeMigrations(encoded.toByteArray())) {
+      if (!migration.getResidualEffects().listBlockHashes().stream()
+          .allMatch(hash -> store.findResidualBlock(hash).isPresent())) {
+        throw new SynclineException(
+            "an interrupted publication of "
+                + migration
+                + " must be completed first, and no reachable depot has all its rows; start the other depots and try again");
+      }
+    }
+    return entry;
+  }
+
   /** Completes with true if the position is decided, and false if a higher ballot intervened. */
   private CompletableFuture<Boolean> decideProposal(Proposal proposal) {
     long round = (highestBallotNumber >>> RANDOM_BIT_COUNT) + 1;
@@ -143,7 +182,12 @@ final class ChainPublisher {
                 return CompletableFuture.completedFuture(false);
               }
               Signed entry = findAcceptedEntry(promises).orElse(proposal.entry());
-              return runPhase(request.toBuilder().setEntry(entry).build(), proposal.quorum())
+              return service
+                  .submitTask(() -> checkResidualBlocks(entry))
+                  .thenCompose(
+                      checked ->
+                          runPhase(
+                              request.toBuilder().setEntry(checked).build(), proposal.quorum()))
                   .thenCompose(votes -> commitIfAccepted(entry, votes, proposal));
             });
   }

@@ -1,9 +1,11 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.codec.ByteSource;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.BodySpool;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.Statement;
@@ -23,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the tables of {@code control.db}, and rebuilds them from the rows that are still valid:
- * after damage, and to upgrade format version 1, which has no checksums.
+ * after damage, and to upgrade format version 1, which has no checksums. Version 3 adds residual
+ * blocks.
  */
 final class ControlFile {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int MAX_EXCLUSIVE_ATTEMPT_COUNT = 50;
 
   /** Exceeds the rows that damage can hide, so that a rebuild never reuses a sequence. */
@@ -46,7 +49,9 @@ final class ControlFile {
    * upgraded.
    */
   static void checkNoOlderProcess(Path file, Clock clock) {
-    for (int attempt = 1; hasVersion1(file, clock) && DatabaseFiles.isInUse(file); attempt++) {
+    for (int attempt = 1;
+        hasEarlierVersion(file, clock) && DatabaseFiles.isInUse(file);
+        attempt++) {
       if (attempt == MAX_EXCLUSIVE_ATTEMPT_COUNT) {
         throw new SynclineException(
             Text.format(
@@ -70,10 +75,14 @@ final class ControlFile {
           () -> {
             int version = readFormatVersion(database); // Another process may have been faster.
             if (version == 0) {
-              writeTables(new Contents());
+              try (Contents contents = new Contents(database.getFile())) {
+                writeTables(contents);
+              }
               creationListener.run();
+            } else if (version == 1) {
+              rewriteTables(false);
             } else if (version < FORMAT_VERSION) {
-              writeTables(readContents(false));
+              database.execute("PRAGMA user_version = " + FORMAT_VERSION);
             }
           });
     }
@@ -96,7 +105,7 @@ final class ControlFile {
   void rebuildTables(Runnable rebuildListener) {
     database.runInTransaction(
         () -> {
-          writeTables(readContents(true));
+          rewriteTables(true);
           rebuildListener.run();
         });
     database.executeScript("VACUUM"); // Frees the pages of the damaged tables.
@@ -125,12 +134,18 @@ final class ControlFile {
     }
   }
 
+  private void rewriteTables(boolean isDamaged) {
+    try (Contents contents = new Contents(database.getFile())) {
+      readContents(contents, isDamaged);
+      writeTables(contents);
+    }
+  }
+
   /** Also removes the tables. */
-  private Contents readContents(boolean isDamaged) {
-    Contents contents = new Contents();
+  private void readContents(Contents contents, boolean isDamaged) {
     forEachReadableRow(
         "SELECT sequence, encoded FROM records",
-        row -> contents.encodedRecords.put(row.getLong(0), row.getBytes(1)));
+        row -> contents.addRecord(row.getLong(0), row.getBytes(1)));
     forEachReadableRow(
         "SELECT * FROM local_state",
         row -> {
@@ -153,7 +168,6 @@ final class ControlFile {
         isDamaged
             ? "PRAGMA writable_schema = ON; DELETE FROM sqlite_schema; PRAGMA writable_schema = RESET"
             : "DROP TABLE records; DROP TABLE local_state");
-    return contents;
   }
 
   /** Scans from both ends, each time up to the first damaged page. */
@@ -176,14 +190,17 @@ final class ControlFile {
     LocalStateTable.createTable(database);
     database.execute("PRAGMA user_version = " + FORMAT_VERSION);
     contents.localStates.forEach(new LocalStateTable(database)::writeValue);
-    List<byte[]> records = new ArrayList<>(List.of(identityFile.enrollmentRecord().toByteArray()));
-    identityFile.revocationRecords().forEach(encoded -> records.add(encoded.toByteArray()));
+    List<ByteSource> records =
+        new ArrayList<>(List.of(ByteSource.of(identityFile.enrollmentRecord().toByteArray())));
+    identityFile
+        .revocationRecords()
+        .forEach(encoded -> records.add(ByteSource.of(encoded.toByteArray())));
     records.addAll(contents.encodedRecords.values());
     RecordTable table = new RecordTable(database);
     FleetView view = new FleetView(identityFile.credentials());
     StorePosition position = StorePosition.startAt(contents.firstSequence);
-    for (byte[] encoded : records) {
-      ControlRecord record = decodeValidRecord(encoded, view);
+    for (ByteSource encoded : records) {
+      ControlRecord record = decodeValidRecord(encoded.readAll(), view);
       if (record != null && table.findSequence(record) == 0) {
         position = table.appendRecord(record, position);
         if (record.getKind().isChainEntry() || record.getKind() == RecordKind.DEPOT_CERTIFICATE) {
@@ -207,9 +224,10 @@ final class ControlFile {
     }
   }
 
-  private static boolean hasVersion1(Path file, Clock clock) {
+  private static boolean hasEarlierVersion(Path file, Clock clock) {
     try (Database database = Database.create(file, clock)) {
-      return readFormatVersion(database) == 1;
+      int version = readFormatVersion(database);
+      return version > 0 && version < FORMAT_VERSION;
     }
   }
 
@@ -217,9 +235,26 @@ final class ControlFile {
     return (int) database.queryLong("PRAGMA user_version");
   }
 
-  private static final class Contents {
-    final Map<Long, byte[]> encodedRecords = new TreeMap<>();
+  /** The records are spooled to a temporary file, because residual blocks can exceed the heap. */
+  private static final class Contents implements AutoCloseable {
+    final Map<Long, ByteSource> encodedRecords = new TreeMap<>();
     final Map<String, byte[]> localStates = new TreeMap<>();
+    final BodySpool spool;
     long firstSequence = 1;
+
+    Contents(Path controlFile) {
+      spool = new BodySpool(DurableFiles.getParentDirectory(controlFile));
+    }
+
+    void addRecord(long sequence, byte[] encoded) {
+      long startOffset = spool.getSize();
+      spool.appendBytes(encoded);
+      encodedRecords.put(sequence, spool.openRange(startOffset));
+    }
+
+    @Override
+    public void close() {
+      spool.close();
+    }
   }
 }

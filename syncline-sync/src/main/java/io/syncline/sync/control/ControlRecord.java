@@ -54,12 +54,16 @@ record ControlRecord(Signed signed, RecordBody body, Hash hash) {
       case REVOKED_SITE_ID -> RecordKind.REVOCATION;
       case DEPOT_ADDRESS -> RecordKind.ADDRESS;
       case SKIP -> RecordKind.SKIP;
+      case RESIDUAL_BLOCK -> RecordKind.RESIDUAL_BLOCK;
       case KIND_NOT_SET ->
           throw new MalformedDataException("unknown kind of control record; upgrade Syncline");
     };
   }
 
-  /** Returns the position of a chain entry, and for other kinds the site that they concern. */
+  /**
+   * Returns the position of a chain entry, part of a block's hash, and for other kinds the site
+   * that they concern.
+   */
   int getSubject() {
     return switch (getKind()) {
       case MEMBERSHIP, MIGRATION -> body.getChainEntry().getPosition();
@@ -67,7 +71,12 @@ record ControlRecord(Signed signed, RecordBody body, Hash hash) {
       case REVOCATION -> body.getRevokedSiteId();
       case ADDRESS -> body.getDepotAddress().getSiteId();
       case SKIP -> body.getSkip().getSiteId();
+      case RESIDUAL_BLOCK -> getBlockSubject(Hash.compute(body.getResidualBlock().toByteArray()));
     };
+  }
+
+  static int getBlockSubject(Hash blockHash) {
+    return (int) blockHash.high();
   }
 
   SiteCertificate getCertificate() {

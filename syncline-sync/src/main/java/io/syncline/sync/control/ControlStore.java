@@ -1,6 +1,7 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.Publication;
 import io.syncline.core.time.Clock;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -152,7 +154,26 @@ public final class ControlStore implements AutoCloseable {
     return migrations;
   }
 
-  /** Encodes all records for {@link #importRecords}. */
+  /** Returns a block of a migration's rows, unless this site lacks it. */
+  public Optional<byte[]> findResidualBlock(Hash blockHash) {
+    return callWithTable(records -> records.findResidualBlock(blockHash));
+  }
+
+  /** Returns each residual block's record, encoded for {@link #importRecords}. */
+  public Iterator<byte[]> exportResidualBlocks() {
+    return callWithTable(RecordTable::readBlockSequences).stream()
+        .mapToObj(this::exportRecord)
+        .iterator();
+  }
+
+  private byte[] exportRecord(int sequence) {
+    Records.Builder encoded = Records.newBuilder();
+    callWithTable(records -> records.findRecord(sequence))
+        .ifPresent(record -> encoded.addRecords(record.signed()));
+    return encoded.build().toByteArray();
+  }
+
+  /** Encodes all records but the residual blocks for {@link #importRecords}. */
   public synchronized byte[] exportRecords() {
     Records.Builder records = Records.newBuilder();
     callWithRepair(table::readAllRecords).forEach(record -> records.addRecords(record.signed()));

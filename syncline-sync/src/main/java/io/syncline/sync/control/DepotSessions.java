@@ -90,7 +90,7 @@ final class DepotSessions {
       return CompletableFuture.completedFuture(null);
     }
     return new ReplyCollector<Address, Boolean>(
-            eventLoop, replies -> isSufficient.getAsBoolean(), GRACE_MILLIS)
+            eventLoop, replies -> isSufficient.getAsBoolean(), GRACE_MILLIS, this::sumProgress)
         .collectReplies(attempts)
         .thenCompose(replies -> connectDepots(isSufficient));
   }
@@ -101,7 +101,10 @@ final class DepotSessions {
     readyChannels.forEach(
         (siteId, channel) -> requests.put(siteId, channel.getExchange().flushRecords()));
     return new ReplyCollector<Integer, Boolean>(
-            eventLoop, replies -> isSufficient.test(replies.keySet()), GRACE_MILLIS)
+            eventLoop,
+            replies -> isSufficient.test(replies.keySet()),
+            GRACE_MILLIS,
+            this::sumProgress)
         .collectReplies(requests)
         .thenApply(Map::keySet);
   }
@@ -123,7 +126,7 @@ final class DepotSessions {
       }
     }
     return new ReplyCollector<Integer, Vote>(
-            eventLoop, votes -> quorum.isReachedBy(votes.keySet()), 0)
+            eventLoop, votes -> quorum.isReachedBy(votes.keySet()), 0, this::sumProgress)
         .collectReplies(requests);
   }
 
@@ -142,6 +145,12 @@ final class DepotSessions {
             .thenCompose(unused -> service.recordExchange(channel))
             .thenApply(
                 unused -> readyChannels.putIfAbsent(channel.getPeer().siteId(), channel) == null));
+  }
+
+  private long sumProgress() {
+    return channels.values().stream()
+        .mapToLong(channel -> channel.getExchange().getProgress())
+        .sum();
   }
 
   private List<Address> selectAddresses() {

@@ -163,6 +163,7 @@ public final class FleetView {
       }
       case REVOCATION -> applyRevocation(record);
       case ADDRESS -> applyAddress(record);
+      case RESIDUAL_BLOCK -> {}
       case SKIP -> {
         Hash batchHash = Hash.fromBytes(record.body().getSkip().getBatchHash().toByteArray());
         skippedPredecessors.add(new SkippedPredecessor(record.getSubject(), batchHash));

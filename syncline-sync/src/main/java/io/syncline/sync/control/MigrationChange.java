@@ -5,16 +5,28 @@ import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.Publication;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.ChainEntry;
+import java.util.Iterator;
 import java.util.List;
 
 /** Appends a publication to the chain. A repetition of one that is already there has no effect. */
 final class MigrationChange implements ChainPublisher.Change {
   private final ControlStore store;
   private final Publication publication;
+  private final Iterator<byte[]> residualBlocks;
 
-  MigrationChange(ControlStore store, Publication publication) {
+  MigrationChange(ControlStore store, Publication publication, Iterator<byte[]> residualBlocks) {
+    this.residualBlocks = residualBlocks;
     this.store = store;
     this.publication = publication;
+  }
+
+  @Override
+  public boolean storeNextDependency(Authority authority) {
+    if (!residualBlocks.hasNext()) {
+      return false;
+    }
+    authority.storeResidualBlock(residualBlocks.next());
+    return true;
   }
 
   @Override

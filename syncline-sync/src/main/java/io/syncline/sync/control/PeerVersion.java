@@ -13,7 +13,7 @@ import io.syncline.sync.runtime.PeerText;
  * @param maxProtocolVersion the highest version that the peer speaks
  */
 public record PeerVersion(String release, int maxProtocolVersion) {
-  public static final int CURRENT_PROTOCOL_VERSION = 2;
+  public static final int CURRENT_PROTOCOL_VERSION = 3;
   private static final int MIN_PROTOCOL_VERSION = 1;
 
   /** Release 0.1.0 reports neither field. Every peer counts as one until its summary arrives. */

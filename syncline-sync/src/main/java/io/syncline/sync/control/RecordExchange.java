@@ -51,6 +51,7 @@ final class RecordExchange {
   private boolean isLastFramePending;
   private boolean hasPeerRecords;
   private boolean isReading;
+  private long receivedFrameCount;
 
   private enum Phase {
     AWAITING_SUMMARY,
@@ -71,6 +72,11 @@ final class RecordExchange {
 
   PeerVersion getPeerVersion() {
     return peerVersion;
+  }
+
+  /** Returns a number that grows while records are transferred in either direction. */
+  long getProgress() {
+    return receivedFrameCount;
   }
 
   RecordState getPeerState() {
@@ -135,6 +141,7 @@ final class RecordExchange {
 
   void onRecords(Records records) {
     checkPhase(Phase.FORWARDING);
+    receivedFrameCount++;
     if (records.getRecordsCount() == 0) {
       finishRecords(records);
       return;
@@ -236,6 +243,10 @@ final class RecordExchange {
   }
 
   private void finishRecords(Records records) {
+    if (records.getRecordsCount() > 0 && !records.getIsLast()) {
+      // An empty frame keeps the sender of a long transfer from timing out.
+      channel.sendControlFrame(ControlFrame.newBuilder().setRecords(Records.getDefaultInstance()));
+    }
     if (records.getRequestsAcknowledgement()) {
       channel.sendControlFrame(ControlFrame.newBuilder().setIsStored(true));
     }
@@ -255,15 +266,23 @@ final class RecordExchange {
     }
   }
 
-  /** Leaves out the chain from its first entry that the peer cannot read. Runs on the worker. */
+  /**
+   * For an older peer, leaves out the residual blocks, and the chain from its first entry that the
+   * peer cannot read. Each protocol version reads the migration format of the same number. Runs on
+   * the worker.
+   */
   private RecordPage readRecords(RecordTable table, BitSet sequences) {
     int maxChainPosition =
-        peerVersion.isOlder() ? table.countVersion1ChainEntries() : Integer.MAX_VALUE;
+        peerVersion.isOlder()
+            ? table.countReadableChainEntries(peerVersion.maxProtocolVersion())
+            : Integer.MAX_VALUE;
+    BitSet omittedSequences = peerVersion.isOlder() ? table.readBlockSequences() : new BitSet();
     List<Signed> records = new ArrayList<>();
     int byteCount = 0;
     int sequence = sequences.nextSetBit(0);
     while (sequence >= 0 && byteCount < TARGET_FRAME_BYTES) {
-      ControlRecord record = table.findRecord(sequence).orElse(null);
+      ControlRecord record =
+          omittedSequences.get(sequence) ? null : table.findRecord(sequence).orElse(null);
       if (record != null
           && (!record.getKind().isChainEntry() || record.getSubject() <= maxChainPosition)) {
         records.add(record.signed());

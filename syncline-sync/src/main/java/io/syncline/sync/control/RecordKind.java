@@ -9,7 +9,8 @@ enum RecordKind {
   DEPOT_CERTIFICATE,
   REVOCATION,
   ADDRESS,
-  SKIP;
+  SKIP,
+  RESIDUAL_BLOCK;
 
   /** Chain entries are totally ordered. The other records form a set that only grows. */
   boolean isChainEntry() {

@@ -1,5 +1,7 @@
 package io.syncline.sync.control;
 
+import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Publication;
 import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
@@ -104,11 +106,16 @@ final class RecordTable {
   }
 
   /**
-   * Returns the length of the chain before its first migration in a later format than version 1.
+   * Returns the length of the chain before its first migration in a later format than {@code
+   * formatVersion}.
    */
-  int countVersion1ChainEntries() {
+  int countReadableChainEntries(int formatVersion) {
     return readMigrations(0).stream()
-        .filter(record -> record.body().getChainEntry().getMigration().byteAt(0) != 1)
+        .filter(
+            record ->
+                Publication.readFormatVersion(
+                        record.body().getChainEntry().getMigration().toByteArray())
+                    > formatVersion)
         .mapToInt(record -> record.getSubject() - 1)
         .findFirst()
         .orElse(Integer.MAX_VALUE);
@@ -142,8 +149,26 @@ final class RecordTable {
     return queryRecords("sequence = ?", sequence).stream().findFirst();
   }
 
+  /** Leaves out the residual blocks, which can exceed the heap. */
   List<ControlRecord> readAllRecords() {
-    return queryRecords("true");
+    return queryRecords("kind <> 'RESIDUAL_BLOCK'");
+  }
+
+  BitSet readBlockSequences() {
+    BitSet sequences = new BitSet();
+    database.forEachRow(
+        "SELECT sequence FROM records WHERE kind = 'RESIDUAL_BLOCK'",
+        row -> sequences.set(row.getInt(0)));
+    return sequences;
+  }
+
+  Optional<byte[]> findResidualBlock(Hash blockHash) {
+    return queryRecords(
+            "kind = 'RESIDUAL_BLOCK' AND subject = ?", ControlRecord.getBlockSubject(blockHash))
+        .stream()
+        .map(record -> record.body().getResidualBlock().toByteArray())
+        .filter(block -> Hash.compute(block).equals(blockHash))
+        .findFirst();
   }
 
   Optional<ControlRecord> findChainEntry(int position) {

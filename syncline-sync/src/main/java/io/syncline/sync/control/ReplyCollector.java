@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Waits for the replies of several peers. Confined to the event loop. */
@@ -17,13 +18,22 @@ final class ReplyCollector<K, V> {
   private final EventLoop eventLoop;
   private final Predicate<Map<K, V>> isSufficient;
   private final long graceMillis;
+  private final LongSupplier progress;
   private final Map<K, V> replies = new LinkedHashMap<>();
   private final CompletableFuture<Map<K, V>> result = new CompletableFuture<>();
   private final List<Timer> timers = new ArrayList<>();
   private int outstandingCount;
 
-  /** Once the replies are sufficient, the other peers get {@code graceMillis} more. */
-  ReplyCollector(EventLoop eventLoop, Predicate<Map<K, V>> isSufficient, long graceMillis) {
+  /**
+   * Once the replies are sufficient, the other peers get {@code graceMillis} more. The timeout
+   * starts again if {@code progress} has changed.
+   */
+  ReplyCollector(
+      EventLoop eventLoop,
+      Predicate<Map<K, V>> isSufficient,
+      long graceMillis,
+      LongSupplier progress) {
+    this.progress = progress;
     this.eventLoop = eventLoop;
     this.isSufficient = isSufficient;
     this.graceMillis = graceMillis;
@@ -32,7 +42,7 @@ final class ReplyCollector<K, V> {
   /** Completes with the replies that arrived in time; a failed request has none. */
   CompletableFuture<Map<K, V>> collectReplies(Map<K, CompletableFuture<V>> requests) {
     outstandingCount = requests.size() + 1;
-    timers.add(eventLoop.schedule(TIMEOUT_MILLIS, this::finishCollection));
+    scheduleTimeout();
     requests.forEach(
         (key, request) ->
             Futures.handleOutcome(
@@ -44,6 +54,19 @@ final class ReplyCollector<K, V> {
                 failure -> countOutcome()));
     countOutcome();
     return result;
+  }
+
+  private void scheduleTimeout() {
+    long initialProgress = progress.getAsLong();
+    timers.add(eventLoop.schedule(TIMEOUT_MILLIS, () -> handleTimeout(initialProgress)));
+  }
+
+  private void handleTimeout(long initialProgress) {
+    if (progress.getAsLong() == initialProgress) {
+      finishCollection();
+    } else {
+      scheduleTimeout();
+    }
   }
 
   private void countOutcome() {

@@ -2,6 +2,7 @@ package io.syncline.sync.control;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.security.SiteIdentity;
@@ -33,6 +34,7 @@ final class SiteIdBlocks {
     decodeBlocks(ownedBlocks).stream()
         .forEach(block -> freeIds.set(block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE));
     freeIds.clear(0);
+    freeIds.clear(Migration.RESIDUAL_SITE_ID);
     freeIds.andNot(enrolledIds);
     return freeIds;
   }

@@ -113,7 +113,7 @@ public final class SiteJoiner {
         checkPin(options.pin(), schema.getVersion());
         schema.setPin(options.pin());
       }
-      store.listMigrations(schema.getLatestVersion()).forEach(schema::addMigration);
+      Site.installMigrations(store, replica);
       schema.applyPendingMigrations();
       if (options.snapshotFile() == null) {
         replica.getOutbox().recordClockAccepted(0); // A depot checks the clock before a download.

@@ -121,7 +121,8 @@ final class MergeLoop implements AutoCloseable {
 
   private void installControlRecords(Replica replica) {
     FleetView view = site.getControlStore().getView();
-    if (!view.equals(installedView)) {
+    // A failed migration can lack blocks that the control store has.
+    if (!view.equals(installedView) || replica.getSchema().isMigrationDue()) {
       site.installMigrations(replica);
       view.getSkippedPredecessors()
           .forEach(skip -> replica.skipPredecessor(skip.siteId(), skip.batchHash()));

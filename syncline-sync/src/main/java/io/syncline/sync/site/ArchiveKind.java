@@ -8,7 +8,8 @@ package io.syncline.sync.site;
 enum ArchiveKind {
   /** Version 2 adds the optional entries of {@link DropArchiveEntries}. */
   BACKUP("backup", 2),
-  SNAPSHOT("snapshot", 1);
+  /** Version 2 adds an entry for each residual block. */
+  SNAPSHOT("snapshot", 2);
 
   private final String label;
 

@@ -4,10 +4,13 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.Publication;
+import io.syncline.core.migration.ResidualBatch;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.ResidualBlocks;
 import io.syncline.storage.schema.publish.Adoption;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.Authority;
 import io.syncline.sync.control.AuthorityOperations;
 import io.syncline.sync.control.ControlStore;
@@ -17,8 +20,12 @@ import io.syncline.sync.control.SkippedPredecessor;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.wire.ClockProbe;
 import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -26,10 +33,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates a fleet, and runs the commands that need its authority key. Thread-safe. */
 public final class Headquarters {
+  private final Environment environment;
+  private final Site site;
   private final AuthorityOperations operations;
 
   /** Fails if {@code site} is not headquarters. */
   public Headquarters(Environment environment, Site site) {
+    this.environment = environment;
+    this.site = site;
     this.operations = new AuthorityOperations(environment, site.getControlStore());
   }
 
@@ -88,10 +99,49 @@ public final class Headquarters {
 
   /**
    * Reserves all of {@code migrations} or none on the voters, stores them and sends them to the
-   * reachable depots. The caller then applies them through {@link Site#applyMigrations}.
+   * reachable depots. The caller then applies them through {@link Site#applyMigrations}. Their
+   * residual blocks must be staged in {@code data.db}.
    */
   public CompletableFuture<Void> publishMigrations(List<Migration> migrations) {
-    return operations.publishMigrations(new Publication(migrations));
+    Publication publication = new Publication(migrations);
+    Map<Hash, Migration> migrationsByBlock = new LinkedHashMap<>();
+    for (Migration migration : migrations) {
+      migration
+          .getResidualEffects()
+          .listBlockHashes()
+          .forEach(hash -> migrationsByBlock.put(hash, migration));
+    }
+    Iterator<byte[]> blocks =
+        migrationsByBlock.entrySet().stream()
+            .map(entry -> readStagedBlock(entry.getValue(), entry.getKey()))
+            .iterator();
+    if (migrationsByBlock.isEmpty()) {
+      return operations.publishMigrations(publication, blocks);
+    }
+    // Publishing makes the timestamps of the residual batches final, as a seal does.
+    return ClockProbe.checkClock(environment, site.getControlStore())
+        .thenCompose(
+            unused -> {
+              migrations.forEach(this::checkCreationTime);
+              return operations.publishMigrations(publication, blocks);
+            });
+  }
+
+  private void checkCreationTime(Migration migration) {
+    if (migration.getHeader().createdAtMillis()
+        > site.getClock().getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
+      throw new SynclineException(
+          "the clock was set back after "
+              + migration
+              + " was planned; nothing was published. Run migrate again");
+    }
+  }
+
+  private byte[] readStagedBlock(Migration migration, Hash blockHash) {
+    try (Database database = Database.openReadOnly(site.getDatabaseFile())) {
+      return ResidualBatch.readBlock(
+          hash -> new ResidualBlocks(database).findBlock(migration, hash), blockHash);
+    }
   }
 
   /**

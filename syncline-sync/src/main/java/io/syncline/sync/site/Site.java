@@ -8,6 +8,7 @@ import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.ResidualBlocks;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
@@ -21,6 +22,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A site's directory, open. Thread-safe; several processes may open one directory. */
@@ -165,10 +168,25 @@ public final class Site implements AutoCloseable {
 
   /** Hands the published migrations that {@code replica} lacks to it, without applying them. */
   public void installMigrations(Replica replica) {
+    installMigrations(controlStore, replica);
+  }
+
+  /** Like {@link #installMigrations(Replica)}, for a site that is not open yet. */
+  public static void installMigrations(ControlStore store, Replica replica) {
     ReplicaSchema schema = replica.getSchema();
     int knownVersion = schema.getLatestVersion();
-    if (controlStore.refreshView().getSchemaVersion() > knownVersion) {
-      List<Migration> migrations = controlStore.listMigrations(knownVersion);
+    List<Migration> migrations =
+        store.refreshView().getSchemaVersion() > knownVersion
+            ? store.listMigrations(knownVersion)
+            : List.of();
+    // A snapshot has no blocks, even of a migration that it knows and has not applied.
+    Stream<Migration> unapplied =
+        IntStream.rangeClosed(schema.getVersion() + 1, knownVersion)
+            .mapToObj(version -> schema.findMigration(version).orElseThrow());
+    ResidualBlocks blocks = new ResidualBlocks(replica.getDatabase());
+    Stream.concat(unapplied, migrations.stream())
+        .forEach(migration -> blocks.copyMissingBlocks(migration, store::findResidualBlock));
+    if (!migrations.isEmpty()) {
       replica.getDatabase().runInTransaction(() -> migrations.forEach(schema::addMigration));
     }
   }

@@ -11,11 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.function.Supplier;
 
 /** A snapshot with the fleet's control records and no private key, for joining without a depot. */
 public final class SnapshotFile {
   private static final String AUTHORITY_ENTRY = "authority";
+  private static final String BLOCK_ENTRY = "block";
   private static final String RECORDS_ENTRY = "records";
   private static final String DATABASE_ENTRY = "snapshot.db";
 
@@ -55,7 +57,13 @@ public final class SnapshotFile {
               Files.move(download.get(), snapshot, StandardCopyOption.REPLACE_EXISTING);
             }
             writer.addBytes(AUTHORITY_ENTRY, getAuthorityKey(site.getControlStore()));
-            writer.addBytes(RECORDS_ENTRY, site.getControlStore().exportRecords());
+            // Read first, so that the blocks include those of every migration among the records.
+            byte[] records = site.getControlStore().exportRecords();
+            for (Iterator<byte[]> blocks = site.getControlStore().exportResidualBlocks();
+                blocks.hasNext(); ) {
+              writer.addBytes(BLOCK_ENTRY, blocks.next());
+            }
+            writer.addBytes(RECORDS_ENTRY, records);
             writer.addFile(DATABASE_ENTRY, snapshot);
           });
     }
@@ -94,6 +102,9 @@ public final class SnapshotFile {
                 if (!Arrays.equals(reader.readBytes(AUTHORITY_ENTRY), getAuthorityKey(store))) {
                   throw new SynclineException(
                       file + " is a snapshot of another fleet than that of the credentials");
+                }
+                while (reader.isAtEntry(BLOCK_ENTRY)) {
+                  store.importRecords(reader.readBytes(BLOCK_ENTRY));
                 }
                 byte[] records = reader.readBytes(RECORDS_ENTRY);
                 reader.extractFile(DATABASE_ENTRY, target, progress);

@@ -3,6 +3,7 @@ package io.syncline.sync.wire;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlService;
+import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
@@ -42,6 +43,31 @@ public final class ClockProbe implements Link.Listener {
     EventLoop.Timer timeout =
         environment.getEventLoop().schedule(TIMEOUT_MILLIS, probe.link::close);
     return probe.closed.whenComplete((result, failure) -> timeout.cancel());
+  }
+
+  /**
+   * Fails if a reachable depot with a verified clock refuses this site's. Callable from any thread.
+   */
+  public static CompletableFuture<Void> checkClock(Environment environment, ControlStore store) {
+    ControlService control = new ControlService(environment, store);
+    return environment
+        .getEventLoop()
+        .startOperation(
+            () ->
+                CompletableFuture.allOf(
+                        store.getDepotAddresses().stream()
+                            .map(
+                                address ->
+                                    sendProbe(environment, control, address)
+                                        .thenAccept(ClockProbe::throwIfVerified))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .whenComplete((result, failure) -> control.close()));
+  }
+
+  private static void throwIfVerified(Optional<ClockSkewException> refusal) {
+    if (refusal.isPresent() && refusal.get().isPeerVerified()) {
+      throw refusal.get();
+    }
   }
 
   @Override

@@ -1,19 +1,26 @@
 package io.syncline.storage.schema.publish;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualBatch;
 import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.outbox.EditCursor;
-import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.merge.Merger;
+import io.syncline.storage.merge.StorageExecutors;
+import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.schema.DropArchive;
 import io.syncline.storage.schema.DroppedData;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.ResidualBlocks;
 import io.syncline.storage.schema.StagedEdits;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.plan.MigrationPlan;
@@ -23,8 +30,10 @@ import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -38,10 +47,12 @@ public final class MigrationDryRun implements AutoCloseable {
   private final Path resultFile;
   private final Database database;
   private final ReplicaSchema copy;
-  private final StagedEdits stagedEdits;
+  private final Replica replica;
+  private final ResidualBlocks blocks;
   private final Map<Integer, Long> appliedClocks = new TreeMap<>();
   private final List<Result> results = new ArrayList<>();
   private long clock;
+  private ChainHead residualHead = new ChainHead(0, Hash.ZERO, 0);
 
   /**
    * The outcome of one plan.
@@ -66,17 +77,24 @@ public final class MigrationDryRun implements AutoCloseable {
     resultFile = scratchDirectory.resolve("dry-run-result.db");
     Path file = scratchDirectory.resolve("dry-run.db");
     DatabaseFiles.copyPages(site.getDatabase(), file);
-    database = Database.open(file, site.getClock());
+    replica =
+        Replica.open(file, site.getClock())
+            .setExecutors(StorageExecutors.DIRECT)
+            .setWriterMode(WriterMode.SQL);
+    database = replica.getDatabase();
     database.executeScript("PRAGMA synchronous = OFF");
-    copy = new ReplicaSchema(database, site.getSiteId(), site.getClock());
-    stagedEdits = new StagedEdits(database);
+    copy = replica.getSchema();
+    blocks = new ResidualBlocks(database);
+    copy.getMigrations().stream()
+        .flatMap(migration -> migration.getResidualEffects().batches().stream())
+        .forEach(batch -> residualHead = batch.toChainHead());
   }
 
   public List<Result> getResults() {
     return List.copyOf(results);
   }
 
-  /** Stores the residual edits in the real replica, and returns the migrations to publish. */
+  /** Stores the residual blocks in the real replica, and returns the migrations to publish. */
   public List<Migration> stageEdits() {
     for (Result result : results) {
       Migration migration = result.migration();
@@ -85,17 +103,15 @@ public final class MigrationDryRun implements AutoCloseable {
             Text.format(
                 "cannot publish %s while headquarters is pinned; run `syncline unpin`", migration));
       }
-      if (stagedEdits.hasEdits(result.plan().migration())) {
-        new StagedEdits(site.getDatabase())
-            .copyEdits(migration, stagedEdits, result.plan().migration());
-      }
+      new ResidualBlocks(site.getDatabase())
+          .copyMissingBlocks(migration, hash -> blocks.findBlock(result.plan().migration(), hash));
     }
     return results.stream().map(Result::migration).toList();
   }
 
   @Override
   public void close() {
-    database.close();
+    replica.close();
     DatabaseFiles.deleteDatabase(database.getFile());
     DatabaseFiles.deleteDatabase(resultFile);
   }
@@ -103,9 +119,9 @@ public final class MigrationDryRun implements AutoCloseable {
   /** Runs {@code plans} in order, or throws {@code SchemaRefusedException}. */
   void runPlans(List<MigrationPlan> plans) {
     copy.clearPin();
-    stagedEdits.deleteThrough(Integer.MAX_VALUE);
-    if (plans.stream().anyMatch(plan -> plan.dataScript() != null)) {
-      database.runInTransaction(this::readAppliedClocks);
+    new StagedEdits(database).deleteThrough(Integer.MAX_VALUE);
+    if (plans.stream().anyMatch(MigrationDryRun::canMissLateEdits)) {
+      readAppliedClocks();
     }
     for (MigrationPlan plan : plans) {
       Diagnostics diagnostics = new Diagnostics();
@@ -131,14 +147,20 @@ public final class MigrationDryRun implements AutoCloseable {
 
   /** Finds the last edit of each site that the copy's rows include. */
   private void readAppliedClocks() {
+    replica.sealEdits();
+    appliedClocks.put(site.getSiteId(), 0L);
     appliedClocks.putAll(new AppliedBatches(database).getMaxClocks());
-    Outbox outbox = new Outbox(database, site.getSiteId(), site.getClock());
-    outbox.reconcileRows(copy.getCatalog());
-    try (EditCursor edits = outbox.readEdits(copy.getCatalog())) {
-      edits.forEachRemaining(
-          edit -> appliedClocks.put(site.getSiteId(), edit.change().getMaxClock()));
-    }
-    appliedClocks.values().forEach(appliedClock -> clock = Math.max(clock, appliedClock));
+    clock = Math.max(Merger.readMaxClock(database), Horizon.readHorizon(database).clock());
+  }
+
+  private static boolean canMissLateEdits(MigrationPlan plan) {
+    int version = plan.migration().getVersion();
+    List<Table> tables = plan.migration().getCatalog().getTables();
+    return plan.dataScript() != null
+        || tables.stream().anyMatch(table -> table.getDroppedVersion() == version)
+        || tables.stream()
+            .flatMap(table -> table.getColumns().stream())
+            .anyMatch(column -> column.droppedVersion() == version);
   }
 
   private Migration runPlan(MigrationPlan plan) {
@@ -156,7 +178,10 @@ public final class MigrationDryRun implements AutoCloseable {
     copy.getRunner()
         .runInTransaction(() -> copy.getPendingMigrations().runMigrations(List.of(draft)));
     ResidualEffects effects =
-        script == null ? ResidualEffects.NONE : applyDifferences(draft, script, amounts);
+        script == null
+            ? new ResidualEffects(
+                List.of(), 0, canMissLateEdits(plan) ? appliedClocks : Map.of(), List.of())
+            : applyDifferences(draft, script, amounts);
     Migration.Header header = draft.getHeader();
     Hash previousHash =
         results.isEmpty()
@@ -173,7 +198,7 @@ public final class MigrationDryRun implements AutoCloseable {
     return migration;
   }
 
-  /** Stages and writes what the result of the plain run has beyond that of the transforms. */
+  /** Encodes and merges what the result of the plain run has beyond that of the transforms. */
   private ResidualEffects applyDifferences(
       Migration draft, MigrationPlan.DataScript script, List<String> amounts) {
     Map<Integer, ResidualEffects.TableUse> uses = new TreeMap<>();
@@ -184,13 +209,15 @@ public final class MigrationDryRun implements AutoCloseable {
                 uses.put(
                     tableId, new ResidualEffects.TableUse(tableId, columnIds, Set.of(), false)));
     database.execute("ATTACH ? AS " + TableDifference.EXPECTED_SCHEMA, Database.toUri(resultFile));
-    for (Table table : script.writtenTables()) {
-      ResidualEditCollector collector =
-          new ResidualEditCollector(
-              table, block -> stagedEdits.addBlock(draft, table.getId(), block));
+    clock = Math.max(clock, Timestamp.toClock(draft.getHeader().createdAtMillis()));
+    List<ResidualBatch> batches = new ArrayList<>();
+    // New tables come first, so that their rows never wait for another table's collected clocks.
+    List<Table> tables = new ArrayList<>(script.writtenTables());
+    tables.sort(Comparator.comparing(table -> table.getCreatedVersion() < draft.getVersion()));
+    for (Table table : tables) {
+      ResidualEditCollector collector = new ResidualEditCollector(table);
       database.runInTransaction(
-          () -> new TableDifference(database, table).forEachEdit(collector::addEdit));
-      collector.flushBlock();
+          () -> encodeDifference(draft, table, collector).ifPresent(batches::add));
       amounts.addAll(collector.describeEdits());
       if (collector.hasEdits() && table.getCreatedVersion() < draft.getVersion()) {
         uses.put(
@@ -200,21 +227,38 @@ public final class MigrationDryRun implements AutoCloseable {
     }
     database.executeScript("DETACH " + TableDifference.EXPECTED_SCHEMA);
     DatabaseFiles.deleteDatabase(resultFile);
-    boolean hasEdits = stagedEdits.hasEdits(draft);
-    if (hasEdits) {
-      clock = Math.max(clock, Timestamp.toClock(draft.getHeader().createdAtMillis()));
-      copy.getRunner()
-          .runInTransaction(
-              () ->
-                  copy.getRunner()
-                      .runWithoutCapture(
-                          draft.getCatalog(),
-                          draft.getCatalog(),
-                          () -> stagedEdits.applyEdits(draft, (table, change) -> clock++)));
+    if (!batches.isEmpty()) {
+      copy.getRunner().runInTransaction(() -> mergeBatches(draft, batches));
     }
     return new ResidualEffects(
-        List.copyOf(uses.values()),
-        hasEdits ? clock : 0,
-        uses.isEmpty() ? Map.of() : appliedClocks);
+        List.copyOf(uses.values()), batches.isEmpty() ? 0 : clock, appliedClocks, batches);
+  }
+
+  private Optional<ResidualBatch> encodeDifference(
+      Migration draft, Table table, ResidualEditCollector collector) {
+    ResidualBatchWriter writer = new ResidualBatchWriter(database, draft, table);
+    new TableDifference(database, table)
+        .forEachEdit(
+            edit -> {
+              collector.addEdit(edit);
+              writer.addEdit(edit, ++clock);
+            });
+    if (!collector.hasEdits()) {
+      return Optional.empty();
+    }
+    ResidualBatch batch = writer.finishBatch(residualHead);
+    residualHead = batch.toChainHead();
+    return Optional.of(batch);
+  }
+
+  private void mergeBatches(Migration draft, List<ResidualBatch> batches) {
+    MergeResult result =
+        replica.mergeResidualBatches(
+            batches.stream()
+                .map(batch -> batch.openBatch(hash -> blocks.findBlock(draft, hash)))
+                .toList());
+    if (result.getHeldEditCount() > 0) {
+      throw new SynclineException("the rows of an earlier migration are still in the quarantine");
+    }
   }
 }

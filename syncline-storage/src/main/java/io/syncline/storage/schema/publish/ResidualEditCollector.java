@@ -3,11 +3,11 @@ package io.syncline.storage.schema.publish;
 import static io.syncline.core.sql.SqlText.foldCase;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.schema.ResidualEdit;
 import java.util.ArrayList;
@@ -16,26 +16,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Encodes the residual edits of one table in blocks, and summarizes what they touch. */
+/** Checks the size of the residual edits of one table, and summarizes what they touch. */
 final class ResidualEditCollector {
-  private static final int BLOCK_BYTES = 256 << 10;
 
   /** The keys become part of the migration, whose size is limited. */
   private static final int MAX_LISTED_KEY_BYTES = 16 << 10;
 
   private final Table table;
-  private final Consumer<byte[]> blockConsumer;
+
   private final Map<ResidualEdit.Operation, Long> editCounts = new TreeMap<>();
   private final Set<Integer> updatedColumnIds = new TreeSet<>();
   private final Set<RowKey> keys = new TreeSet<>();
-  private final ByteWriter block = new ByteWriter();
+
   private long keyByteCount;
 
-  ResidualEditCollector(Table table, Consumer<byte[]> blockConsumer) {
+  ResidualEditCollector(Table table) {
     this.table = table;
-    this.blockConsumer = blockConsumer;
   }
 
   void addEdit(ResidualEdit edit) {
@@ -47,23 +45,15 @@ final class ResidualEditCollector {
       keys.add(key);
       keyByteCount += key.getBytes().length;
     }
-    int startOffset = block.getSize();
-    edit.encodeTo(block);
-    if (block.getSize() - startOffset > Capture.MAX_EDIT_BYTES) {
+    long byteCount =
+        Stream.concat(edit.key().stream(), edit.values().values().stream())
+            .mapToLong(Value::getByteCount)
+            .sum();
+    if (byteCount > Capture.MAX_EDIT_BYTES) {
       throw new SynclineException(
           Text.format(
               "the file writes more than %d bytes to one row of %s",
               Capture.MAX_EDIT_BYTES, table.getName()));
-    }
-    if (block.getSize() >= BLOCK_BYTES) {
-      flushBlock();
-    }
-  }
-
-  void flushBlock() {
-    if (block.getSize() > 0) {
-      blockConsumer.accept(block.toByteArray());
-      block.clear();
     }
   }
 
