@@ -1,14 +1,21 @@
 #!/usr/bin/env python3
-"""OPS-1, OPS-3: restore is killed between two renames and repeated. Each replaced-N with unsent edits must still
-sync."""
+"""OPS-1, OPS-3: restore is killed at each of its steps and repeated. The site must still send its unsent edits."""
 
-import subprocess
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, SetupError, run_scenario
+from fleet import Fleet, run_scenario
+from kill_injection import kill_command_at
 from support import JOB_SQL
+
+KILL_POINTS = [
+    ("snapshots/replacement/previous", "rename", 1),
+    ("control.db-wal", "pwrite", 3),
+    ("log.db-wal", "pwrite", 3),
+    ("data.db-wal", "pwrite", 20),
+    ("data.db", "pwrite", 5),
+]
 
 
 def repeat_killed_restore(fleet: Fleet, is_control: bool) -> None:
@@ -16,34 +23,13 @@ def repeat_killed_restore(fleet: Fleet, is_control: bool) -> None:
     fleet.add_devices("a", "b")
     backup_file = fleet.root / "a.backup"
     fleet.run_command("backup", "a", backup_file)
-    fleet.execute_sql("a", "UPDATE job SET price = 11 WHERE id = 1")
-    if not is_control:
-        # strace sends SIGKILL when restore is about to move control.db, after it has moved data.db.
-        result = subprocess.run(
-            [
-                "strace",
-                "-f",
-                "-qq",
-                "-P",
-                fleet.root / "a/control.db",
-                "-e",
-                "trace=/^rename",
-                "-e",
-                "inject=/^rename:signal=KILL",
-                fleet.launcher,
-                "restore",
-                fleet.root / "a",
-                backup_file,
-            ],
-            capture_output=True,
-        )
-        if result.returncode != -9:
-            raise SetupError(f"restore was not killed: exit {result.returncode}")
-    fleet.run_command("restore", "a", backup_file)
-    for directory in sorted((fleet.root / "a").glob("replaced-*")):
-        fleet.run_command("sync", f"a/{directory.name}", expected_code=None)
+    for index, kill_point in enumerate(KILL_POINTS):
+        fleet.execute_sql("a", f"INSERT INTO job VALUES ({100 + index}, 'unsent', 0)")
+        if not is_control:
+            kill_command_at(fleet, kill_point, "restore", "a", backup_file)  # The trigger.
+        fleet.run_command("restore", "a", backup_file)
     fleet.sync_all()
-    fleet.check_all_devices("SELECT price FROM job WHERE id = 1", [(11,)])
+    fleet.check_all_devices("SELECT count(*) FROM job WHERE state = 'unsent'", [(len(KILL_POINTS),)])
 
 
 run_scenario(repeat_killed_restore)

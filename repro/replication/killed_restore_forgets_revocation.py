@@ -2,10 +2,9 @@
 """P8, OPS-1, OPS-3: `restore` over the only depot is killed and repeated. A laptop revoked since the backup stays
 refused."""
 
-import subprocess
-
 from support import JOB_SQL, stop_server, try_sync
 from fleet import Fleet, check_equal, run_scenario
+from kill_injection import kill_command_at
 
 
 def repeat_killed_restore(fleet: Fleet, is_control: bool) -> None:
@@ -15,27 +14,8 @@ def repeat_killed_restore(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("backup", "hq", fleet.root / "hq.backup")
     fleet.run_command("revoke", "hq", "revoked")
     stop_server(fleet, "hq")
-    if not is_control:  # The trigger: SIGKILL in place of the rename that publishes the restored control.db.
-        calls = "?rename,renameat,renameat2"
-        subprocess.run(
-            [
-                "strace",
-                "-f",
-                "-o",
-                "/dev/null",
-                "-P",
-                fleet.root / "hq/snapshots/restore/control.db",
-                "-e",
-                f"trace={calls}",
-                "-e",
-                f"inject={calls}:error=EIO:signal=KILL",
-                fleet.launcher,
-                "restore",
-                fleet.root / "hq",
-                fleet.root / "hq.backup",
-            ],
-            timeout=120,
-        )
+    if not is_control:  # The trigger: SIGKILL while control.db is overwritten.
+        kill_command_at(fleet, ("control.db", "pwrite", 2), "restore", "hq", fleet.root / "hq.backup")
     result = fleet.run_command("restore", "hq", fleet.root / "hq.backup")
     print("restore:", result.stdout, result.stderr)
     fleet.start_server("hq")

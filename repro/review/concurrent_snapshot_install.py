@@ -45,6 +45,10 @@ def install_snapshot_twice(fleet: Fleet, is_control: bool) -> None:
         print("slow sync: exit", slow_sync.wait(300))
     fleet.sync_all()
     fleet.check_all_devices("SELECT * FROM job", [(1, "committed")])
+    fleet.execute_sql("a", "INSERT INTO job VALUES (2, 'pushed')")
+    fleet.execute_sql("b", "INSERT INTO job VALUES (3, 'pulled')")
+    fleet.sync_all()
+    fleet.check_all_devices("SELECT id FROM job", [(1,), (2,), (3,)])
 
 
 run_scenario(install_snapshot_twice)

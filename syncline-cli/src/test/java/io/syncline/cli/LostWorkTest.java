@@ -70,14 +70,14 @@ class LostWorkTest {
     fleet.runCommand("sql", "ana", "DELETE FROM job; INSERT INTO job(hours) VALUES (0.1)");
     String expectedDigest = fleet.readDigest("ana");
     assertThat(fleet.runCommand("restore", "ana", backupFile).standardError())
-        .contains("syncline export " + root.resolve("ana/replaced-1") + " FILE");
+        .contains(root.resolve("ana/replaced-1").toString());
     Path file = root.resolve("unsent.sql");
 
     fleet.runCommand("export", "ana/replaced-1", file.toString());
 
-    assertThat(fleet.readDigest("ana")).isNotEqualTo(expectedDigest);
-    fleet.runCommand("sql", "ana", "--", Files.readString(file));
-    assertThat(fleet.readDigest("ana")).isEqualTo(expectedDigest);
+    assertThat(fleet.readDigest("ben")).isNotEqualTo(expectedDigest);
+    fleet.runCommand("sql", "ben", "--", Files.readString(file));
+    assertThat(fleet.readDigest("ben")).isEqualTo(expectedDigest);
   }
 
   @Test

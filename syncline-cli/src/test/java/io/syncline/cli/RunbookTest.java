@@ -57,13 +57,15 @@ class RunbookTest {
   }
 
   @Test
-  void restoreNamesTheDirectoryThatHoldsUnsentEdits() {
+  void restoreKeepsUnsentEdits() {
     String backupFile = root.resolve("ana.backup").toString();
     fleet.runCommand("backup", "ana", backupFile);
     insertJob("ana", "unsent");
 
     assertThat(fleet.runCommand("restore", "ana", backupFile).standardError())
-        .contains("syncline sync " + root.resolve("ana/replaced-1"));
+        .contains(root.resolve("ana/replaced-1").toString(), "kept their unsent edits");
+    fleet.syncDevices("ana", "ben");
+    assertThat(countJobs("ben")).isOne();
     fleet.syncDevices("ana/replaced-1", "ana");
     assertThat(countJobs("ana")).isOne();
   }

@@ -27,17 +27,23 @@ final class RestoreCommand extends BaseCommand {
 
   @Override
   public Integer call() {
-    Optional<Path> replacedDirectory = Backup.restoreBackup(directory, file, getContext().clock());
+    Optional<Backup.ReplacedFiles> replacedFiles =
+        Backup.restoreBackup(directory, file, getContext().clock());
     try (Site site = Site.open(directory, getContext().clock())) {
       reportOption.printCreatedSite(getContext(), site);
     }
-    replacedDirectory.ifPresent(
-        path ->
-            printWarning(
-                Text.format(
-                    "the previous files are in %1$s; run 'syncline sync %1$s' to send the edits that only they hold,"
-                        + " or 'syncline export %1$s FILE' to write them as SQL",
-                    path)));
+    replacedFiles.ifPresent(replaced -> printWarning(describeReplacedFiles(replaced)));
     return ExitCode.DONE;
+  }
+
+  private static String describeReplacedFiles(Backup.ReplacedFiles replaced) {
+    return Text.format(
+            "the previous files, with their local tables, are in %s; ", replaced.directory())
+        + (replaced.losses().isEmpty()
+            ? "the site has kept their unsent edits"
+            : Text.format(
+                "these were not kept: %2$s. Run 'syncline sync %1$s' to send the edits that only they hold,"
+                    + " or 'syncline export %1$s FILE' to write them as SQL",
+                replaced.directory(), String.join("; ", replaced.losses())));
   }
 }

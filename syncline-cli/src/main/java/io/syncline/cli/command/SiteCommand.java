@@ -2,6 +2,8 @@ package io.syncline.cli.command;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import io.syncline.storage.sqlite.StorageException;
+import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import picocli.CommandLine.Parameters;
@@ -15,7 +17,15 @@ abstract class SiteCommand extends BaseCommand {
   public final Integer call() throws Exception {
     validateArguments();
     try (Site site = Site.open(directory, getContext().clock())) {
-      return runOnSite(site);
+      try {
+        return runOnSite(site);
+      } catch (StorageException e) {
+        if (e.isCorruptionOf(site.getDatabaseFile())) {
+          // The next sync may not read the damaged page.
+          new CorruptDatabase(site).confirmCorruption();
+        }
+        throw e;
+      }
     }
   }
 

@@ -2,9 +2,11 @@ package io.syncline.storage.integrity;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,8 @@ public final class FileWarnings {
   private static final long WARNING_MILLIS = Duration.ofDays(7).toMillis();
   private static final String COPY_START_MILLIS = "copy_start_millis";
   private static final String OTHER_COPY_MILLIS = "other_copy_millis";
+  private static final String LOSS_MILLIS = "replacement_loss_millis";
+  private static final String LOSS_TEXT = "replacement_loss";
 
   private FileWarnings() {}
 
@@ -27,6 +31,21 @@ public final class FileWarnings {
     Metadata metadata = new Metadata(database);
     metadata.setValue(COPY_START_MILLIS, nowMillis);
     metadata.setValue(OTHER_COPY_MILLIS, 0);
+    database.execute("DELETE FROM _syncline_meta WHERE name IN (?, ?)", LOSS_MILLIS, LOSS_TEXT);
+  }
+
+  /** Records what was not kept of the replaced file, which is now in {@code directory}. */
+  public static void recordReplacementLosses(
+      Database database, Path directory, List<String> losses, long nowMillis) {
+    if (!losses.isEmpty()) {
+      Metadata metadata = new Metadata(database);
+      metadata.setValue(LOSS_MILLIS, nowMillis);
+      metadata.setValue(
+          LOSS_TEXT,
+          Text.format(
+              "of the previous data.db in %s, these were not kept: %s",
+              directory.getFileName(), String.join("; ", losses)));
+    }
   }
 
   /**
@@ -59,6 +78,12 @@ public final class FileWarnings {
         > Math.max(0, nowMillis - WARNING_MILLIS)) {
       warnings.add(
           "another copy of this site writes under the same credentials; sync both, then enroll one of them as a new site and join it in a new directory");
+    }
+    if (new Metadata(database).getLong(LOSS_MILLIS) > Math.max(0, nowMillis - WARNING_MILLIS)) {
+      database.forEachRow(
+          "SELECT value FROM _syncline_meta WHERE name = ?",
+          row -> warnings.add(row.getString(0)),
+          LOSS_TEXT);
     }
     new Differences(database).describeRepairs(nowMillis - WARNING_MILLIS).ifPresent(warnings::add);
     return warnings;

@@ -88,6 +88,10 @@ public final class SnapshotLoader {
     }
   }
 
+  public UnsentWork getUnsentWork() {
+    return new UnsentWork(stores);
+  }
+
   private boolean isStagingUsed(Path snapshotFile) {
     long byteCount = snapshotFile.toFile().length() + stores.database.getFile().toFile().length();
     return stores.writerMode == WriterMode.PAGE

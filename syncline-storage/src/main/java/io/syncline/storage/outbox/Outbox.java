@@ -346,7 +346,13 @@ public final class Outbox {
             OutboxSql.TABLE, OutboxSql.LAST_SEQUENCE));
   }
 
-  private void markReconciled() {
+  /** Makes the records after {@code sequence} one transaction, as far as their state is equal. */
+  public void joinTransactionsAfter(long sequence) {
+    commitPoints.removeAfter(sequence);
+  }
+
+  /** Exempts the present records from {@link #reconcileRows}. */
+  public void markReconciled() {
     database.execute(
         "UPDATE _syncline_outbox_state SET reconciled_sequence = ?", getLastSequence());
   }

@@ -176,6 +176,15 @@ public final class ReplicaSchema implements SchemaHistory {
     return new BrokenLocalObjects(this).findObstacles();
   }
 
+  /**
+   * Rebuilds the full-text indexes whose content is {@code tableName}, and returns the failures.
+   */
+  public List<String> rebuildSearchIndexes(String tableName) {
+    RepairReport report = new RepairReport();
+    new BrokenLocalObjects(this).rebuildSearchIndexes(tableName, report);
+    return report.problems();
+  }
+
   /** Returns the names of this site's triggers on replicated tables. */
   public List<String> listMergeTriggerNames() {
     return new BrokenLocalObjects(this).listMergeTriggerNames();

@@ -88,6 +88,11 @@ public final class Database implements AutoCloseable {
     return connect(file, toUri(file), clock, config);
   }
 
+  /** Opens or creates {@code file}, and runs nothing that reads it. */
+  static Database createWithoutSchema(Path file) {
+    return connect(file, toUri(file), Clock.SYSTEM, new SQLiteConfig());
+  }
+
   /** Opens {@code file} without changing it, whatever its journal mode. */
   public static Database openReadOnly(Path file) {
     SQLiteConfig config = new SQLiteConfig();

@@ -1,10 +1,12 @@
 package io.syncline.storage.sqlite;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
@@ -15,6 +17,8 @@ import org.sqlite.SQLiteConfig;
 
 /** Copies, moves and deletes SQLite files. */
 public final class DatabaseFiles {
+  private static final int MAX_PAGE_BYTES = 1 << 16;
+
   private DatabaseFiles() {}
 
   /** Copies one snapshot of {@code source} page by page, while other processes may write to it. */
@@ -71,6 +75,34 @@ public final class DatabaseFiles {
       return false;
     } catch (SQLException e) {
       return new StorageException(file, e).isBusy(); // A corrupt file is what restore is for.
+    }
+  }
+
+  /**
+   * Returns false if {@code file} is missing or has no schema object, as after a client has created
+   * it. A corrupt file has content.
+   */
+  public static boolean hasContent(Path file) {
+    long byteCount;
+    try {
+      byteCount = Files.size(file);
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      throw new SynclineException(Text.format("cannot read %s: %s", file, e), e);
+    }
+    // The rollback of a journal can empty a file of any size.
+    if (byteCount == 0
+        || (byteCount > MAX_PAGE_BYTES && !Files.exists(Path.of(file + "-journal")))) {
+      return byteCount > 0;
+    }
+    try (Database database = Database.openWithoutSchema(file, Clock.SYSTEM)) {
+      return database.queryLong("SELECT 1 FROM sqlite_schema") != 0;
+    } catch (StorageException e) {
+      if (!e.isCorrupt()) {
+        throw e;
+      }
+      return true;
     }
   }
 

@@ -94,11 +94,29 @@ public final class DurableFiles {
 
   /** Moves a complete {@code temporaryFile} to {@code file}, durably. */
   public static void publishFile(Path temporaryFile, Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(temporaryFile, WRITE)) {
+    syncFile(temporaryFile);
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    syncDirectory(getParentDirectory(file));
+  }
+
+  /** Like {@link #publishFile}, for a directory of regular files. */
+  public static void publishDirectory(Path temporaryDirectory, Path directory) throws IOException {
+    for (Path file : listDirectory(temporaryDirectory)) {
+      syncFile(file);
+    }
+    syncDirectory(temporaryDirectory);
+    Files.move(temporaryDirectory, directory, ATOMIC_MOVE);
+    syncDirectory(getParentDirectory(directory));
+  }
+
+  private static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
       channel.force(true);
     }
-    Files.move(temporaryFile, file, ATOMIC_MOVE);
-    Path directory = getParentDirectory(file);
+  }
+
+  /** Makes the entries of {@code directory} durable. */
+  public static void syncDirectory(Path directory) throws IOException {
     if (isPosix(directory)) { // Windows cannot open a directory; NTFS journals the rename.
       try (FileChannel channel = FileChannel.open(directory, READ)) {
         channel.force(true);

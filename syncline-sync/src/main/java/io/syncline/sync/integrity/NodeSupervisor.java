@@ -1,5 +1,6 @@
 package io.syncline.sync.integrity;
 
+import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Environment;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeSupervisor<N> {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeSupervisor.class);
+  private static final int RETRY_HEARTBEAT_COUNT = 5;
 
   private final Environment environment;
   private final Site site;
@@ -144,7 +146,21 @@ public final class NodeSupervisor<N> {
                         isCorrupt ->
                             isCorrupt
                                 ? startInstance()
-                                : failStart(Futures.unwrapFailure(failure))));
+                                : retryOrFailStart(Futures.unwrapFailure(failure))));
+  }
+
+  /** A {@code data.db} that must be replaced is tried again until the application has closed it. */
+  private CompletableFuture<Instance<N>> retryOrFailStart(RuntimeException failure) {
+    if (!(failure instanceof DatabaseInUseException)) {
+      return failStart(failure);
+    }
+    LOGGER.warn("{}", failure.getMessage());
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    environment
+        .getEventLoop()
+        .schedule(RETRY_HEARTBEAT_COUNT * settings.heartbeatMillis(), () -> delay.complete(true));
+    return delay.thenCompose(
+        unused -> stopped == null ? startInstance() : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Instance<N>> failStart(RuntimeException failure) {

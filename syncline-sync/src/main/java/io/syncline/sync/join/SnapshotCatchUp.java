@@ -8,6 +8,7 @@ import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.ReplacementNeededException;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Address;
@@ -16,6 +17,8 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteLayout;
+import io.syncline.sync.site.SnapshotInstaller;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.wire.Link;
@@ -57,7 +60,20 @@ public final class SnapshotCatchUp {
   public static CompletableFuture<Void> restoreMissingDatabase(
       NodeServices services, List<Address> depots, TransferProgress progress) {
     Site site = services.getSite();
-    if (site.hasDatabase() || depots.isEmpty() || new CorruptDatabase(site).isInUse()) {
+    CorruptDatabase corruptDatabase = new CorruptDatabase(site);
+    return corruptDatabase.isMarked()
+        ? services
+            .getEnvironment()
+            .createWorker("integrity-check")
+            .submitAction(corruptDatabase::checkReplaceable)
+            .thenCompose(unused -> fetchDatabase(services, depots, progress))
+        : fetchDatabase(services, depots, progress);
+  }
+
+  private static CompletableFuture<Void> fetchDatabase(
+      NodeServices services, List<Address> depots, TransferProgress progress) {
+    Site site = services.getSite();
+    if (site.hasDatabase() || depots.isEmpty()) {
       return CompletableFuture.completedFuture(null); // Opening a missing file names the remedy.
     }
     Environment environment = services.getEnvironment();
@@ -68,12 +84,25 @@ public final class SnapshotCatchUp {
             /* requiresCorrectClock= */ false,
             site.getSnapshotDownloadFile(),
             progress)
+        // A comparison with the corrupt file needs every edit that the file has merged.
+        .setFresh(new CorruptDatabase(site).isMarked())
         .tryNextDepot()
         .thenCompose(
             file ->
-                environment.createWorker("restore").submitAction(() -> site.installSnapshot(file)))
+                environment
+                    .createWorker("restore")
+                    .submitAction(
+                        () ->
+                            SnapshotInstaller.installSnapshot(
+                                new SiteLayout(site.getDirectory()),
+                                file,
+                                services.getSiteId(),
+                                site.getClock())))
         .exceptionallyCompose(
             failure -> {
+              if (Futures.unwrapFailure(failure) instanceof DatabaseInUseException) {
+                return CompletableFuture.failedFuture(failure);
+              }
               LOGGER.warn(
                   "cannot restore data.db: {}", Futures.unwrapFailure(failure).getMessage());
               return CompletableFuture.completedFuture(null);

@@ -3,6 +3,7 @@ package io.syncline.sync.join;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlService;
 import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Environment;
@@ -11,9 +12,11 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.wire.ClockProbe;
 import io.syncline.sync.wire.ClockSkewException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,6 +56,8 @@ public final class SnapshotFetcher {
 
   /** Counts the broken transfers since the last progress. */
   private int retryCount;
+
+  private boolean isFresh;
 
   SnapshotFetcher(
       Environment environment,
@@ -95,6 +100,12 @@ public final class SnapshotFetcher {
 
   SnapshotFetcher setBuildTimeoutMillis(long timeoutMillis) {
     buildTimeoutMillis = timeoutMillis;
+    return this;
+  }
+
+  /** Sets whether a download that is not resumed makes the depot build a new snapshot. */
+  SnapshotFetcher setFresh(boolean isFresh) {
+    this.isFresh = isFresh;
     return this;
   }
 
@@ -162,8 +173,10 @@ public final class SnapshotFetcher {
 
   private CompletableFuture<Path> downloadFrom(Address address, Connection connection) {
     startBuildTimer(address, connection);
-    return service
-        .downloadSnapshot(connection, target, this::recordProgress)
+    ManifestRequest request =
+        ManifestRequest.newBuilder().setIsFresh(isFresh && !Files.exists(target)).build();
+    return SnapshotExchange.of(connection)
+        .startDownload(target, this::recordProgress, request)
         .whenComplete(
             (file, failure) -> {
               buildTimer.cancel();

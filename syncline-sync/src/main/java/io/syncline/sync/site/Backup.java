@@ -3,9 +3,14 @@ package io.syncline.sync.site;
 import io.syncline.core.SynclineException;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.salvage.ReplicaSalvage;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.files.DurableFiles;
@@ -24,6 +29,14 @@ import org.slf4j.LoggerFactory;
 /** Copies a whole site, private keys included, to one file and back. Every method blocks. */
 public final class Backup {
   private static final String IDENTITY_ENTRY = "identity";
+
+  /**
+   * The files that a restore has replaced.
+   *
+   * @param directory holds them as a site of its own
+   * @param losses descriptions of the unsent work that only they hold
+   */
+  public record ReplacedFiles(Path directory, List<String> losses) {}
 
   private Backup() {}
 
@@ -45,6 +58,7 @@ public final class Backup {
                 DatabaseFiles.copyPages(database, scratch.path().resolve(source.getFileName()));
               }
             }
+            checkRestorable(site, new SiteLayout(scratch.path()));
             writer.addFile(IDENTITY_ENTRY, layout.getIdentityFile());
             for (Path source : sources) {
               writer.addFile(getEntryName(source), scratch.path().resolve(source.getFileName()));
@@ -54,34 +68,75 @@ public final class Backup {
     }
   }
 
+  /** Fails if a restore would reject {@code copy}. A damaged log is fetched again from peers. */
+  private static void checkRestorable(Site site, SiteLayout copy) {
+    Optional<String> defect = CorruptReplica.findDefect(copy.getDatabaseFile());
+    if (defect.isPresent()) {
+      throw StorageException.forCorruptFile(
+          site.getDatabaseFile(),
+          "no backup was written, because the file is corrupt: " + defect.get());
+    }
+    Replica.open(copy.getDatabaseFile(), site.getClock()).close();
+    CredentialsFile identity = CredentialsFile.read(site.getLayout().getIdentityFile());
+    ControlStore.open(copy.getControlFile(), identity, site.getClock()).close();
+  }
+
   /**
    * Restores a backup into a new or empty directory, or over a stopped copy of the same site. In
-   * that case the old files move to a subdirectory {@code replaced-N}, with any edits that only
-   * they hold.
-   *
-   * @return that subdirectory, if there was a copy
+   * that case the site keeps its unsent edits, and its files are copied to a subdirectory {@code
+   * replaced-N}.
    */
-  public static Optional<Path> restoreBackup(Path directory, Path file, Clock clock) {
+  public static Optional<ReplacedFiles> restoreBackup(Path directory, Path file, Clock clock) {
     SiteLayout layout = new SiteLayout(directory);
     if (!Files.exists(layout.getIdentityFile())) {
       extractSite(directory, file, clock);
       return Optional.empty();
     }
-    checkStopped(layout);
-    SiteLayout staged = new SiteLayout(layout.getSnapshotDirectory().resolve("restore"));
-    DurableFiles.deleteRecursively(staged.directory());
-    try {
-      extractSite(staged.directory(), file, clock);
-      checkSameSite(layout, staged, file);
-      keepSignedRecords(layout, staged, clock);
-      DropArchiveEntries.moveMissingFiles(
-          staged.getDropArchiveDirectory(), layout.getDropArchiveDirectory());
-      return Optional.of(replaceDatabases(layout, staged));
+    try (SiteReplacement replacement = new SiteReplacement(layout)) {
+      return Optional.of(restoreOverSite(layout, replacement, file, clock));
     } catch (IOException e) {
       throw FileFailures.describeFailure("restore into", directory, e);
-    } finally {
-      DurableFiles.deleteRecursively(staged.directory());
     }
+  }
+
+  private static ReplacedFiles restoreOverSite(
+      SiteLayout layout, SiteReplacement replacement, Path file, Clock clock) throws IOException {
+    SiteLayout staged = new SiteLayout(replacement.getScratchDirectory().resolve("restore"));
+    extractSite(staged.directory(), file, clock);
+    checkSameSite(layout, staged, file);
+    // Every Syncline process opens control.db first, and a restored one marks the whole site.
+    List<Path> databases = new ArrayList<>(layout.getSqliteFiles());
+    Collections.reverse(databases);
+    databases.forEach(replacement::lockDatabase);
+    SiteLayout previous = replacement.copyLockedDatabases();
+    Files.copy(layout.getIdentityFile(), previous.getIdentityFile());
+    keepSignedRecords(previous, staged, clock);
+    ReplacedFiles replaced =
+        new ReplacedFiles(layout.findUnusedDirectory("replaced"), new ArrayList<>());
+    if (DatabaseFiles.hasContent(previous.getDatabaseFile())) {
+      try (Replica replica = Replica.open(staged.getDatabaseFile(), clock)) {
+        replaced
+            .losses()
+            .addAll(
+                ReplicaSalvage.copyIntoBackup(
+                    previous.getDatabaseFile(), replica, replacement.getScratchDirectory()));
+        FileWarnings.recordReplacementLosses(
+            replica.getDatabase(), replaced.directory(), replaced.losses(), clock.getEpochMillis());
+      }
+    }
+    if (!Files.exists(staged.getLogFile())) {
+      StreamLog.open(staged.getLogFile(), clock).close();
+    }
+    DropArchiveEntries.moveMissingFiles(
+        staged.getDropArchiveDirectory(), layout.getDropArchiveDirectory());
+    DurableFiles.publishDirectory(previous.directory(), replaced.directory());
+    for (Path database : databases) {
+      replacement
+          .lockDatabase(database)
+          .overwriteFrom(staged.directory().resolve(database.getFileName()));
+    }
+    Files.deleteIfExists(layout.getCorruptionMarkerFile());
+    return replaced;
   }
 
   private static void extractSite(Path directory, Path file, Clock clock) {
@@ -133,15 +188,6 @@ public final class Backup {
     }
   }
 
-  private static void checkStopped(SiteLayout layout) {
-    for (Path database : layout.getSqliteFiles()) {
-      if (Files.exists(database) && DatabaseFiles.isInUse(database)) {
-        throw new SynclineException(
-            database + " is in use; stop Syncline and the application, then restore again");
-      }
-    }
-  }
-
   private static void checkSameSite(SiteLayout layout, SiteLayout staged, Path file) {
     SiteCertificate current =
         CredentialsFile.read(layout.getIdentityFile()).credentials().certificate();
@@ -153,29 +199,6 @@ public final class Backup {
               "%s is a backup of another site (%s) than %s; restore it into a new directory",
               file, restored.identity(), layout.directory()));
     }
-  }
-
-  /**
-   * The old files form a site of their own. {@code data.db} leaves first and arrives last, so an
-   * interruption leaves a site without it, which another restore completes.
-   */
-  private static Path replaceDatabases(SiteLayout layout, SiteLayout staged) throws IOException {
-    checkStopped(layout);
-    Path replacedDirectory = layout.createNumberedDirectory("replaced");
-    for (Path database : layout.getSqliteFiles()) {
-      DatabaseFiles.moveDatabase(database, replacedDirectory);
-    }
-    Files.deleteIfExists(layout.getCorruptionMarkerFile());
-    List<Path> restoredFiles = new ArrayList<>(staged.getSqliteFiles());
-    Collections.reverse(restoredFiles);
-    for (Path restored : restoredFiles) {
-      if (Files.exists(restored)) {
-        DurableFiles.publishFile(restored, layout.directory().resolve(restored.getFileName()));
-      }
-    }
-    DurableFiles.publishFile(
-        staged.getIdentityFile(), new SiteLayout(replacedDirectory).getIdentityFile());
-    return replacedDirectory;
   }
 
   private static String getEntryName(Path database) {

@@ -1,7 +1,6 @@
 package io.syncline.sync.site;
 
 import io.syncline.storage.schema.DropArchive;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,13 +50,13 @@ public record SiteLayout(Path directory) {
     return directory.resolve("data.db.corrupt");
   }
 
-  /** Creates the subdirectory {@code prefix-N} with the lowest unused number. */
-  Path createNumberedDirectory(String prefix) throws IOException {
+  /** Returns the subdirectory {@code prefix-N} with the lowest unused number. */
+  Path findUnusedDirectory(String prefix) {
     int number = 1;
     while (Files.exists(directory.resolve(prefix + "-" + number))) {
       number++;
     }
-    return Files.createDirectory(directory.resolve(prefix + "-" + number));
+    return directory.resolve(prefix + "-" + number);
   }
 
   /** Returns the SQLite files, each before those that must be at least as new in a backup. */

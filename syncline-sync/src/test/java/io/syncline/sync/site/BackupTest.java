@@ -88,11 +88,12 @@ class BackupTest extends ControlFleetTestBase {
   }
 
   @Test
-  void restoresOverStoppedSiteAndKeepsReplacedFiles() {
+  void restoresOverStoppedSiteAndKeepsUnsentEditsAndReplacedFiles() {
     headquarters.executeSql("INSERT INTO job VALUES (2, NULL)");
     assertThatThrownBy(() -> fleet.restoreNode(backupFile, "hq")).hasMessageContaining("in use");
     fleet.closeNode(headquarters);
-    assertThat(fleet.restoreNode(backupFile, "hq").queryLong("SELECT count(*) FROM job")).isOne();
+    assertThat(fleet.restoreNode(backupFile, "hq").queryLong("SELECT count(*) FROM job"))
+        .isEqualTo(2);
     ControlNode replaced = fleet.openNode(root.resolve("hq/replaced-1"), fleet.clock);
     assertThat(replaced.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
   }

@@ -1,0 +1,167 @@
+package io.syncline.storage.salvage;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Carries the local and unreplicated objects, their rows, and the rowids of replicated rows over to
+ * a replica that was created from a snapshot.
+ */
+final class LocalObjectTransfer {
+  private final ReadableCopy copy;
+  private final Replica target;
+  private final Database database;
+  private final SalvageReport report;
+
+  /** The connection of {@code target} has {@code copy} attached as {@code source}. */
+  LocalObjectTransfer(ReadableCopy copy, Replica target, SalvageReport report) {
+    this.copy = copy;
+    this.target = target;
+    this.report = report;
+    database = target.getDatabase();
+  }
+
+  /** Call it once the replicated rows of the target are final. */
+  void copyObjects() {
+    List<SchemaObject> objects =
+        SchemaObject.readApplicationObjects(copy.getDatabase()).stream()
+            .filter(this::isUnreplicated)
+            .toList();
+    reportDamagedTables();
+    boolean hasSameSchema =
+        copy.replica().getSchema().getVersion() == target.getSchema().getVersion();
+    List<Table> incompleteTables =
+        new LocalTriggerReplay(copy, database).replayChanges(hasSameSchema);
+    database.executeScript("PRAGMA ignore_check_constraints = ON");
+    database.runInTransaction(
+        () -> {
+          Set<String> keys = objects.stream().map(SchemaObject::getKey).collect(Collectors.toSet());
+          List<SchemaObject> triggers = SchemaRows.removeTriggers(database, trigger -> true);
+          for (Table table : target.getSchema().getCatalog().getLiveTables()) {
+            runStep("the rowids of " + table.getName(), () -> copyRowids(table));
+          }
+          objects.forEach(object -> runStep(object.getKey(), () -> copyObject(object)));
+          // The newest trigger fires first, and capture must precede the local ones.
+          SchemaRows.declareObjects(
+              database,
+              triggers.stream().filter(trigger -> !keys.contains(trigger.getKey())).toList());
+          ReadableCopy.copyHeaderFields(copy.getDatabase(), database, "application_id");
+          if (hasSameSchema) {
+            ReadableCopy.copyHeaderFields(copy.getDatabase(), database, "user_version");
+          }
+        });
+    for (Table table : incompleteTables) {
+      report.addLoss("the effects of local triggers for the latest changes of " + table.getName());
+      target.getSchema().rebuildSearchIndexes(table.getName()).forEach(report::addLoss);
+    }
+  }
+
+  private void runStep(String description, Runnable step) {
+    report.tryStep(description, () -> database.runInTransaction(step));
+  }
+
+  private void reportDamagedTables() {
+    for (String name : copy.damagedTables()) {
+      if (name.equals(ReadableCopy.SCHEMA_TABLE)) {
+        report.addLoss("any local object whose definition is unreadable");
+      } else if (name.equals(ReadableCopy.SEQUENCE_TABLE)
+          || (!SqlText.isReservedName(name) && !isReplicatedTable(name))) {
+        report.addLoss("the unreadable rows of " + name);
+      }
+    }
+  }
+
+  private boolean isUnreplicated(SchemaObject object) {
+    if (object.isTable()) {
+      return !isReplicatedTable(object.name());
+    }
+    boolean isDrift =
+        isReplicatedTable(object.tableName())
+            && (object.isTrigger() || object.sql().startsWith("CREATE UNIQUE"));
+    return object.isLocal() || (!isDrift && !isPublished(copy.getDatabase(), object));
+  }
+
+  private static boolean isPublished(Database replica, SchemaObject object) {
+    return replica.queryLong(
+            "SELECT 1 FROM main._syncline_schema_object WHERE key = ?", object.getKey())
+        != 0;
+  }
+
+  private boolean isReplicatedTable(String name) {
+    return copy.replica().getSchema().getCatalog().findLiveTable(name).isPresent();
+  }
+
+  private void copyObject(SchemaObject object) {
+    SchemaObject existing = SchemaObject.find(database, object.type(), object.name()).orElse(null);
+    boolean isDefined = existing != null && existing.hasSameDefinition(object.sql());
+    if ((!isDefined && !object.isLocal() && isPublished(database, object))
+        || (object.isTable()
+            && target.getSchema().getCatalog().findLiveTable(object.name()).isPresent())) {
+      throw new SynclineException("a migration defines another " + object.getKey());
+    }
+    if (!isDefined && SchemaRows.hasTree(object)) {
+      object.drop(database);
+      database.execute(object.sql());
+    } else if (!isDefined) {
+      SchemaRows.removeObjects(database, List.of(object));
+      SchemaRows.declareObjects(database, List.of(object));
+      database.executeScript("SELECT 1 FROM sqlite_schema LIMIT 1"); // Fails if it is malformed.
+    }
+    if (object.isTable() && SchemaRows.hasTree(object)) {
+      database.execute("DELETE FROM main." + SqlText.quoteIdentifier(object.name()));
+      if (!ReadableRows.copyRows(copy.getDatabase(), database, object.name())) {
+        report.addLoss("the unreadable rows of " + object.name());
+      }
+      if (object.parseSql().containsSequence("AUTOINCREMENT")) {
+        database.execute("DELETE FROM main.sqlite_sequence WHERE name = ?", object.name());
+        database.execute(
+            "INSERT INTO main.sqlite_sequence SELECT * FROM source.sqlite_sequence WHERE name = ?",
+            object.name());
+      }
+    }
+  }
+
+  /**
+   * Local tables can refer to a rowid that is not the key. Rows that the copy lacks get new ones.
+   */
+  private void copyRowids(Table table) {
+    TableInfo info = TableInfo.readTable(database, table.getName());
+    Optional<String> rowidName = ReadableRows.findRowidName(database, table.getName());
+    if (info.hasRowidAlias() || rowidName.isEmpty()) {
+      return;
+    }
+    List<String> names =
+        info.getStoredColumns().stream()
+            .map(column -> SqlText.quoteIdentifier(column.name()))
+            .toList();
+    database.executeScript(
+        Text.format(
+            """
+            CREATE TEMP TABLE _syncline_renumbered AS
+              SELECT (SELECT other.%2$s FROM source.%1$s AS other WHERE %3$s), +%4$s FROM main.%1$s AS own;
+            DELETE FROM main.%1$s;
+            INSERT INTO main.%1$s(%2$s, %5$s) SELECT * FROM temp._syncline_renumbered ORDER BY 1 NULLS LAST;
+            DROP TABLE temp._syncline_renumbered""",
+            SqlText.quoteIdentifier(table.getName()),
+            rowidName.get(),
+            table.getKeyColumns().stream()
+                .map(
+                    column ->
+                        Text.format(
+                            "other.%1$s = own.%1$s COLLATE %2$s",
+                            SqlText.quoteIdentifier(column.name()), column.keyCollation()))
+                .collect(Collectors.joining(" AND ")),
+            String.join(", +", names),
+            String.join(", ", names)));
+  }
+}

@@ -1,0 +1,239 @@
+package io.syncline.storage.salvage;
+
+import io.syncline.core.util.Text;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.capture.Capture;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.collection.Collector;
+import io.syncline.storage.merge.Merger;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.OutboxEditor;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.SchemaRepair;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the outbox of a {@link ReadableCopy} fit for a seal: whole transactions in commit order,
+ * with the writes that capture missed and without those that drift caused.
+ *
+ * <p>The tables show the result of unreadable records, so a comparison with a reference records
+ * those writes again. Without that, the outbox ends at the last commit point before the damage.
+ */
+final class OutboxRecovery {
+  private static final long NO_DAMAGE = Long.MAX_VALUE;
+  private static final String START_RECORDS =
+      " FROM _syncline_outbox WHERE " + RecordKind.IS_START_SQL;
+
+  private final ReadableCopy copy;
+  private final Database database;
+  private final ReplicaSchema schema;
+  private final Outbox outbox;
+  private final SalvageReport report;
+
+  OutboxRecovery(ReadableCopy copy, SalvageReport report) {
+    this.copy = copy;
+    this.report = report;
+    database = copy.getDatabase();
+    schema = copy.replica().getSchema();
+    outbox = copy.replica().getOutbox();
+  }
+
+  /** Takes a replica without unsealed edits that has the copy's sealed batches, or null. */
+  void recoverEdits(@Nullable Database reference) {
+    long intactSequence = database.callInTransaction(this::clearDamagedWrites);
+    long lastSequence = outbox.getLastSequence();
+    if (intactSequence != NO_DAMAGE) {
+      boolean areTablesComplete =
+          schema.getCatalog().getLiveTables().stream()
+              .noneMatch(table -> copy.isAnyDamaged(table.getName()));
+      if (!areTablesComplete || !tryRepair(reference, /* comparesAllTables= */ true)) {
+        database.runInTransaction(() -> truncateAtCommitPoint(intactSequence));
+      }
+    } else if (schema.findDrift().isEmpty()) {
+      database.runInTransaction(() -> outbox.reconcileRows(schema.getCatalog()));
+    } else {
+      report.addLoss(
+          tryRepair(reference, /* comparesAllTables= */ false)
+              ? "the schema changes outside a migration"
+              : "the schema changes outside a migration, and the writes that they hid from capture");
+      database.runInTransaction(() -> outbox.reconcileRows(schema.getCatalog()));
+    }
+    database.runInTransaction(() -> clearDeletesOfUnreadableRows(lastSequence));
+    schema
+        .findSealObstacle()
+        .ifPresent(
+            obstacle -> {
+              report.addLoss(
+                  Text.format("%,d unsent edits, because %s", outbox.getEditCount(), obstacle));
+              clearRecords(Long.MIN_VALUE, Long.MAX_VALUE);
+            });
+  }
+
+  /**
+   * Turns each write that lacks a record into placeholders. Returns the sequence before the first
+   * one, or {@link #NO_DAMAGE}.
+   */
+  private long clearDamagedWrites() {
+    if (copy.isAnyDamaged("_syncline_commit_point")) {
+      // A record cannot be decoded without the schema version of its commit point.
+      boolean hasRecords = !outbox.isEmpty() || copy.isAnyDamaged(OutboxSql.TABLE);
+      clearRecords(Long.MIN_VALUE, Long.MAX_VALUE);
+      outbox.recordSchemaVersion(schema.getVersion());
+      outbox.recordReceivedClock(Merger.readMaxClock(database));
+      return hasRecords ? 0 : NO_DAMAGE;
+    }
+    if (!copy.isAnyDamaged(OutboxSql.TABLE)) {
+      return NO_DAMAGE;
+    }
+    // These placeholders make a gap of unreadable records at either end.
+    database.executeScript(
+        """
+        INSERT OR IGNORE INTO _syncline_outbox(sequence, operation)
+          SELECT min(sequence), 0 FROM _syncline_commit_point;
+        INSERT INTO _syncline_outbox(sequence, operation) SELECT max(sequence) + 2, 0 FROM (
+          SELECT max(sequence) AS sequence FROM _syncline_outbox
+          UNION ALL SELECT sequence FROM _syncline_commit_point
+          UNION ALL SELECT sequence FROM _syncline_clock_event
+          UNION ALL SELECT reconciled_sequence FROM _syncline_outbox_state)""");
+    List<long[]> gaps =
+        database.queryList(
+            """
+            SELECT * FROM (SELECT lag(sequence) OVER (ORDER BY sequence) AS previous, sequence FROM _syncline_outbox)
+            WHERE sequence > previous + 1""",
+            row -> new long[] {row.getLong(0), row.getLong(1)});
+    long intactSequence = NO_DAMAGE;
+    for (long[] gap : gaps) {
+      intactSequence = Math.min(intactSequence, clearGap(gap[0], gap[1]));
+    }
+    // The writes that are recorded again belong to the transactions after the damage.
+    outbox.joinTransactionsAfter(intactSequence);
+    return intactSequence;
+  }
+
+  /** Takes the readable sequences around a gap. Returns the sequence before the cleared records. */
+  private long clearGap(long previousSequence, long nextSequence) {
+    long afterSequence =
+        Math.max(
+            findCommitPoint(previousSequence),
+            database.queryLong(
+                "SELECT sequence - 1" + START_RECORDS + " AND sequence <= ? ORDER BY sequence DESC",
+                previousSequence));
+    clearRecords(
+        afterSequence,
+        database
+            .queryFirst(
+                "SELECT sequence - 1" + START_RECORDS + " AND sequence >= ? ORDER BY sequence",
+                row -> row.getLong(0),
+                nextSequence)
+            .orElse(Long.MAX_VALUE));
+    for (long sequence = previousSequence + 1; sequence < nextSequence; sequence++) {
+      database.execute("INSERT INTO _syncline_outbox(sequence, operation) VALUES (?, 0)", sequence);
+    }
+    return afterSequence;
+  }
+
+  private void truncateAtCommitPoint(long maxSequence) {
+    long editCount = outbox.getEditCount();
+    clearRecords(findReconciledPoint(maxSequence), Long.MAX_VALUE);
+    outbox.markReconciled();
+    report.addLoss(
+        Text.format(
+            "the unsent edits from the first damaged transaction on, of which %,d are readable",
+            editCount - outbox.getEditCount()));
+  }
+
+  /**
+   * Bisects for a commit point up to which the outbox needs no reconciliation, which would take
+   * values of later transactions from the tables.
+   */
+  private long findReconciledPoint(long maxSequence) {
+    long reconciledSequence =
+        database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
+    long validSequence = Math.min(reconciledSequence, maxSequence);
+    long upperBound = maxSequence;
+    for (long sequence = upperBound;
+        validSequence < upperBound;
+        sequence = (validSequence + upperBound + 1) / 2) {
+      long point = findCommitPoint(sequence);
+      AtomicBoolean isComplete = new AtomicBoolean();
+      database.runAndRollBack(
+          () -> {
+            clearRecords(point, Long.MAX_VALUE);
+            isComplete.set(outbox.isCompleteAfter(reconciledSequence, schema.getCatalog()));
+          });
+      if (isComplete.get()) {
+        validSequence = sequence;
+      } else {
+        upperBound = point - 1;
+      }
+    }
+    return findCommitPoint(validSequence);
+  }
+
+  private long findCommitPoint(long maxSequence) {
+    return database.queryLong(
+        "SELECT max(sequence) FROM _syncline_commit_point WHERE sequence <= ?", maxSequence);
+  }
+
+  /**
+   * Returns false without a repair if {@code reference} lacks a batch of the copy, whose writes
+   * would count as missed ones.
+   */
+  private boolean tryRepair(@Nullable Database reference, boolean comparesAllTables) {
+    if (reference == null || !copy.hasAllRowClocks()) {
+      return false;
+    }
+    Map<Integer, Long> referenceClocks = new AppliedBatches(reference).getMaxClocks();
+    return new AppliedBatches(database)
+            .getMaxClocks().entrySet().stream()
+                .allMatch(
+                    site -> site.getValue() <= referenceClocks.getOrDefault(site.getKey(), 0L))
+        && SalvageReport.tryStep(
+            () -> {
+              Collector.checkComparable(database, reference.getFile());
+              if (comparesAllTables) {
+                database.runInTransaction(() -> Capture.removeTriggers(database));
+              }
+              SchemaRepair repair = new SchemaRepair(schema);
+              repair.repairSchema(reference.getFile());
+              repair
+                  .getReport()
+                  .actions()
+                  .forEach(
+                      action ->
+                          LoggerFactory.getLogger(OutboxRecovery.class)
+                              .warn("recovering unsent edits: {}", action));
+              repair.getReport().problems().forEach(report::addLoss);
+            });
+  }
+
+  /** A reconciliation or a repair takes an unreadable row for a deleted one. */
+  private void clearDeletesOfUnreadableRows(long afterSequence) {
+    List<OutboxEditor.Write> deletes = new ArrayList<>();
+    new OutboxEditor(database, schema.getCatalog())
+        .forEachWrite(
+            afterSequence,
+            Long.MAX_VALUE,
+            write -> {
+              if (write.operation() == OutboxEditor.Operation.DELETE
+                  && copy.isAnyDamaged(write.table().getName())) {
+                deletes.add(write);
+              }
+            });
+    for (OutboxEditor.Write write : deletes) {
+      clearRecords(write.afterSequence(), write.lastSequence());
+      report.addLoss("any uncaptured write to the unreadable rows of " + write.table().getName());
+    }
+  }
+
+  private void clearRecords(long afterSequence, long lastSequence) {
+    new OutboxEditor(database, schema.getCatalog()).removeWrites(afterSequence, lastSequence);
+  }
+}

@@ -1,0 +1,80 @@
+package io.syncline.storage.salvage;
+
+import io.syncline.core.util.Text;
+import io.syncline.storage.Replica;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.merge.Merger;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Appends the unsealed edits of one file of a site to the outbox of another, with their wall times,
+ * commit points and clock evidence. The target's tables do not show them yet.
+ */
+final class OutboxTransfer {
+  private static final String RECORD_COLUMNS =
+      "operation, " + OutboxSql.listSlots(RecordKind.SLOT_COUNT);
+
+  private OutboxTransfer() {}
+
+  /**
+   * Copies from the attached database {@code source}, whose outbox is reconciled. Skips the records
+   * that {@code target} has too, as a backup of that file can. Needs a transaction.
+   *
+   * @return whether it appended a record
+   */
+  static boolean appendRecords(Replica target) {
+    Database database = target.getDatabase();
+    Outbox outbox = target.getOutbox();
+    Optional<Long> commonSequence =
+        database.queryFirst(
+            Text.format(
+                """
+                SELECT sequence - 1 FROM source._syncline_outbox AS record WHERE %1$s AND (%2$s) IS NOT (
+                  SELECT %2$s FROM main._syncline_outbox WHERE sequence = record.sequence)
+                ORDER BY sequence""",
+                RecordKind.IS_START_SQL, RECORD_COLUMNS),
+            row -> row.getLong(0));
+    if (commonSequence.isEmpty()) {
+      return false;
+    }
+    long afterSequence = commonSequence.get();
+    outbox.reconcileRows(target.getSchema().getCatalog());
+    if (outbox.isEmpty()) {
+      // Restamped ranges and seen rows refer to the sequences of the source.
+      for (String name :
+          List.of("outbox", "commit_point", "clock_event", "restamped_range", "seen")) {
+        database.execute("DELETE FROM main._syncline_" + name);
+      }
+      database.execute(
+          "INSERT INTO main._syncline_outbox(sequence, operation) VALUES (?, 0)", afterSequence);
+      database.executeScript(
+          """
+          INSERT INTO main._syncline_restamped_range SELECT * FROM source._syncline_restamped_range;
+          INSERT INTO main._syncline_seen SELECT * FROM source._syncline_seen""");
+    }
+    long offset = outbox.getLastSequence() - afterSequence;
+    for (String sql :
+        List.of(
+            "INSERT INTO main._syncline_outbox SELECT sequence + ?2, "
+                + RECORD_COLUMNS
+                + " FROM source._syncline_outbox WHERE sequence > ?1",
+            """
+            REPLACE INTO main._syncline_commit_point SELECT max(sequence, ?1) + ?2, clock, schema_version
+            FROM source._syncline_commit_point ORDER BY sequence""",
+            """
+            INSERT INTO main._syncline_clock_event
+            SELECT NULL, max(sequence, ?1) + ?2, kind, wall_millis, origin_id, uptime_millis, offset_millis
+            FROM source._syncline_clock_event WHERE (sequence, kind, wall_millis) NOT IN (
+              SELECT sequence, kind, wall_millis FROM main._syncline_clock_event) ORDER BY id""")) {
+      database.execute(sql, afterSequence, offset);
+    }
+    outbox.markReconciled();
+    outbox.recordSchemaVersion(target.getSchema().getVersion());
+    outbox.recordReceivedClock(Merger.readMaxClock(database));
+    return true;
+  }
+}

@@ -1,0 +1,229 @@
+package io.syncline.storage.salvage;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.merge.UnsentWork;
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/**
+ * Carries what only a site's previous {@code data.db} holds over to the replica that replaces it.
+ * The previous file can be corrupt or of an earlier format, and is not written. Unsealed edits stay
+ * unsealed, so the ordinary seal checks their clock.
+ */
+public final class ReplicaSalvage {
+  private static final String UNSENT_EDITS = "the unsent edits";
+
+  /** The tables with entries that no snapshot has, and their descriptions. */
+  private static final List<Map.Entry<String, String>> SITE_TABLES =
+      List.of(
+          Map.entry("_syncline_conflict", "the list of conflicts"),
+          Map.entry("_syncline_difference", "the list of differences"),
+          Map.entry("_syncline_dropped", "the list of dropped values"),
+          Map.entry("_syncline_missed", "the list of edits that missed a migration"),
+          Map.entry("_syncline_restamping", "the list of restamped edits"));
+
+  private final ReadableCopy copy;
+  private final Replica target;
+  private final SalvageReport report;
+  private final ReplicaSchema copySchema;
+  private final ReplicaSchema targetSchema;
+
+  private ReplicaSalvage(ReadableCopy copy, Replica target, SalvageReport report) {
+    this.copy = copy;
+    this.target = target;
+    this.report = report;
+    copySchema = copy.replica().getSchema();
+    targetSchema = target.getSchema();
+  }
+
+  /**
+   * Copies the unsent edits, local objects, rowids, lists and pin of {@code previousFile} to {@code
+   * target}, which was just created from a snapshot.
+   *
+   * @param scratchDirectory gets a working copy, which the caller deletes
+   * @return descriptions of what could not be kept
+   */
+  public static List<String> copyIntoSnapshot(
+      Path previousFile, Replica target, Path scratchDirectory) {
+    return runSalvage(
+        previousFile,
+        target,
+        scratchDirectory,
+        "the unsent edits and the local objects",
+        ReplicaSalvage::copyContents);
+  }
+
+  /**
+   * Like {@link #copyIntoSnapshot}, but copies only the unsent edits, to a backup of the same site.
+   */
+  public static List<String> copyIntoBackup(
+      Path previousFile, Replica target, Path scratchDirectory) {
+    return runSalvage(
+        previousFile, target, scratchDirectory, UNSENT_EDITS, ReplicaSalvage::copyEditsIntoBackup);
+  }
+
+  private static List<String> runSalvage(
+      Path previousFile,
+      Replica target,
+      Path scratchDirectory,
+      String description,
+      Consumer<ReplicaSalvage> steps) {
+    SalvageReport report = new SalvageReport();
+    Path copyFile = scratchDirectory.resolve("readable.db");
+    report.tryStep(
+        description,
+        () -> {
+          try (ReadableCopy copy =
+              ReadableCopy.createCopy(
+                  previousFile, copyFile, target.getDatabase(), target.getSchema().getClock())) {
+            if (copy.replica().getSiteId() != target.getSiteId()) {
+              throw new SynclineException(previousFile + " belongs to another site");
+            }
+            steps.accept(new ReplicaSalvage(copy, target, report));
+          }
+        });
+    return report.getLosses();
+  }
+
+  private void copyContents() {
+    int version = Math.max(copySchema.getVersion(), targetSchema.getVersion());
+    OptionalInt pin = copySchema.getPin();
+    if (copy.isAnyDamaged("_syncline_schema_state")) {
+      report.addLoss("the pin");
+    } else if (pin.isPresent()) {
+      targetSchema.setPin(Math.max(pin.getAsInt(), version));
+      if (pin.getAsInt() < version) {
+        report.addLoss(
+            Text.format(
+                "the pin to version %d (the site is now pinned to the snapshot's version %d)",
+                pin.getAsInt(), version));
+      }
+    }
+    migrateTarget();
+    report.tryStep(UNSENT_EDITS, new SealedBatchTransfer(copy, target, report)::copyBatches);
+    boolean isOutboxValid =
+        report.tryStep(
+            UNSENT_EDITS,
+            () -> new OutboxRecovery(copy, report).recoverEdits(target.getDatabase()));
+    // A migration can also change local tables.
+    SalvageReport.tryStep(() -> migrateReplica(copySchema, targetSchema));
+    attachCopy();
+    // Unlike a plain copy of their tables, this also counts the values.
+    target.runWithoutFsync(
+        () -> new DroppedValues(target.getDatabase()).copyFrom(copy.getDatabase()));
+    SITE_TABLES.forEach(table -> copySiteTable(table.getKey(), table.getValue()));
+    if (isOutboxValid) {
+      report.tryStep(UNSENT_EDITS, () -> copyOutbox(/* isTargetNewer= */ true));
+    }
+    report.tryStep("the local objects", new LocalObjectTransfer(copy, target, report)::copyObjects);
+  }
+
+  private void copyEditsIntoBackup() {
+    new OutboxRecovery(copy, report).recoverEdits(null);
+    if (copy.replica().getOutbox().isEmpty()
+        && !copy.isAnyDamaged("_syncline_sealed")
+        && copy.replica()
+            .getSealedBatches()
+            .listMissing(target.getAppliedVector(), 0, 1)
+            .isEmpty()) {
+      return;
+    }
+    if (!targetSchema.findDrift().isEmpty()) {
+      report.addLoss(UNSENT_EDITS + ", because the backup has schema changes outside a migration");
+    } else if (target.getSiteId() == Migration.AUTHOR_SITE_ID
+        && copySchema.getVersion() > targetSchema.getLatestVersion()) {
+      // A restore of headquarters is also the remedy for a forked chain of migrations.
+      report.addLoss(
+          UNSENT_EDITS + ", because the backup lacks schema version " + copySchema.getVersion());
+    } else {
+      migrateTarget();
+      new SealedBatchTransfer(copy, target, report).copyBatches();
+      attachCopy();
+      copyOutbox(/* isTargetNewer= */ false);
+    }
+  }
+
+  private void migrateTarget() {
+    int commonVersion = Math.min(copySchema.getVersion(), targetSchema.getLatestVersion());
+    if (copySchema.getSchemaHash(commonVersion) != targetSchema.getSchemaHash(commonVersion)) {
+      throw new SynclineException(
+          "the files have different definitions of schemaVersion=" + commonVersion);
+    }
+    migrateReplica(targetSchema, copySchema);
+  }
+
+  /** Migrates {@code schema} up to the version of {@code other}, and raises its pin as far. */
+  private static void migrateReplica(ReplicaSchema schema, ReplicaSchema other) {
+    int version = other.getVersion();
+    if (schema.getVersion() >= version) {
+      return;
+    }
+    OptionalInt pin = schema.getPin();
+    other.getMigrations().subList(0, version).forEach(schema::addMigration);
+    schema.setPin(version);
+    try {
+      schema.applyPendingMigrations();
+    } finally {
+      pin.ifPresentOrElse(
+          pinned -> schema.setPin(Math.max(pinned, schema.getVersion())), schema::clearPin);
+    }
+    if (schema.getVersion() < version) {
+      throw new SynclineException("cannot migrate to schemaVersion=" + version);
+    }
+  }
+
+  private void attachCopy() {
+    target
+        .getDatabase()
+        .execute("ATTACH ? AS source", Database.toUri(copy.getDatabase().getFile()) + "?mode=ro");
+  }
+
+  private void copySiteTable(String name, String description) {
+    if (copy.isAnyDamaged(name)) {
+      report.addLoss(description);
+    }
+    report.tryStep(
+        description,
+        () ->
+            target
+                .getDatabase()
+                .execute(
+                    Text.format(
+                        "INSERT OR IGNORE INTO main.%1$s SELECT * FROM source.%1$s", name)));
+  }
+
+  private void copyOutbox(boolean isTargetNewer) {
+    // A record that cannot be decoded would stop every seal of the target.
+    try (EditCursor edits = copy.replica().getOutbox().readEdits(copySchema.getCatalog())) {
+      edits.forEachRemaining(edit -> {});
+    }
+    boolean hasEdits =
+        target.getDatabase().callInTransaction(() -> OutboxTransfer.appendRecords(target));
+    if (hasEdits && copy.isAnyDamaged("_syncline_clock_event")) {
+      report.addLoss("the record of clock changes");
+    }
+    UnsentWork work = target.getSnapshotLoader().getUnsentWork();
+    for (Table table : targetSchema.getCatalog().getLiveTables()) {
+      if (!copy.hasAllRowClocks()
+          || copySchema.getVersion() != targetSchema.getVersion()
+          || !SalvageReport.tryStep(
+              () -> work.examineConflicts(copy.getDatabase(), table, isTargetNewer))) {
+        report.addLoss("the conflicts since the last sync");
+      }
+    }
+    if (hasEdits) {
+      work.showEdits();
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.syncline.storage.salvage;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.SealedBatches;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Carries a site's readable sealed batches over to a replica that lacks them. */
+final class SealedBatchTransfer {
+  private static final int PAGE_BATCH_COUNT = 1_000;
+  private static final String LOSS = "the unsent edits of unreadable batches";
+
+  private final ReadableCopy copy;
+  private final Replica target;
+  private final SealedBatches sourceBatches;
+  private final SealedBatches targetBatches;
+  private final AppliedBatches applied;
+  private final SalvageReport report;
+  private final List<Batch> unmergedBatches = new ArrayList<>();
+
+  /** The hash of the last batch that was read from the copy. */
+  private Hash lastHash = Hash.ZERO;
+
+  /** A stream position at which a depot confirmed a batch. Without one, {@code offset} is -1. */
+  private record Receipt(long sequence, long streamId, long offset) {}
+
+  SealedBatchTransfer(ReadableCopy copy, Replica target, SalvageReport report) {
+    this.copy = copy;
+    this.target = target;
+    this.report = report;
+    sourceBatches = copy.replica().getSealedBatches();
+    targetBatches = target.getSealedBatches();
+    applied = new AppliedBatches(target.getDatabase());
+  }
+
+  void copyBatches() {
+    Map<Long, Long> vector = target.getAppliedVector();
+    copy.getDatabase()
+        .forEachRow(
+            "SELECT sequence, receipt_stream, receipt_offset, hash FROM _syncline_sealed ORDER BY 1",
+            row -> {
+              Receipt receipt = new Receipt(row.getLong(0), row.getLong(1), row.getLong(2));
+              if (receipt.offset < 0
+                  || receipt.offset > vector.getOrDefault(receipt.streamId, 0L)) {
+                report.tryStep(LOSS, () -> copyBatch(receipt));
+              }
+              lastHash = row.getHash(3);
+              if (unmergedBatches.size() == PAGE_BATCH_COUNT) {
+                mergeBatches();
+              }
+            });
+    checkPredecessor(sourceBatches.getChainHead());
+    mergeBatches();
+  }
+
+  private void copyBatch(Receipt receipt) {
+    Batch batch = sourceBatches.listBatches(receipt.sequence - 1, 1).get(0);
+    BatchHeader header = batch.header();
+    if (!Batch.decode(batch.getEncoded()).hash().equals(batch.hash())) {
+      throw new MalformedDataException("batch sequence=" + header.sequence() + " is corrupt");
+    }
+    checkPredecessor(header.getPredecessorHead());
+    if (applied.isApplied(batch)
+        || target
+                .getDatabase()
+                .queryLong(
+                    "SELECT hash = ? FROM _syncline_sealed WHERE sequence = ?",
+                    batch.hash(),
+                    header.sequence())
+            != 0) {
+      return;
+    }
+    ChainHead head = targetBatches.getChainHead();
+    boolean isLinked =
+        header.sequence() > head.sequence()
+            && (head.hash().equals(header.predecessor()) || applied.isPredecessorApplied(header));
+    // No site applies a batch whose predecessor is lost. Applying its edits twice is harmless.
+    Batch linked =
+        isLinked
+            ? batch
+            : Batch.decode(
+                ByteSource.concatenate(header.withPredecessor(head).encode(), batch.body()));
+    target.runWithoutFsync(
+        () -> {
+          targetBatches.appendBatch(linked, target.getSchema().getClock().getEpochMillis());
+          if (isLinked) {
+            targetBatches.recordReceipt(
+                receipt.sequence, receipt.sequence, receipt.streamId, receipt.offset);
+          }
+        });
+    unmergedBatches.add(linked);
+  }
+
+  /** Reports the loss of the batch at {@code head} if its row was unreadable. */
+  private void checkPredecessor(ChainHead head) {
+    if (copy.isAnyDamaged("_syncline_sealed")
+        && !head.hash().equals(lastHash)
+        && !applied.isChainApplied(target.getSiteId(), head)) {
+      report.addLoss(LOSS);
+    }
+  }
+
+  private void mergeBatches() {
+    if (!unmergedBatches.isEmpty()) {
+      target.mergeBatches(unmergedBatches, Map.of());
+      unmergedBatches.clear();
+    }
+  }
+}

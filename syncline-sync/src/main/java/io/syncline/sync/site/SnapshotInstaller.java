@@ -1,0 +1,78 @@
+package io.syncline.sync.site;
+
+import io.syncline.core.time.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.salvage.DatabaseReplacement;
+import io.syncline.storage.salvage.ReplicaSalvage;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes a snapshot the {@code data.db} of a site whose file is missing or corrupt. */
+public final class SnapshotInstaller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
+
+  private SnapshotInstaller() {}
+
+  /**
+   * Consumes {@code snapshotFile}. Changes nothing if another process has installed a snapshot
+   * meanwhile. A corrupt file is copied to a subdirectory {@code corrupt-N}. Blocks.
+   */
+  public static void installSnapshot(
+      SiteLayout layout, Path snapshotFile, int siteId, Clock clock) {
+    Path file = layout.getDatabaseFile();
+    try {
+      Replica.createFromSnapshot(snapshotFile, siteId, clock).close();
+      try (SiteReplacement replacement = new SiteReplacement(layout)) {
+        boolean isMarked = Files.exists(layout.getCorruptionMarkerFile());
+        if (!DatabaseFiles.hasContent(file)) {
+          if (isMarked) {
+            LOGGER.warn(
+                "the corrupt {} is now missing or empty, so none of its unsent edits and local objects is kept",
+                file);
+          }
+          replacement.createDatabase(snapshotFile);
+        } else if (isMarked) {
+          replaceCorruptFile(layout, replacement, snapshotFile, clock);
+        }
+        Files.deleteIfExists(layout.getCorruptionMarkerFile());
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("replace", file, e);
+    } finally {
+      DatabaseFiles.deleteDatabase(snapshotFile);
+    }
+  }
+
+  private static void replaceCorruptFile(
+      SiteLayout layout, SiteReplacement replacement, Path snapshotFile, Clock clock)
+      throws IOException {
+    DatabaseReplacement database = replacement.lockDatabase(layout.getDatabaseFile());
+    SiteLayout previous = replacement.copyLockedDatabases();
+    Path directory = layout.findUnusedDirectory("corrupt");
+    List<String> losses;
+    try (Replica replica = Replica.open(snapshotFile, clock)) {
+      losses =
+          ReplicaSalvage.copyIntoSnapshot(
+              previous.getDatabaseFile(), replica, replacement.getScratchDirectory());
+      FileWarnings.recordReplacementLosses(
+          replica.getDatabase(), directory, losses, clock.getEpochMillis());
+    }
+    DurableFiles.publishDirectory(previous.directory(), directory);
+    database.overwriteFrom(snapshotFile);
+    LOGGER.warn(
+        "replaced the corrupt {}, which is now in {}; {}",
+        layout.getDatabaseFile(),
+        directory,
+        losses.isEmpty()
+            ? "its unsent edits and local objects were kept"
+            : "these were not kept: " + String.join("; ", losses));
+  }
+}
