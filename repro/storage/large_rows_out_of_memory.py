@@ -33,6 +33,13 @@ def change_large_rows(fleet: Fleet, is_control: bool) -> None:
         if result.returncode != 0:
             problems.append(f"sync: exit {result.returncode}: {result.stderr[-200:]}")
     check_equal(problems, [], "failures after the migration")
+    for site in (HEADQUARTERS, "a"):
+        check_equal(fleet.get_status(site)["schema_version"], 2, f"schema version of {site}")
+        check_equal(
+            fleet.query_rows(site, "SELECT count(*), sum(length(content)) FROM attachment"),
+            [(24000, 12 * byte_count + 23988 * 1900)],
+            f"rows of {site}",
+        )
 
 
 run_scenario(change_large_rows)

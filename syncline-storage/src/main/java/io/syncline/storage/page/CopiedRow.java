@@ -2,6 +2,7 @@ package io.syncline.storage.page;
 
 import io.syncline.core.value.Value;
 import io.syncline.storage.page.btree.RecordBuilder;
+import io.syncline.storage.page.btree.TreeScan;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,10 @@ final class CopiedRow extends RowImage {
         inputs[index] = sourceRow.getVisibleValue(functionInputs[index]);
       }
       List<Value> outputs = computedColumns.computeValues(Arrays.asList(inputs));
+      long outputSize = 0;
       for (int index = 0; index < functionOutputs.length; index++) {
+        outputSize += outputs.get(index).getByteCount();
+        TreeScan.checkRecordSize(outputSize);
         values[functionOutputs[index]] =
             layout.convertValue(functionOutputs[index], outputs.get(index));
       }

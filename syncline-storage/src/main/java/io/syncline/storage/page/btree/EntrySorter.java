@@ -27,6 +27,11 @@ public final class EntrySorter implements AutoCloseable {
   /** The first key of each block stays in memory, so a block has this many times its size. */
   private static final int MIN_BLOCK_KEY_RATIO = 64;
 
+  /** For the blocks that each of up to nine threads holds in a merge. */
+  private static final long MAX_MERGE_SIZE =
+      Math.min(12 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  private final AtomicLong mergeSize = new AtomicLong();
   private final KeyOrder keyOrder;
   private final ChannelFile file;
   private final AtomicLong fileSize = new AtomicLong();
@@ -143,6 +148,11 @@ public final class EntrySorter implements AutoCloseable {
     }
     entries.clearEntries();
     runs.add(run);
+    if (mergeSize.addAndGet(run.stream().mapToInt(stored -> stored.size).max().orElse(0))
+        > MAX_MERGE_SIZE) {
+      throw new PageWriteAbortedException(
+          "sorting an index needs more than " + MAX_MERGE_SIZE + " bytes per thread");
+    }
   }
 
   /**
