@@ -11,6 +11,9 @@ import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.StorageException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,13 +114,13 @@ class OnlineMigrationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"hours = hours * 2, true", "note = 'new ' || note, false"})
+  @CsvSource({"hours = hours * 2, true", "note = 'new ' || note, false", "note = NULL, false"})
   void maintainsFullTextIndexThroughTransform(String assignment, boolean expectsCopies) {
     tryScriptOnBoth(
         """
         CREATE VIRTUAL TABLE local_text USING fts5(note, content = job, content_rowid = id);
         INSERT INTO local_text(local_text) VALUES ('rebuild');
-        CREATE TRIGGER local_update AFTER UPDATE ON job BEGIN
+        CREATE TRIGGER local_update AFTER UPDATE OF note ON job BEGIN
           INSERT INTO local_text(local_text, rowid, note) VALUES ('delete', old.id, old.note);
           INSERT INTO local_text(rowid, note) VALUES (new.id, new.note);
         END""");
@@ -146,6 +149,41 @@ class OnlineMigrationTest {
     fixture.publishMigration("ALTER TABLE job ADD discount DEFAULT 0");
     fixture.applyMigrations(online);
     assertThat(queryRows(online, "SELECT DISTINCT discount FROM job")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3000000", "160, 100000"})
+  void migratesLargeRowsAndIndexEntriesUnderLock(int rowCount, int byteCount) {
+    tryScriptOnBoth(
+        Text.format("UPDATE job SET note = zeroblob(%d) WHERE id <= %d", byteCount, rowCount));
+    migrateBoth(DROP_AND_INDEX, copyNames -> assertThat(online.getSchema().getVersion()).isOne());
+  }
+
+  @Test
+  void completesMigrationAfterClientCommitsInvalidChecksum() {
+    online.getDatabase().executeScript("PRAGMA busy_timeout = 5000");
+    client.executeScript("PRAGMA wal_checkpoint(TRUNCATE); PRAGMA wal_autocheckpoint = 0");
+    migrateBoth(
+        DROP_AND_INDEX,
+        copyNames -> {
+          if (saveCount++ == 0) {
+            tryScriptOnBoth(Text.format(SAVE, 1));
+            invertLastWalChecksum();
+          }
+        });
+    assertThat(saveCount).isPositive();
+  }
+
+  private void invertLastWalChecksum() {
+    try (RandomAccessFile wal = new RandomAccessFile(client.getWalFile().toFile(), "rw")) {
+      long position = wal.length() - client.queryLong("PRAGMA page_size") - 1;
+      wal.seek(position);
+      int storedByte = wal.read();
+      wal.seek(position);
+      wal.write(~storedByte);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

@@ -103,7 +103,8 @@ public final class OnlineMigrator {
       if (settings
           .walManager()
           .callBeforeCheckpoint(
-              () -> tryRunOnline(settings, tables, group, transaction, MAX_ATTEMPT_COUNT))) {
+              () ->
+                  tryRunOnline(settings, catalog, tables, group, transaction, MAX_ATTEMPT_COUNT))) {
         return;
       }
     }
@@ -140,6 +141,7 @@ public final class OnlineMigrator {
 
   private boolean tryRunOnline(
       Environment settings,
+      Catalog catalog,
       List<Table> tables,
       List<Migration> group,
       Runnable transaction,
@@ -147,12 +149,13 @@ public final class OnlineMigrator {
     List<TableRebuild> rebuilds = new ArrayList<>();
     try (PageWriter writer = settings.writerFactory().get()) {
       long plannedCookie =
-          database.callInSnapshot(() -> planRebuilds(settings, tables, group, rebuilds));
+          database.callInSnapshot(() -> planRebuilds(settings, catalog, tables, group, rebuilds));
       if (rebuilds.isEmpty()) {
         return false;
       }
       Map<Integer, Runnable> completions =
-          saveHiddenValues(rebuilds, group.get(0).getCatalog(), plannedCookie);
+          saveHiddenValues(
+              settings.walManager(), rebuilds, group.get(0).getCatalog(), plannedCookie);
       long expectedCookie = createCopies(rebuilds, plannedCookie);
       try (BulkTransaction copies = writer.beginBulkTransaction()) {
         checkSchemaCookie(expectedCookie);
@@ -167,7 +170,7 @@ public final class OnlineMigrator {
                 completions,
                 group,
                 name -> isNegligible(settings, estimator.estimateDrop(name) / 4));
-        transaction.run();
+        settings.walManager().runWithPinnedSnapshot(transaction);
       } finally {
         preparedTables = null;
         dropCopies(writer);
@@ -181,12 +184,13 @@ public final class OnlineMigrator {
     } finally {
       rebuilds.forEach(TableRebuild::close);
     }
-    return tryRunOnline(settings, tables, group, transaction, attemptCount - 1);
+    return tryRunOnline(settings, catalog, tables, group, transaction, attemptCount - 1);
   }
 
   /** Adds to {@code rebuilds}, and returns the schema cookie for which they are valid. */
   private long planRebuilds(
       Environment settings,
+      Catalog catalog,
       List<Table> tables,
       List<Migration> group,
       List<TableRebuild> rebuilds) {
@@ -194,6 +198,7 @@ public final class OnlineMigrator {
       rebuilds.addAll(
           OnlinePlanner.planTables(
               database,
+              catalog,
               tables,
               group,
               name -> !isNegligible(settings, estimator.estimateDrop(name))));
@@ -203,7 +208,7 @@ public final class OnlineMigrator {
 
   /** Returns, by table id, what remains for the migration's transaction. */
   private Map<Integer, Runnable> saveHiddenValues(
-      List<TableRebuild> rebuilds, Catalog catalog, long plannedCookie) {
+      WalManager walManager, List<TableRebuild> rebuilds, Catalog catalog, long plannedCookie) {
     Map<Integer, Runnable> completions = new HashMap<>();
     for (TableRebuild rebuild : rebuilds) {
       Table successor = catalog.getTable(rebuild.getTable().getId());
@@ -211,7 +216,11 @@ public final class OnlineMigrator {
         completions.put(
             successor.getId(),
             HiddenValues.saveValuesInSteps(
-                database, rebuild.getTable(), successor, plannedCookie, this::runTransaction));
+                database,
+                rebuild.getTable(),
+                successor,
+                plannedCookie,
+                work -> walManager.runWithPinnedSnapshot(() -> runTransaction(work))));
       }
     }
     return completions;

@@ -2,25 +2,32 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.MigrationStep;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.UpdateTrigger;
+import io.syncline.storage.schema.step.TableRedefinition;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Predicts what a migration's steps make of its large tables, by running them on empty ones. */
+/**
+ * Predicts what a migration's steps make of its large tables, by running them on empty ones. Those
+ * tables are empty during the real steps too, so it accepts only steps that cannot read their rows.
+ */
 final class OnlinePlanner {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(OnlinePlanner.class);
@@ -29,13 +36,13 @@ final class OnlinePlanner {
   private final Migration migration;
   private final List<MigrationStep> steps;
   private final List<SchemaObject> objects;
-  private final Set<Integer> redefinedTableIds = new HashSet<>();
+  private final Map<Integer, TableRedefinition> redefinitionsByTableId = new HashMap<>();
 
   private OnlinePlanner(Database emptyCopy, List<Migration> group, List<SchemaObject> objects) {
     this.emptyCopy = emptyCopy;
     migration = group.get(group.size() - 1);
     steps = group.stream().flatMap(member -> member.getSteps().stream()).toList();
-    this.objects = new ArrayList<>(objects);
+    this.objects = objects;
   }
 
   /** Returns whether the tables may stay empty between {@code migration} and others. */
@@ -56,19 +63,23 @@ final class OnlinePlanner {
   /** Plans those of {@code tables} that can be migrated outside the write lock. */
   static List<TableRebuild> planTables(
       Database database,
+      Catalog previous,
       List<Table> tables,
       List<Migration> group,
       Predicate<String> isLargeIndex) {
+    if (group.size() > 1 && !group.stream().allMatch(OnlinePlanner::canShareCopies)) {
+      throw new PageWriteAbortedException("a table has grown since the migrations were grouped");
+    }
     try (Database emptyCopy = Database.createInMemory()) {
       return new OnlinePlanner(emptyCopy, group, SchemaObject.readApplicationObjects(database))
-          .planRebuilds(database, tables, isLargeIndex);
+          .planRebuilds(database, previous, tables, isLargeIndex);
     } catch (StorageException e) {
       throw new PageWriteAbortedException("cannot predict the migration's result", e);
     }
   }
 
   private List<TableRebuild> planRebuilds(
-      Database database, List<Table> tables, Predicate<String> isLargeIndex) {
+      Database database, Catalog previous, List<Table> tables, Predicate<String> isLargeIndex) {
     for (SchemaObject object : objects) {
       if (object.isTable()
           ? object.parseSql().getKind() == StatementKind.CREATE_TABLE
@@ -77,6 +88,8 @@ final class OnlinePlanner {
         emptyCopy.executeScript(object.sql());
       }
     }
+    objects.forEach(this::createTriggerStub);
+    redefinitionsByTableId.putAll(TableRedefinition.prepareTables(emptyCopy, previous, migration));
     steps.forEach(this::runStep);
     List<TableRebuild> rebuilds = new ArrayList<>();
     for (Table table : tables) {
@@ -87,8 +100,7 @@ final class OnlinePlanner {
       }
       TableStorage source = TableStorage.readStorage(database, table.getName());
       TableConversion conversion = planConversion(new TableConversion.Version(source, table));
-      Optional<String> obstacle =
-          conversion == null ? Optional.empty() : conversion.findObstacle(objects);
+      Optional<String> obstacle = conversion == null ? Optional.empty() : conversion.findObstacle();
       if (obstacle.isPresent()) {
         logObstacle(table, obstacle.get());
       } else {
@@ -118,7 +130,7 @@ final class OnlinePlanner {
         before,
         new TableConversion.Version(
             TableStorage.readStorage(emptyCopy, successor.getName()), successor),
-        redefinedTableIds.contains(successor.getId()));
+        redefinitionsByTableId.containsKey(successor.getId()));
   }
 
   /** A table that leaves the catalog in another way could keep its rows on this site. */
@@ -143,8 +155,11 @@ final class OnlinePlanner {
     if (readsRows(statement)) {
       throw new PageWriteAbortedException("the migration reads rows: " + step.sql());
     } else if (step instanceof MigrationStep.RedefineTable redefinition) {
-      redefinedTableIds.add(redefinition.tableId());
-      redefineTable(statement);
+      if (Objects.requireNonNull(redefinitionsByTableId.get(redefinition.tableId()))
+          .redefineTable(step.sql(), (table, column, key) -> {})) {
+        throw new PageWriteAbortedException(
+            "it fires a local trigger of table " + statement.getTableName());
+      }
       return;
     }
     switch (kind) {
@@ -152,25 +167,27 @@ final class OnlinePlanner {
       case DROP_TABLE ->
           SchemaObject.find(emptyCopy, "table", statement.getObjectName())
               .ifPresent(table -> table.drop(emptyCopy));
-      case DROP_INDEX ->
-          SchemaObject.find(emptyCopy, "index", statement.getObjectName())
-              .ifPresent(index -> index.drop(emptyCopy));
+      case DROP_INDEX, DROP_TRIGGER ->
+          SchemaObject.find(
+                  emptyCopy,
+                  kind == StatementKind.DROP_INDEX ? "index" : "trigger",
+                  statement.getObjectName())
+              .ifPresent(object -> object.drop(emptyCopy));
       case CREATE_TRIGGER ->
-          objects.add(
+          createTriggerStub(
               new SchemaObject(
                   "trigger", statement.getObjectName(), statement.getTableName(), step.sql()));
-      default -> {}
+      case CREATE_VIEW, DROP_VIEW -> {}
+      default ->
+          throw new PageWriteAbortedException("the page writer does not support " + step.sql());
     }
   }
 
-  private void redefineTable(SqlStatement statement) {
-    String name = statement.getTableName();
-    List<SchemaObject> indexes =
-        SchemaObject.readAll(emptyCopy).stream()
-            .filter(object -> object.isIndex() && object.belongsTo(name))
-            .toList();
-    emptyCopy.executeScript("DROP TABLE " + SqlText.quoteIdentifier(name));
-    emptyCopy.executeScript(statement.getSql());
-    indexes.forEach(index -> emptyCopy.executeScript(index.sql()));
+  /** Omits the body, which can name views and virtual tables that the empty copy lacks. */
+  private void createTriggerStub(SchemaObject object) {
+    if (object.isLocal() && SchemaObject.find(emptyCopy, "table", object.tableName()).isPresent()) {
+      UpdateTrigger.parseTrigger(object)
+          .ifPresent(trigger -> emptyCopy.executeScript(trigger.header() + " BEGIN SELECT 1; END"));
+    }
   }
 }

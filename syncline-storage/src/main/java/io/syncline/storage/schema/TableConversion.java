@@ -2,11 +2,8 @@ package io.syncline.storage.schema;
 
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
-import io.syncline.core.sql.SqlStatement;
-import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.value.Value;
 import io.syncline.storage.page.file.PageWriteAbortedException;
-import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.schema.step.DerivedValues;
 import io.syncline.storage.sqlite.Database;
@@ -18,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a migration changes in the B-trees of a table that it keeps. */
@@ -77,66 +73,14 @@ final class TableConversion {
   }
 
   /** Returns why the page writer cannot build the target, if it cannot. */
-  Optional<String> findObstacle(List<SchemaObject> objects) {
+  Optional<String> findObstacle() {
     if (source.layout().hasRowid() != target.layout().hasRowid()
         || (target.layout().table().hasRowidAlias() && !source.layout().table().hasRowidAlias())) {
       return Optional.of("its rowids change");
     } else if (builtIndexes.stream().anyMatch(TableStorage.Index::needsUniquenessCheck)) {
       return Optional.of("a unique index must be checked");
-    } else if (transformedColumns != null
-        && objects.stream()
-            .anyMatch(
-                object ->
-                    mayFireOnTransform(object) && !reindexesUnchangedValues(object, objects))) {
-      return Optional.of("a local trigger must see the new values");
     }
     return Optional.empty();
-  }
-
-  private boolean mayFireOnTransform(SchemaObject object) {
-    if (!object.isTrigger() || !object.isLocal() || !object.belongsTo(source.getName())) {
-      return false;
-    }
-    TokenCursor event = object.parseSql().skipObjectName();
-    while (!event.isAt("UPDATE") && !event.isAt("ON")) {
-      event.readToken();
-    }
-    if (!event.skipIfAt("UPDATE", "OF")) {
-      return event.isAt("UPDATE");
-    }
-    do {
-      if (!isUnchanged(event.readToken().getName())) {
-        return true;
-      }
-    } while (event.skipIfAt(","));
-    return false;
-  }
-
-  /** Returns whether {@code trigger} only writes a full-text index's present entries again. */
-  private boolean reindexesUnchangedValues(SchemaObject trigger, List<SchemaObject> objects) {
-    SqlStatement statement = trigger.parseSql();
-    return !statement.containsSequence("SELECT")
-        && Stream.concat(source.getColumns().stream(), target.getColumns().stream())
-            .allMatch(
-                column -> isUnchanged(column.name()) || !statement.containsName(column.name()))
-        && statement.findWrittenTables().stream()
-            .allMatch(
-                name ->
-                    objects.stream()
-                        .anyMatch(
-                            object ->
-                                object.isTable()
-                                    && object.belongsTo(name)
-                                    && object.parseSql().containsSequence("CREATE", "VIRTUAL")));
-  }
-
-  private boolean isUnchanged(String columnName) {
-    return source
-        .layout()
-        .table()
-        .findColumn(columnName)
-        .filter(column -> column.name().equals(sourceColumnsByTarget.get(column.name())))
-        .isPresent();
   }
 
   private boolean showsDefault(Column column, Value value) {

@@ -39,12 +39,13 @@ public final class WalGuard implements AutoCloseable {
    * Begins a write transaction on {@code database}. If it throws, no transaction is open.
    *
    * @param begin runs BEGIN IMMEDIATE on {@code database}, possibly several times
+   * @param beforeTruncation ends the caller's read transactions, which would keep an invalid WAL
    */
-  public void beginTransaction(Database database, Runnable begin) {
+  public void beginTransaction(Database database, Runnable begin, Runnable beforeTruncation) {
     database.readSchemaCookie(); // Creates the wal-index.
     inspector.verifyChecksums(); // Leaves few frames to verify under the write lock.
     for (long waitedNanos = 0;
-        !tryBeginTransaction(database, begin);
+        !tryBeginTransaction(database, begin, beforeTruncation);
         waitedNanos += WriteLocks.pauseBeforeRetry(waitedNanos)) {
       if (TimeUnit.NANOSECONDS.toMillis(waitedNanos) > WriteLocks.readBusyTimeoutMillis(database)) {
         throw new StorageException(
@@ -74,7 +75,8 @@ public final class WalGuard implements AutoCloseable {
     }
   }
 
-  private boolean tryBeginTransaction(Database database, Runnable begin) {
+  private boolean tryBeginTransaction(
+      Database database, Runnable begin, Runnable beforeTruncation) {
     begin.run();
     boolean isChainValid;
     try {
@@ -93,6 +95,7 @@ public final class WalGuard implements AutoCloseable {
     }
     database.executeScript("ROLLBACK");
     if (!isChainValid) {
+      beforeTruncation.run();
       getCheckpointConnection().runTruncatingCheckpoint();
     }
     return false;

@@ -2,6 +2,7 @@ package io.syncline.storage.wal;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.WalInspector;
 import io.syncline.storage.page.file.WalPosition;
 import io.syncline.storage.sqlite.Database;
@@ -80,6 +81,7 @@ public final class WalManager implements AutoCloseable {
   /** The open transactions and unfinished checkpoints. Guarded by {@link #barrier}. */
   private int barrierUserCount;
 
+  private boolean isSnapshotPinned;
   private long dataVersion;
   private long pageSize;
 
@@ -107,7 +109,7 @@ public final class WalManager implements AutoCloseable {
   void beginTransaction(Database database) {
     retainBarrier();
     try {
-      guard.beginTransaction(database, () -> acquireWriteLock(database));
+      guard.beginTransaction(database, () -> acquireWriteLock(database), this::prepareTruncation);
     } catch (RuntimeException | Error e) {
       releaseBarrier();
       throw e;
@@ -120,6 +122,26 @@ public final class WalManager implements AutoCloseable {
       database.executeScript("ROLLBACK");
       releaseBarrier();
       throw e;
+    }
+  }
+
+  private void prepareTruncation() {
+    if (isSnapshotPinned) {
+      throw new PageWriteAbortedException("a client has committed an invalid WAL checksum");
+    }
+    barrier.clearBarrier();
+  }
+
+  /**
+   * Runs {@code work}, which begins transactions while it holds a snapshot. They cannot empty an
+   * invalid WAL, and throw {@link PageWriteAbortedException} instead.
+   */
+  public void runWithPinnedSnapshot(Runnable work) {
+    isSnapshotPinned = true;
+    try {
+      work.run();
+    } finally {
+      isSnapshotPinned = false;
     }
   }
 

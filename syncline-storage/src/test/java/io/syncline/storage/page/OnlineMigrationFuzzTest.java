@@ -75,6 +75,10 @@ class OnlineMigrationFuzzTest {
       fixture.executeSql(replica, sealedSave);
       replica.sealEdits();
     }
+    scripts.add(generator.createLocalObjects());
+    for (Replica replica : List.of(locked, online)) {
+      fixture.executeSql(replica, scripts.get(3));
+    }
     List<Migration> migrations = new ArrayList<>(late.getSchema().getMigrations());
     migrations.add(MigrationPlanner.planNext(migrations, scripts.get(1), fixture).migration());
     if (random.nextBoolean()) {
@@ -87,8 +91,13 @@ class OnlineMigrationFuzzTest {
       return;
     }
     migrateBesideClient(online, locked, migrations, generator, random);
+    fixture.executeSql(
+        locked, "CREATE TEMP TABLE previous AS SELECT k || '' AS k, quote(a) AS a FROM t");
     applyMigrations(locked, migrations);
     assertSameContents(online, locked);
+    if (scripts.get(3).contains("TRIGGER")) {
+      assertChangesAreLogged(locked);
+    }
     fixture.advanceClock(1_000_000_000_000L); // Later than the client's saves, which use real time.
     Batch lateEdits =
         fixture.commitBatch(
@@ -99,6 +108,16 @@ class OnlineMigrationFuzzTest {
           .isPositive();
     }
     assertSameContents(online, locked);
+  }
+
+  private static void assertChangesAreLogged(Replica replica) {
+    String name = replica.getSchema().getCatalog().getLiveTables().get(0).getName();
+    String sql =
+        "SELECT p.k, p.a, quote(n.a) FROM "
+            + name
+            + " n JOIN previous p ON p.k = n.k || '' WHERE p.a <> quote(n.a)"
+            + " EXCEPT SELECT k || '', quote(old_value), quote(new_value) FROM local_log";
+    assertThat(replica.getDatabase().queryList(sql, RandomTable::readValues)).isEmpty();
   }
 
   private void migrateBesideClient(
@@ -190,6 +209,7 @@ class OnlineMigrationFuzzTest {
             "SELECT name FROM sqlite_schema ORDER BY name",
             "SELECT name, sql FROM sqlite_schema WHERE name NOT GLOB '_syncline*' ORDER BY name",
             "SELECT count(*) FROM _syncline_missed",
+            "SELECT quote(k), quote(old_value), quote(new_value) FROM local_log ORDER BY 1, 2, 3",
             "SELECT " + (hasRowid ? "rowid, " : "") + "* FROM " + name + " ORDER BY k")) {
       List<List<Value>> expected = locked.getDatabase().queryList(sql, RandomTable::readValues);
       List<List<Value>> actual = online.getDatabase().queryList(sql, RandomTable::readValues);

@@ -78,6 +78,19 @@ final class RandomMigration {
     return Text.format("ALTER TABLE t ADD COLUMN %s %s;", name, typesByColumn.get(name));
   }
 
+  /** Returns a local table that may get a trigger, which logs the changes of column {@code a}. */
+  String createLocalObjects() {
+    String event =
+        chooseElement(
+            random, List.of("", "", "AFTER UPDATE", "BEFORE UPDATE OF a", "AFTER UPDATE OF a, b"));
+    return "CREATE TABLE local_log(k, old_value, new_value);"
+        + (event.isEmpty()
+            ? ""
+            : "CREATE TRIGGER local_update "
+                + event
+                + " ON t BEGIN INSERT INTO local_log VALUES (new.k, old.a, new.a); END");
+  }
+
   String createRows() {
     return formatInsert(1, rowCount);
   }

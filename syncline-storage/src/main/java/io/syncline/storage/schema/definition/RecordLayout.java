@@ -61,21 +61,40 @@ public record RecordLayout(
 
   /** Returns the text of the column's DEFAULT clause, which also fills records that end early. */
   public String getDefaultSql(String columnName) {
-    return definition
-        .findColumn(columnName)
-        .flatMap(column -> column.findConstraint(Constraint.Kind.DEFAULT))
+    return findClause(columnName, Constraint.Kind.DEFAULT)
         .map(constraint -> SqlText.getSource(definition.sql(), constraint.operand()))
         .orElse("NULL");
   }
 
+  /** Returns the text of the column's clause, or an empty string if either is missing. */
+  public String getClauseSql(String columnName, Constraint.Kind kind) {
+    return findClause(columnName, kind)
+        .map(constraint -> SqlText.getSource(definition.sql(), constraint.tokens()))
+        .orElse("");
+  }
+
+  private Optional<Constraint> findClause(String columnName, Constraint.Kind kind) {
+    return definition.findColumn(columnName).flatMap(column -> column.findConstraint(kind));
+  }
+
   /** Returns whether the column is generated and has a field in the records. */
   public boolean isStoredGenerated(String columnName) {
-    return definition
-        .findColumn(columnName)
-        .flatMap(column -> column.findConstraint(Constraint.Kind.GENERATED))
+    return findClause(columnName, Constraint.Kind.GENERATED)
         .map(Constraint::tokens)
         .filter(tokens -> tokens.get(tokens.size() - 1).matches("STORED"))
         .isPresent();
+  }
+
+  /** Returns whether both definitions generate the column alike, or neither generates it. */
+  public boolean hasSameExpression(String columnName, RecordLayout other) {
+    return listExpressionWords(columnName).equals(other.listExpressionWords(columnName));
+  }
+
+  private List<String> listExpressionWords(String columnName) {
+    return findClause(columnName, Constraint.Kind.GENERATED).stream()
+        .flatMap(constraint -> constraint.operand().stream())
+        .map(Token::text)
+        .toList();
   }
 
   private boolean hasSameColumn(RecordLayout other, int index) {

@@ -19,11 +19,17 @@ final class LocalStatements {
   private final Diagnostics diagnostics;
   private final List<MigrationScript.Entry> leadingEntries = new ArrayList<>();
   private final List<MigrationScript.Entry> trailingEntries = new ArrayList<>();
+  private final TransformTriggers transformTriggers;
   private boolean isLeading = true;
 
   LocalStatements(DraftObjects draft, Diagnostics diagnostics) {
     this.draft = draft;
     this.diagnostics = diagnostics;
+    transformTriggers = new TransformTriggers(draft);
+  }
+
+  TransformTriggers getTransformTriggers() {
+    return transformTriggers;
   }
 
   List<MigrationScript.Entry> getLeadingEntries() {
@@ -45,6 +51,7 @@ final class LocalStatements {
       (isLeading ? leadingEntries : trailingEntries).add(entry);
     } else {
       isLeading = false;
+      transformTriggers.traceStatement(statement, trailingEntries);
       return false;
     }
     return true;

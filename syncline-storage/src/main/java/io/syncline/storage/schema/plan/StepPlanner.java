@@ -9,11 +9,15 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.ReferenceRules;
 import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.definition.UpdateTrigger;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -23,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the steps that take a site from one schema to the next, by comparing the two. However a
@@ -57,6 +62,8 @@ public final class StepPlanner {
       tableSteps.renameTablesAndColumns(previous, target);
       dropObsoleteObjects(object -> true);
       tableSteps.dropTables();
+      Collection<SchemaObject> transformTriggers =
+          localStatements.getTransformTriggers().listTriggers();
       for (TargetSchema.TargetTable table : target.tables()) {
         diagnostics.setLocation(table.successor().lineage().getLocation());
         SchemaObject before =
@@ -64,6 +71,7 @@ public final class StepPlanner {
         if (tableSteps.defineTable(table, before)) {
           rules.checkTable(table, before);
         }
+        addTransformTriggers(table.table().getId(), transformTriggers);
       }
       createObjects(object -> !object.isTrigger(), rules);
       localStatements.getTrailingEntries().forEach(this::runLocalStatement);
@@ -75,6 +83,44 @@ public final class StepPlanner {
           "move the statements on local tables to the start or the end of the file, or split the file");
     }
     return steps;
+  }
+
+  /** If the last step redefines the table, makes its missing {@code triggers} exist during it. */
+  private void addTransformTriggers(int tableId, Collection<SchemaObject> triggers) {
+    if (steps.isEmpty()
+        || !(steps.get(steps.size() - 1) instanceof MigrationStep.RedefineTable redefinition)
+        || redefinition.tableId() != tableId) {
+      return;
+    }
+    String tableName = target.catalog().getTable(tableId).getName();
+    for (SchemaObject traced : triggers) {
+      if (SchemaObject.find(database, "trigger", traced.name()).isEmpty()
+          && traced.parseSql().findWrittenTables().stream()
+              .anyMatch(target.catalog()::hasLocalObject)) {
+        Stream.concat(Stream.of(traced), Stream.ofNullable(targetsByKey.get(traced.getKey())))
+            .filter(trigger -> trigger.belongsTo(tableName) && canCompileTrigger(trigger))
+            .findFirst()
+            .ifPresent(
+                trigger -> {
+                  MigrationStep drop = new MigrationStep.ExecuteSql(trigger.getDropSql());
+                  steps.addAll(
+                      steps.indexOf(redefinition),
+                      List.of(drop, new MigrationStep.ExecuteSql(trigger.sql())));
+                  steps.add(drop);
+                });
+      }
+    }
+  }
+
+  /** SQLite would accept an OF clause that names a missing column. */
+  private boolean canCompileTrigger(SchemaObject trigger) {
+    TableInfo table = TableInfo.readTable(database, trigger.tableName());
+    database.executeScript(trigger.sql());
+    boolean canCompile = ReferenceRules.findBrokenObjects(database, List.of(trigger)).isEmpty();
+    trigger.drop(database);
+    return canCompile
+        && UpdateTrigger.parseTrigger(trigger).orElseThrow().columnNames().stream()
+            .allMatch(name -> table.findColumn(name).isPresent());
   }
 
   private void dropObsoleteObjects(Predicate<SchemaObject> filter) {

@@ -8,7 +8,6 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
@@ -30,15 +29,8 @@ public final class StepRunner {
   public static void runSteps(
       Database database, Catalog previous, Migration migration, FailureListener listener) {
     Catalog catalog = migration.getCatalog();
-    Map<Integer, TableRedefinition> redefinitions = new HashMap<>();
-    for (MigrationStep step : migration.getSteps()) {
-      if (step instanceof RedefineTable redefinition) {
-        int tableId = redefinition.tableId();
-        redefinitions.put(
-            tableId,
-            new TableRedefinition(database, previous.getTable(tableId), catalog.getTable(tableId)));
-      }
-    }
+    Map<Integer, TableRedefinition> redefinitions =
+        TableRedefinition.prepareTables(database, previous, migration);
     for (MigrationStep step : migration.getSteps()) {
       if (step instanceof RedefineTable redefinition) {
         TableRedefinition table = Objects.requireNonNull(redefinitions.get(redefinition.tableId()));

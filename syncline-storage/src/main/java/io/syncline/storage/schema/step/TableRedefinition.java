@@ -4,8 +4,11 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.storage.schema.step.DerivedValues.ROW_ALIAS;
 import static java.util.stream.Collectors.joining;
 
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.MigrationStep;
 import io.syncline.core.row.RowDeriver;
 import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
@@ -15,11 +18,13 @@ import io.syncline.storage.schema.definition.RecordLayout;
 import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.definition.UpdateTrigger;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +36,7 @@ import java.util.TreeMap;
  * definition, it edits sqlite_schema and updates the values that change. Otherwise it copies the
  * rows. Only {@code local_*} triggers fire, for the values that change.
  */
-final class TableRedefinition {
+public final class TableRedefinition {
   private static final String OLD_TABLE = "_syncline_old_table";
 
   private final Database database;
@@ -42,8 +47,7 @@ final class TableRedefinition {
   private final Map<Integer, String> storedNames = new TreeMap<>();
   private final DerivedValues values;
 
-  /** Call before the migration's first step, while the table matches {@code previous}. */
-  TableRedefinition(Database database, Table previous, Table table) {
+  private TableRedefinition(Database database, Table previous, Table table) {
     this.database = database;
     this.table = table.withKeyColumnsOf(previous); // The stored rows have only those.
     this.previous = previous;
@@ -56,7 +60,24 @@ final class TableRedefinition {
     }
   }
 
-  void redefineTable(String createSql, StepRunner.FailureListener listener) {
+  /** Returns the redefinitions of {@code migration} by table id. Call it before the first step. */
+  public static Map<Integer, TableRedefinition> prepareTables(
+      Database database, Catalog previous, Migration migration) {
+    Map<Integer, TableRedefinition> redefinitions = new HashMap<>();
+    for (MigrationStep step : migration.getSteps()) {
+      if (step instanceof MigrationStep.RedefineTable redefinition) {
+        int tableId = redefinition.tableId();
+        redefinitions.put(
+            tableId,
+            new TableRedefinition(
+                database, previous.getTable(tableId), migration.getCatalog().getTable(tableId)));
+      }
+    }
+    return redefinitions;
+  }
+
+  /** Returns whether a local trigger fires, or would if the table had a row that changes. */
+  public boolean redefineTable(String createSql, StepRunner.FailureListener listener) {
     RecordLayout stored = RecordLayout.readLayout(database, table.getName());
     RecordLayout target = RecordLayout.parseLayout(createSql, table.getName());
     storedIndexesByColumnId.forEach(
@@ -64,6 +85,16 @@ final class TableRedefinition {
     List<SchemaObject> triggers =
         readAttachedObjects().stream().filter(SchemaObject::isTrigger).toList();
     triggers.forEach(trigger -> trigger.drop(database));
+    List<String> changedNames = listChangedNames(stored, target);
+    List<SchemaObject> firedTriggers =
+        triggers.stream()
+            .filter(SchemaObject::isLocal)
+            .filter(
+                object ->
+                    UpdateTrigger.parseTrigger(object)
+                        .filter(trigger -> trigger.isFiredBy(changedNames))
+                        .isPresent())
+            .toList();
     try (SqliteEvaluator evaluator = new SqliteEvaluator(table);
         values) {
       table.getColumns().stream()
@@ -75,10 +106,33 @@ final class TableRedefinition {
       RowDeriver deriver =
           new RowDeriver(
               table, evaluator, (column, row) -> listener.onFailure(table, column, row.key()));
-      rewriteRows(
-          stored, target, deriver, triggers.stream().filter(SchemaObject::isLocal).toList());
+      rewriteRows(stored, target, deriver, firedTriggers);
     }
     triggers.forEach(trigger -> database.executeScript(trigger.sql()));
+    return !firedTriggers.isEmpty();
+  }
+
+  /** Returns the columns of {@code target}, and its rowid, whose values can change. */
+  private List<String> listChangedNames(RecordLayout stored, RecordLayout target) {
+    List<String> names = new ArrayList<>();
+    for (TableInfo.ColumnInfo column : target.table().columns()) {
+      String name = column.name();
+      TableInfo.ColumnInfo storedColumn = stored.table().findColumn(name).orElse(null);
+      boolean isRedefined =
+          storedColumn != null
+              && (storedColumn.getAffinity() != column.getAffinity()
+                  || !stored.hasSameExpression(name, target));
+      if (isRedefined) {
+        names.add(name);
+      }
+    }
+    table.getLiveColumns().stream()
+        .filter(column -> !hasFinalValues(column, target))
+        .forEach(column -> names.add(column.name()));
+    if (target.table().hasRowidAlias() && !stored.table().hasRowidAlias()) {
+      stored.findRowidName().ifPresent(names::add);
+    }
+    return names.stream().distinct().toList();
   }
 
   private void rewriteRows(
@@ -88,8 +142,7 @@ final class TableRedefinition {
       List<SchemaObject> localTriggers) {
     List<Column> evaluated =
         table.getLiveColumns().stream().filter(values::needsEvaluation).toList();
-    if (!evaluated.stream()
-        .allMatch(column -> localTriggers.isEmpty() && values.canInline(column))) {
+    if (!evaluated.stream().allMatch(values::canInline)) {
       values.stageValues(evaluated, deriver);
     }
     if (target.canReadRecordsOf(stored)) {
@@ -106,12 +159,26 @@ final class TableRedefinition {
               .filter(column -> !hasFinalValues(column, target))
               .toList(),
           localTriggers);
-      return;
+    } else if (localTriggers.isEmpty()) {
+      copyTable(stored, target);
+    } else {
+      List<UpdateTrigger> triggers =
+          localTriggers.stream()
+              .flatMap(object -> UpdateTrigger.parseTrigger(object).stream())
+              .toList();
+      new TriggerReplay(database, stored, target, triggers, listChangedNames(stored, target))
+          .fireAroundCopy(
+              values,
+              name -> formatCopiedValue(getLiveColumn(name)),
+              () -> copyTable(stored, target));
     }
-    if (!localTriggers.isEmpty()) {
-      updateColumns(evaluated.stream().filter(this::fitsStoredColumn).toList(), localTriggers);
-    }
-    copyTable(stored, target);
+  }
+
+  private Column getLiveColumn(String name) {
+    return table.getLiveColumns().stream()
+        .filter(column -> SqlText.isSameName(column.name(), name))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Records from before an ADD COLUMN end early, and would show the column's new default. */
@@ -144,13 +211,6 @@ final class TableRedefinition {
                     && target
                         .getDefaultSql(column.name())
                         .equals(original.defaultValue().toString()));
-  }
-
-  private boolean fitsStoredColumn(Column column) {
-    return findStoredColumn(column.name())
-        .filter(stored -> stored.strictType() == null || stored.strictType() == column.strictType())
-        .filter(stored -> column.isNotNull() || stored.isNullableAt(column.addedVersion() - 1))
-        .isPresent();
   }
 
   private Optional<Column> findStoredColumn(String name) {
@@ -233,17 +293,20 @@ final class TableRedefinition {
     }
     for (Column column : table.getLiveColumns()) {
       names.add(quoteIdentifier(column.name()));
-      String value = values.formatValue(column);
-      Column storedColumn = Objects.requireNonNullElse(previous.findColumn(column.id()), column);
-      sources.add(
-          storedColumn.keyFormat().equals(column.keyFormat())
-              ? value
-              : column.keyFormat().formatSql(value));
+      sources.add(formatCopiedValue(column));
     }
     values.executeStatement(
         Text.format(
             "INSERT OR FAIL INTO %s(%s) SELECT %s FROM %s AS %s",
             tableName, String.join(", ", names), String.join(", ", sources), OLD_TABLE, ROW_ALIAS));
+  }
+
+  private String formatCopiedValue(Column column) {
+    String value = values.formatValue(column);
+    Column storedColumn = Objects.requireNonNullElse(previous.findColumn(column.id()), column);
+    return storedColumn.keyFormat().equals(column.keyFormat())
+        ? value
+        : column.keyFormat().formatSql(value);
   }
 
   private List<SchemaObject> readAttachedObjects() {
