@@ -187,6 +187,15 @@ public final class SealedBatches {
     setChainHead(batch.toChainHead());
   }
 
+  /** Replaces the batches after {@code head}, which stay readable while {@code appender} runs. */
+  void replaceBatches(ChainHead head, Runnable appender) {
+    database.execute(
+        "UPDATE _syncline_sealed SET sequence = -sequence WHERE sequence > ?", head.sequence());
+    setChainHead(head);
+    appender.run();
+    deleteBatches(" FROM _syncline_sealed WHERE sequence < 0");
+  }
+
   private void deleteBatches(String fromClause, Object... parameters) {
     database.runInTransaction(
         () ->

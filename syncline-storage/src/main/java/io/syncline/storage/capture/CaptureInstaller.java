@@ -39,6 +39,7 @@ final class CaptureInstaller {
     statements.add(RowTriggers.CREATE_UPDATE_SIZE_VIEW);
     statements.add(UniqueActions.CREATE_MARKER_TABLE);
     statements.add(UniqueActions.CREATE_RECURSION_TRIGGER);
+    statements.add(RollbackLatch.CREATE_TABLE);
     statements.addAll(AssignedKeys.createSharedTables(siteId));
   }
 

@@ -127,7 +127,11 @@ public record CapturedTable(Table table, TableDefinition definition, RowidKind r
 
   /** Returns the condition that the rows {@code alias} and {@code otherAlias} have equal keys. */
   String matchKey(String alias, String otherAlias) {
-    return matchKey(table, alias, column -> qualifyColumn(otherAlias, column));
+    return matchKey(alias, column -> qualifyColumn(otherAlias, column));
+  }
+
+  String matchKey(String alias, Function<Column, String> value) {
+    return matchKey(table, alias, value);
   }
 
   /** Returns {@code expression} as it applies to the row {@code alias}. */

@@ -2,6 +2,8 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.schema.Column;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +16,8 @@ import java.util.stream.Collectors;
  *
  * <p>Only a unique index on the table itself yields SQLite's message and result code. So a failing
  * statement puts two rows into the constraint's {@link UniqueGuard}. The second one aborts the
- * statement, which undoes the first.
+ * statement, which undoes the first. An application's trigger could end the statement between them
+ * with FAIL, so they are written only under a {@link RollbackLatch}.
  *
  * <p>The application's triggers see neither those writes nor, unless {@code recursive_triggers} is
  * on, the rows that REPLACE deletes. Both are marked by {@code last_insert_rowid()}.
@@ -73,7 +76,7 @@ final class UniqueActions {
     }
     String keyNames =
         table.table().getKeyColumns().stream()
-            .map(column -> quoteIdentifier(column.name()))
+            .map(UniqueActions::getListColumnName)
             .collect(Collectors.joining(","));
     statements.add(
         Text.format(
@@ -140,7 +143,9 @@ final class UniqueActions {
       String isReplaced =
           Text.format(
               "NOT %s AND EXISTS(SELECT 1 FROM %s AS t WHERE %s)",
-              createNotReplacingTest(table), listTable, table.matchKey("t", "OLD"));
+              createNotReplacingTest(table),
+              listTable,
+              table.matchKey("OLD", column -> "t." + getListColumnName(column)));
       triggers.add(table.createTrigger("skip_replaced", "AFTER DELETE", isReplaced, skip));
     }
     String isReserved = guard.createMembershipTest("NEW.", indexes);
@@ -167,10 +172,14 @@ final class UniqueActions {
     return hasUserTriggers ? List.of(setMarker, delete) : List.of(delete);
   }
 
-  /** The probe raises the error if there is no guard index, or a CHECK rejects the reserved key. */
+  /**
+   * The probe raises the error if there is no guard index, the writes are unsafe, or a CHECK
+   * rejects the reserved key.
+   */
   private List<String> createRaiseBody() {
     List<String> body = new ArrayList<>();
     if (indexes.stream().anyMatch(UniqueIndex::hasOnlyColumns)) {
+      body.addAll(RollbackLatch.createStatements());
       body.addAll(guard.isOnKey() ? copyListedRow() : markListedRow());
     }
     String isLastRow =
@@ -184,15 +193,28 @@ final class UniqueActions {
     return body;
   }
 
+  /**
+   * A trigger that was created after the generated ones would see the writes, and could replace the
+   * error.
+   */
+  private String matchUnobservedRow() {
+    return Text.format(
+        "%s AND %s AND (SELECT name GLOB '%s*' FROM sqlite_master WHERE type='trigger' AND tbl_name=%s COLLATE NOCASE ORDER BY rowid DESC)",
+        matchListedRow(),
+        RollbackLatch.IS_EFFECTIVE,
+        Capture.NAME_PREFIX,
+        SqlText.quoteString(table.table().getName()));
+  }
+
   private List<String> markListedRow() {
     return List.of(
         SET_RAISE_MARKER,
         Text.format(
-            "UPDATE %s SET %s=%s WHERE %s",
+            "UPDATE OR ABORT %s SET %s=%s WHERE %s",
             table.getQuotedName(),
             guard.getQuotedName(),
             selectReservedValue(0),
-            matchListedRow()));
+            matchUnobservedRow()));
   }
 
   private List<String> copyListedRow() {
@@ -202,7 +224,7 @@ final class UniqueActions {
             guard.getQuotedName(), selectReservedValue(0), guard.column().keyCollation());
     return List.of(
         SET_RAISE_MARKER,
-        "INSERT OR IGNORE " + copyRow(0, matchListedRow()),
+        "INSERT OR IGNORE " + copyRow(0, matchUnobservedRow()),
         SET_RAISE_MARKER,
         "INSERT " + copyRow(1, isFirstCopy));
   }
@@ -223,7 +245,12 @@ final class UniqueActions {
   }
 
   private String matchListedRow() {
-    return table.matchKey(table.getQuotedName(), "OLD");
+    return table.matchKey(table.getQuotedName(), column -> "OLD." + getListColumnName(column));
+  }
+
+  /** It differs from the key's name, which a table named "old" would resolve to its own column. */
+  private static String getListColumnName(Column keyColumn) {
+    return "_syncline_key_" + keyColumn.id();
   }
 
   private String selectReservedValue(int copyIndex) {

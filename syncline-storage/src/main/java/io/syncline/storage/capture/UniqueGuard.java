@@ -21,8 +21,11 @@ import java.util.stream.Stream;
  * column, two copies are inserted under reserved keys, which takes much longer to compile.
  */
 record UniqueGuard(CapturedTable table, Column column) {
-  /** In a run of site id 0, which no site has. A double represents it exactly. */
-  private static final long FIRST_RESERVED_NUMBER = 0x5AC391E7L << 32;
+  /**
+   * In a run of site id 0, which no site has. A double represents it exactly. The reserved values
+   * differ from those of release 0.2.0, which its rows can contain.
+   */
+  private static final long FIRST_RESERVED_NUMBER = 0x5AC3A1E7L << 32;
 
   /** Prefers a column whose update fires no trigger of {@code indexes}. */
   static UniqueGuard of(CapturedTable table, List<UniqueIndex> indexes) {
@@ -78,11 +81,11 @@ record UniqueGuard(CapturedTable table, Column column) {
     // A CHECK on a key is most likely to require a UUID. A number is valid JSON for an index.
     if (column.affinity() == Affinity.TEXT) {
       return isOnKey()
-          ? Text.format("'5ac391e7-62d4-4b08-9f1c-%012x'", offset)
+          ? Text.format("'5ac3a1e7-62d4-4b08-9f1c-%012x'", offset)
           : "'" + number + "'";
     }
     boolean isBlob =
         column.affinity() == Affinity.BLOB && (isOnKey() || column.strictType() != null);
-    return isBlob ? Text.format("x'5ac391e762d44b089f1c%012x'", offset) : Long.toString(number);
+    return isBlob ? Text.format("x'5ac3a1e762d44b089f1c%012x'", offset) : Long.toString(number);
   }
 }

@@ -3,6 +3,7 @@ package io.syncline.storage.outbox;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.ConvertedKeys;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.core.value.Value.RealValue;
@@ -26,6 +27,7 @@ final class WriteReader implements AutoCloseable {
   /** Updates of the current statement that have not ended, outermost first. */
   private final List<CapturedWrite> openUpdates = new ArrayList<>();
 
+  private final TextKeys textKeys = new TextKeys();
   private long lastSequence;
   private long wallMillis;
   private int lastKeyTableId;
@@ -93,6 +95,7 @@ final class WriteReader implements AutoCloseable {
     if (keyValues.contains(Value.NULL)) {
       return null;
     }
+    textKeys.addStart(kind, table, keyValues);
     RowKey key = toRowKey(table, keyValues);
     CapturedWrite start =
         new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, priorValues);
@@ -116,13 +119,38 @@ final class WriteReader implements AutoCloseable {
   }
 
   private CapturedWrite readEnd(RecordKind kind, Table table) {
-    RowKey key = toRowKey(table, readKey(table));
+    List<Value> recordedKey = readKey(table);
+    TextKeys.Start start = textKeys.takeStart(kind, table, recordedKey);
+    List<Value> keyValues = start.key();
+    RowKey key = toRowKey(table, keyValues);
+    if (start.kind() != kind.getStartKind()) {
+      // The key has not changed, so this DELETE and the next INSERT are the end of an update.
+      finishRecord();
+      readKey(table);
+      readCells(table);
+      finishRecord();
+      return new CapturedWrite(
+          RecordKind.UPDATE_END,
+          lastSequence,
+          wallMillis,
+          table,
+          key,
+          closeUpdate(table, key),
+          null);
+    }
     List<ColumnValue> values =
         switch (kind) {
           case INSERT_END -> readCells(table);
           case UPDATE_END -> closeUpdate(table, key);
           default -> List.of();
         };
+    if (kind == RecordKind.INSERT_END && !keyValues.equals(recordedKey)) {
+      values.replaceAll(
+          cell ->
+              new ColumnValue(
+                  cell.columnId(),
+                  ConvertedKeys.restoreCell(table, keyValues, cell.columnId(), cell.value())));
+    }
     finishRecord();
     return new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, null);
   }

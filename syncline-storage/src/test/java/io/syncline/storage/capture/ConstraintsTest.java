@@ -17,12 +17,15 @@ class ConstraintsTest extends CapturedSiteTestBase {
   private static final String METER =
       "CREATE TABLE meter(id INTEGER PRIMARY KEY, serial TEXT COLLATE NOCASE UNIQUE, note TEXT);";
 
-  @Test
-  void reportsDuplicateWithSqlitesOwnErrorCode() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsDuplicateWithSqlitesOwnErrorCode(boolean hasForeignKeys) {
     createSite(METER);
+    site.execute("PRAGMA foreign_keys = " + hasForeignKeys);
     site.execute("INSERT INTO meter VALUES(1, 's1', ''), (2, NULL, ''), (3, NULL, '')");
     assertThatThrownBy(() -> site.execute("INSERT INTO meter(serial) VALUES('S1')"))
-        .hasMessageContaining("(UNIQUE constraint failed: meter.serial)")
+        .hasMessageContaining(
+            (hasForeignKeys ? "(" : " ") + "UNIQUE constraint failed: meter.serial)")
         .cause()
         .isInstanceOfSatisfying(
             SQLiteException.class,
@@ -71,7 +74,7 @@ class ConstraintsTest extends CapturedSiteTestBase {
   void keepsRowsOfTheApplicationOutOfTheGuardIndex() {
     createSite(METER);
     site.execute("INSERT INTO meter(serial) VALUES('s1')");
-    long reservedNumber = (0x5AC391E7L + 2) << 32;
+    long reservedNumber = (0x5AC3A1E7L + 2) << 32;
     assertRefused("UPDATE meter SET note = " + reservedNumber, "reserves this value");
     assertRefused("INSERT INTO meter(note) VALUES(" + reservedNumber + ")", "reserves this value");
   }

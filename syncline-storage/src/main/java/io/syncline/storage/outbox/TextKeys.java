@@ -1,0 +1,55 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.core.schema.ConvertedKeys;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.storage.capture.RecordKind;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Restores the {@link ConvertedKeys} of end records from their start records, which have the text.
+ */
+final class TextKeys {
+  /** Twice SQLite's trigger depth, because a key change has two starts. Older starts never end. */
+  private static final int MAX_START_COUNT = 2_000;
+
+  record Start(RecordKind kind, int tableId, List<Value> key) {}
+
+  /** Innermost first. */
+  private final Deque<Start> openStarts = new ArrayDeque<>();
+
+  void addStart(RecordKind kind, Table table, List<Value> key) {
+    openStarts.addFirst(new Start(kind, table.getId(), key));
+    if (openStarts.size() > MAX_START_COUNT) {
+      openStarts.removeLast();
+    }
+  }
+
+  /** Returns the start of an end record, with the stored form of its {@code key}. */
+  Start takeStart(RecordKind endKind, Table table, List<Value> key) {
+    if (!ConvertedKeys.isConverted(table, key)) {
+      if (!openStarts.isEmpty() && openStarts.getFirst().key.equals(key)) {
+        openStarts.removeFirst();
+      }
+      return new Start(endKind.getStartKind(), table.getId(), key);
+    }
+    for (Iterator<Start> starts = openStarts.iterator(); starts.hasNext(); ) {
+      Start start = starts.next();
+      // The conversion can make an update look like a key change, which has two ends.
+      boolean isUpdate =
+          start.kind == RecordKind.UPDATE_START
+              && endKind == RecordKind.DELETE_END
+              && !start.key.equals(key);
+      if (start.tableId == table.getId()
+          && (isUpdate || start.kind == endKind.getStartKind())
+          && ConvertedKeys.isConversionOf(table, key, start.key)) {
+        starts.remove();
+        return start;
+      }
+    }
+    return new Start(endKind.getStartKind(), table.getId(), ConvertedKeys.formatKey(table, key));
+  }
+}
