@@ -12,7 +12,7 @@ public final class TransportException extends SynclineException {
     UNREACHABLE,
     /** A certificate is from another fleet, revoked or expired. */
     UNAUTHORIZED,
-    /** The peer sent a truncated, oversized or malformed frame. */
+    /** The peer sent an oversized or malformed frame. */
     INVALID_FRAME
   }
 

@@ -41,7 +41,7 @@ final class FrameDecoder {
     }
     ByteBuffer partial = body == null ? header : body;
     return new TransportException(
-        Reason.INVALID_FRAME,
+        Reason.UNREACHABLE,
         Text.format(
             "truncated frame: the connection ended after %d of %d bytes",
             partial.position(), partial.capacity()));

@@ -193,6 +193,7 @@ class NettyTransportTest {
   @Test
   void reportsTruncatedFrame() throws Exception {
     assertThat(sendRawBytes(new byte[] {0, 0, 0, 9, 1, 2}))
+        .matches(TransportException::isUnreachable)
         .hasMessageContainingAll("truncated frame", "2 of 9 bytes");
   }
 
