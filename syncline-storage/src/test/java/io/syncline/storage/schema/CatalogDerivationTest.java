@@ -17,6 +17,8 @@ import io.syncline.storage.schema.plan.MigrationPlanner;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogDerivationTest {
   private static final String BILL = "CREATE TABLE bill(id TEXT PRIMARY KEY, memo, net, gross)";
@@ -47,6 +49,21 @@ class CatalogDerivationTest {
                 + " alter table BILL rename column [TMP] to \"Gross\"");
     assertThat(listLiveColumns(catalog.getTable(1)))
         .containsExactly("1:id", "2:memo", "3:Gross", "4:net");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE bill SET gross = net, net = 0",
+        "UPDATE bill SET gross = net, net = gross",
+        "UPDATE bill SET gross = net; ALTER TABLE bill DROP net",
+        "ALTER TABLE bill ADD old_net; UPDATE bill SET old_net = net, net = NULL",
+        "CREATE TABLE t(id TEXT PRIMARY KEY, net, gross); INSERT INTO t SELECT id, 0, net FROM bill; DROP TABLE bill"
+      })
+  void assignsNewIdToColumnThatReceivesValuesOfAnother(String sql) {
+    Table table = planCatalog(BILL, sql).getTable(1);
+    assertThat(table.getColumn(3).isDropped()).isTrue();
+    assertThat(table.getLineage().isContinued(3)).isTrue();
   }
 
   @Test

@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Assigns the column ids of one table for the next version. An id is its position in a list that
  * only grows.
  *
- * <p>A column that only moves keeps its id. The target of a transform gets a new one, and so does
- * each source that is kept, so that only older versions write the id that the transform reads.
+ * <p>A column that is only renamed or reordered keeps its id. The target of a transform gets a new
+ * one, and so does each source that is kept, so that only older versions write the id that the
+ * transform reads.
  */
 final class CatalogTableBuilder {
   private final TableLineage lineage;
@@ -124,7 +125,8 @@ final class CatalogTableBuilder {
       if (stored != null
           && (column.isKey()
               || (readerCounts.getOrDefault(stored.id(), 0) == 1
-                  && stored.strictType() == info.findStrictType(column)))) {
+                  && stored.strictType() == info.findStrictType(column)
+                  && isSameColumn(table, stored, column)))) {
         keepId(stored, column);
       } else if (column.isKey()) {
         addLiveColumn(
@@ -140,6 +142,22 @@ final class CatalogTableBuilder {
         addChangedColumn(column, value, replacedIds);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code column}, which has the values of {@code stored}, at most renames it. A
+   * site that has not migrated applies newer writes of a kept id to {@code stored}.
+   */
+  private boolean isSameColumn(Table table, Column stored, ColumnInfo column) {
+    if (isSameName(stored.name(), column.name())) {
+      return true;
+    } else if (lineage.isOriginal()
+        && stored.equals(lineage.getState(column.name()).predecessor())) {
+      return true;
+    }
+    return info.findColumn(stored.name()).isEmpty()
+        && table.getLiveColumns().stream()
+            .noneMatch(other -> isSameName(other.name(), column.name()));
   }
 
   private void keepId(Column stored, ColumnInfo column) {
