@@ -2,10 +2,12 @@ package io.syncline.storage;
 
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.util.Text;
+import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.schema.RepairReport;
 import io.syncline.storage.schema.SchemaRepair;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds and repairs everything in a replica's schema that Syncline needs or that can stop it. */
 public final class ReplicaRepair {
+  /** The internal tables whose rows are only reported, or are stored again by the next sync. */
+  private static final Set<String> RECREATABLE_TABLES =
+      Set.of(
+          "_syncline_clock_refusal",
+          "_syncline_conflict",
+          "_syncline_difference",
+          "_syncline_dropped",
+          "_syncline_missed",
+          "_syncline_pending_update",
+          "_syncline_restamping",
+          "_syncline_skipped",
+          "_syncline_verified_schema");
+
   private final Replica replica;
   private final Database database;
 
@@ -35,9 +50,9 @@ public final class ReplicaRepair {
     List<Obstacle> obstacles = new ArrayList<>();
     for (InternalObject object : findMissingObjects()) {
       String fix =
-          object.isTable()
-              ? "restore the site from a backup, or join it again"
-              : "run `syncline repair`";
+          canRecreate(object)
+              ? "run `syncline repair`"
+              : "save the unsent edits with `syncline export`, then restore the site from a backup or join it again";
       obstacles.add(
           new Obstacle(
               object.type + " " + object.name, "Syncline needs it, and it was dropped", fix));
@@ -61,17 +76,20 @@ public final class ReplicaRepair {
 
   /** See {@link SchemaRepair#repairSchema}. */
   public RepairReport repairReplica(@Nullable Path referenceFile) {
-    if (referenceFile != null) {
-      Collector.checkComparable(database, referenceFile);
-    }
-    return runRepair(repair -> repair.repairSchema(referenceFile));
+    return runRepair(
+        repair -> {
+          if (referenceFile != null) {
+            Collector.checkComparable(database, referenceFile);
+          }
+          repair.repairSchema(referenceFile);
+        });
   }
 
   /** Also compares the tables that show no drift. See {@link SchemaRepair#compareTables}. */
   public RepairReport repairAndCompare(Path referenceFile) {
-    Collector.checkComparable(database, referenceFile);
     return runRepair(
         repair -> {
+          Collector.checkComparable(database, referenceFile);
           repair.repairSchema(referenceFile);
           repair.compareTables(referenceFile);
         });
@@ -83,13 +101,23 @@ public final class ReplicaRepair {
   }
 
   private RepairReport runRepair(Consumer<SchemaRepair> steps) {
-    SchemaRepair repair = new SchemaRepair(replica.getSchema());
+    SchemaRepair repair =
+        new SchemaRepair(
+            replica.getSchema(),
+            reference -> new CollectionCuts(reference).isCutMergedBy(database));
     RepairReport report = repair.getReport();
     List<InternalObject> missingObjects = findMissingObjects();
-    if (missingObjects.stream().noneMatch(InternalObject::isTable)) {
+    if (missingObjects.stream().allMatch(this::canRecreate)) {
       for (InternalObject object : missingObjects) {
         database.executeScript(object.sql);
-        report.actions().add("restored " + object.type + " " + object.name);
+        report
+            .actions()
+            .add(
+                "restored "
+                    + object.type
+                    + " "
+                    + object.name
+                    + (object.isTable() ? " without rows" : ""));
       }
       steps.accept(repair);
       while (replica.replayBatches().hasProgress()) {
@@ -99,6 +127,13 @@ public final class ReplicaRepair {
     }
     findObstacles().forEach(obstacle -> report.problems().add(obstacle.toString()));
     return report;
+  }
+
+  private boolean canRecreate(InternalObject object) {
+    return !object.isTable()
+        || RECREATABLE_TABLES.contains(object.name)
+        || (object.name.equals("_syncline_held")
+            && new Metadata(database).getLong("held_edit_count") == 0);
   }
 
   private String describeCause() {

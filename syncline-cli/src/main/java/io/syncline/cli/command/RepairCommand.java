@@ -45,7 +45,7 @@ final class RepairCommand extends ReplicaCommand {
 
   @Override
   int runOnReplica(Site site, Replica replica) {
-    RepairReport report = repairReplica(site, new ReplicaRepair(replica));
+    RepairReport report = repairReplica(site, replica);
     List<String> lines = new ArrayList<>(report.actions());
     report.problems().forEach(problem -> lines.add("Not repaired: " + problem));
     reportOption.printOutcome(
@@ -61,7 +61,8 @@ final class RepairCommand extends ReplicaCommand {
         : "Nothing to repair. The rows were not compared; --reference compares them.";
   }
 
-  private RepairReport repairReplica(Site site, ReplicaRepair repair) {
+  private RepairReport repairReplica(Site site, Replica replica) {
+    ReplicaRepair repair = new ReplicaRepair(replica);
     if (isUsingLocalRows) {
       return repair.repairFromLocalRows();
     } else if (referenceFile != null) {
@@ -72,6 +73,7 @@ final class RepairCommand extends ReplicaCommand {
     } catch (ReferenceNeededException e) {
       Path snapshot = SnapshotCommand.downloadSnapshot(getContext(), site);
       try {
+        site.installMigrations(replica); // The download has fetched the control records.
         return repair.repairReplica(snapshot);
       } finally {
         DurableFiles.deleteRecursively(snapshot);

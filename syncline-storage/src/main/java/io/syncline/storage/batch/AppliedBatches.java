@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * Records which batches were applied, to skip duplicates and to apply each chain in order. Batches
@@ -161,6 +163,27 @@ public final class AppliedBatches {
     Map<Integer, Long> clocks = new TreeMap<>();
     forEachChain((siteId, chain) -> clocks.put(siteId, chain.getMaxClock()));
     return clocks;
+  }
+
+  /**
+   * Returns whether this file has merged a write that {@code source} has merged. The answer is
+   * {@link Delivery#DATED} for a write after all applied batches of its author.
+   */
+  public Function<Timestamp, Delivery> compareWith(Database source) {
+    Map<Integer, Long> maxClocks = getMaxClocks();
+    Map<Integer, LongFunction<Delivery>> comparisons = new HashMap<>();
+    return time -> {
+      if (time.siteId() == 0) {
+        return Delivery.COMMON;
+      } else if (time.clock() > maxClocks.getOrDefault(time.siteId(), 0L)) {
+        return Delivery.DATED;
+      }
+      return comparisons
+          .computeIfAbsent(
+              time.siteId(),
+              siteId -> readChain(siteId).compareWith(new AppliedBatches(source).readChain(siteId)))
+          .apply(time.clock());
+    };
   }
 
   /** Returns, per stream, the offset up to which every batch is applied or held. */

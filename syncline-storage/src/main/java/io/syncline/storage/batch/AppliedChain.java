@@ -4,10 +4,14 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * What a replica remembers of one site's applied batches: the latest {@link #MAX_ENTRY_COUNT} by
@@ -87,6 +91,37 @@ final class AppliedChain {
                 entry ->
                     isFloorTrusted ? other.coversHead(entry) : other.containsHash(entry.hash()))
         && (isFloorTrusted || (floorClock == 0 && version1FloorClock == 0));
+  }
+
+  /** Returns whether this chain has the write at a given clock that {@code source} has applied. */
+  LongFunction<Delivery> compareWith(AppliedChain source) {
+    Map<Long, Long> minClocksBySequence = new HashMap<>();
+    Stream.concat(entries.values().stream(), source.entries.values().stream())
+        .forEach(entry -> minClocksBySequence.merge(entry.sequence(), entry.maxClock(), Math::min));
+    minClocksBySequence.putIfAbsent(0L, 0L);
+    List<ChainHead> missingEntries = new ArrayList<>();
+    long previousClock = source.floorClock;
+    for (ChainHead entry : source.entries.values()) {
+      // A floor also covers a fork, which shows as an entry that is older than an earlier one.
+      if (!(entry.maxClock() > previousClock ? coversHead(entry) : containsHash(entry.hash()))) {
+        missingEntries.add(entry);
+      }
+      previousClock = Math.max(previousClock, entry.maxClock());
+    }
+    // The batches that source applied before a missing one may be missing too.
+    boolean isFloorUnknown =
+        source.entries.values().stream().limit(1).anyMatch(missingEntries::contains);
+    return clock -> {
+      boolean isUnknown = isFloorUnknown && clock <= source.floorClock;
+      for (ChainHead entry : missingEntries) {
+        Long predecessorClock = minClocksBySequence.get(entry.sequence() - 1);
+        if (clock <= entry.maxClock() && predecessorClock != null && clock > predecessorClock) {
+          return Delivery.MISSING;
+        }
+        isUnknown |= clock <= entry.maxClock() && predecessorClock == null;
+      }
+      return isUnknown ? Delivery.UNKNOWN : Delivery.COMMON;
+    };
   }
 
   void addEntry(ChainHead entry) {

@@ -8,19 +8,46 @@ import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the rows of two replicas comparable, although either may have collected row clocks. */
 public final class CommonHistory {
-  private final long horizonClock;
-  private final Map<Integer, Long> siteClocks;
+  private final long siteHorizonClock;
+  private final long otherHorizonClock;
+  private final Function<Timestamp, Delivery> siteDeliveries;
   private final Map<Integer, Long> otherClocks;
+  private final boolean hasOldEdits;
 
   /** Each replica must have merged the edits whose clocks the other has collected. */
   public CommonHistory(Database site, Database other) {
-    horizonClock = Math.max(Horizon.readHorizon(site).clock(), Horizon.readHorizon(other).clock());
-    siteClocks = new AppliedBatches(site).getMaxClocks();
+    this(site, other, true);
+  }
+
+  /**
+   * Like {@link #CommonHistory(Database, Database)}.
+   *
+   * @param hasOldEdits false if {@code other} may have edits before the horizon of {@code site}
+   *     that {@code site} lacks
+   */
+  public CommonHistory(Database site, Database other, boolean hasOldEdits) {
+    this.hasOldEdits = hasOldEdits;
+    siteHorizonClock = Horizon.readHorizon(site).clock();
+    otherHorizonClock = Horizon.readHorizon(other).clock();
+    siteDeliveries = new AppliedBatches(site).compareWith(other);
     otherClocks = new AppliedBatches(other).getMaxClocks();
+  }
+
+  /** Returns whether both replicas have merged the write at {@code time}, which one of them has. */
+  public Delivery findDelivery(Timestamp time) {
+    if (time.clock() >= Math.max(siteHorizonClock, otherHorizonClock)
+        || (time.siteId() != 0 && time.clock() > otherClocks.getOrDefault(time.siteId(), 0L))) {
+      return Delivery.DATED;
+    }
+    Delivery delivery = siteDeliveries.apply(time);
+    return delivery != Delivery.DATED && (hasOldEdits || time.clock() < otherHorizonClock)
+        ? Delivery.COMMON
+        : delivery;
   }
 
   /** Returns {@code row} as if the writes that both have merged before a horizon were adopted. */
@@ -39,12 +66,6 @@ public final class CommonHistory {
   }
 
   private boolean isCommon(@Nullable Timestamp time) {
-    return time != null
-        && time.clock() < horizonClock
-        && (time.siteId() == 0
-            || time.clock()
-                <= Math.min(
-                    siteClocks.getOrDefault(time.siteId(), 0L),
-                    otherClocks.getOrDefault(time.siteId(), 0L)));
+    return time != null && findDelivery(time) == Delivery.COMMON;
   }
 }

@@ -62,8 +62,20 @@ public final class CollectionCuts {
     return metadata.getLong(GENERATION);
   }
 
+  /** Returns whether {@code site} has merged every edit of this file that its horizon excludes. */
+  public boolean isCutMergedBy(Database site) {
+    Horizon horizon = Horizon.readHorizon(site);
+    return new CollectionCuts(site).readAppliedVector().covers(readCut(horizon))
+        && new HeldBatches(site)
+            .listFirstBatches().stream()
+                .noneMatch(batch -> batch.header().minClock() < horizon.clock());
+  }
+
   VersionVector readCut() {
-    Horizon horizon = Horizon.readHorizon(database);
+    return readCut(Horizon.readHorizon(database));
+  }
+
+  private VersionVector readCut(Horizon horizon) {
     return horizon.clock() == 0
         ? new VersionVector()
         : readCheckpoints().stream()

@@ -8,6 +8,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.Delivery;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowStateReader;
@@ -18,9 +19,10 @@ import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ public final class SnapshotRecovery {
   private final Database snapshot;
   private final Outbox outbox;
   private final Catalog catalog;
-  private final Map<Integer, Long> snapshotClocks;
+  private final Function<Timestamp, Delivery> snapshotDeliveries;
   private final Timestamp recoveryTime;
 
   private SnapshotRecovery(Database database, Outbox outbox, Catalog catalog, Database snapshot) {
@@ -41,7 +43,7 @@ public final class SnapshotRecovery {
     this.outbox = outbox;
     this.catalog = catalog;
     this.snapshot = snapshot;
-    snapshotClocks = new AppliedBatches(snapshot).getMaxClocks();
+    snapshotDeliveries = new AppliedBatches(snapshot).compareWith(database);
     recoveryTime = new Timestamp(Horizon.readHorizon(snapshot).clock() - 1, 0);
   }
 
@@ -88,14 +90,15 @@ public final class SnapshotRecovery {
       for (RowReference row : rows) {
         Table table = catalog.getTable(row.tableId());
         RowState dated =
-            dateRow(states.readState(table, row.key()), siteStates.readState(table, row.key()));
+            dateRow(
+                table, states.readState(table, row.key()), siteStates.readState(table, row.key()));
         updates.putClock(table, dated, !dated.isVisible());
       }
     }
     updates.finishClocks().flushBlocks();
   }
 
-  private RowState dateRow(RowState row, RowState siteRow) {
+  private RowState dateRow(Table table, RowState row, RowState siteRow) {
     if (!row.isVisible()) {
       return siteRow.isVisible() && isSuperseded(siteRow.insertTime()) && row.deleteTime() == null
           ? row.join(RowState.ofDelete(row.key(), recoveryTime))
@@ -111,7 +114,9 @@ public final class SnapshotRecovery {
               siteCell == null
                   || (isSuperseded(siteCell.timestamp())
                       && !Objects.equals(siteCell.value(), cell.value()));
-          return isLost && cell.timestamp().clock() == 0
+          return isLost
+                  && cell.timestamp().clock() == 0
+                  && !hasUnsharedInput(table, cell, row, siteRow)
               ? new Cell(cell.columnId(), recoveryTime, cell.value())
               : cell;
         });
@@ -120,12 +125,20 @@ public final class SnapshotRecovery {
   }
 
   /**
+   * Returns whether a dated write of a hidden input, which one side lacks, explains {@code cell}.
+   */
+  private boolean hasUnsharedInput(Table table, Cell cell, RowState row, RowState siteRow) {
+    return Stream.concat(
+            siteRow.cells().stream().filter(input -> !isSuperseded(input.timestamp())),
+            row.cells().stream().filter(input -> input.timestamp().clock() != 0))
+        .anyMatch(input -> table.getLineage().dependsOn(cell.columnId(), input.columnId()));
+  }
+
+  /**
    * Returns whether the snapshot had merged the write at {@code time}, so that what it shows
    * instead is later.
    */
   private boolean isSuperseded(@Nullable Timestamp time) {
-    return time == null
-        || time.siteId() == 0
-        || time.clock() <= snapshotClocks.getOrDefault(time.siteId(), 0L);
+    return time == null || snapshotDeliveries.apply(time) == Delivery.COMMON;
   }
 }

@@ -103,7 +103,7 @@ public final class OutboxEditor {
         lastSequence);
     database.execute(
         Text.format(
-            "INSERT INTO %s(sequence, operation) VALUES (%s - 1, ?1), (%s + 1, ?1)",
+            "INSERT INTO %s(sequence, operation) VALUES (coalesce(%s, 1) - 1, ?1), (%s + 1, ?1)",
             OutboxSql.TABLE, OutboxSql.FIRST_SEQUENCE, OutboxSql.LAST_SEQUENCE),
         RecordKind.CONTINUATION.code);
   }

@@ -39,6 +39,7 @@ final class DifferingRows {
 
   private boolean compareRows(Table table, Table referenceTable) {
     TableRows referenceRows = reference.getRows(referenceTable);
+    boolean hasSameColumns = table.getCellColumns().equals(referenceTable.getCellColumns());
     try (TableRows rows = new TableRows(database, table)) {
       RowRecovery.forEachKey(
           database,
@@ -46,7 +47,8 @@ final class DifferingRows {
           "1",
           key ->
               addKeyIf(
-                  !Objects.equals(rows.findValues(key), referenceRows.findValues(key)),
+                  !hasSameColumns
+                      || !Objects.equals(rows.findValues(key), referenceRows.findValues(key)),
                   table,
                   key));
       RowRecovery.forEachKey(

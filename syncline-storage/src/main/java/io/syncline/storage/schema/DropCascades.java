@@ -1,8 +1,5 @@
 package io.syncline.storage.schema;
 
-import static io.syncline.core.sql.SqlText.quoteIdentifier;
-
-import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
@@ -12,31 +9,33 @@ import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.outbox.OutboxEditor.Operation;
 import io.syncline.storage.outbox.OutboxEditor.Write;
 import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.Set;
 
 /**
  * Finds the unsealed edits that a DROP TABLE caused through a foreign key's ON DELETE action. A
  * tool that rebuilds a table with foreign keys enabled causes them, and nobody intends them.
  *
  * <p>DROP TABLE fires no trigger of the parent, so capture records its cascade as a statement on
- * the child table. That statement is recognized by its result: no row refers to the parent after
- * it.
+ * the child table. That statement is recognized by its result: no row that had a parent refers to
+ * it afterwards.
  */
 final class DropCascades {
-  private static final long NOT_REFERRING = Long.MAX_VALUE;
-
   private final ReplicaSchema schema;
   private final Database database;
   private final ReferenceReplica reference;
+  private final SchemaInspection inspection;
+  private final List<ForeignKey> foreignKeys = new ArrayList<>();
 
   /** The outbox records of one cascade, including the writes that it caused in turn. */
   record Cascade(
@@ -49,68 +48,107 @@ final class DropCascades {
     public String toString() {
       return Text.format(
           "dropping table %s %s %,d rows of %s",
-          foreignKey.parentName,
+          foreignKey.parent.getName(),
           foreignKey.deletesRows ? "deleted" : "changed",
           rowCount,
           foreignKey.child.getName());
     }
   }
 
-  /** A foreign key of {@code child} whose parent was dropped or changed. */
-  record ForeignKey(Table child, String parentName, boolean deletesRows, List<Column> columns) {}
+  /** A published foreign key of {@code child} with an ON DELETE action. */
+  record ForeignKey(
+      Table child,
+      Table parent,
+      boolean deletesRows,
+      List<Column> columns,
+      List<Column> parentColumns) {}
 
-  /** Without a row in {@code reference}, a row that was deleted counts as not referring. */
+  /** With an empty {@code reference}, more statements count as cascades. */
   DropCascades(ReplicaSchema schema, ReferenceReplica reference) {
     this.schema = schema;
     this.reference = reference;
     database = schema.getDatabase();
+    inspection = schema.inspectSchema();
+    List<Table> tables = schema.getCatalog().getLiveTables();
+    if (tables.stream().anyMatch(inspection::mayBeDropped)) {
+      try (Database published =
+          MigrationPlanner.createEmptyCopy(
+              schema.getMigrations().subList(0, schema.getVersion()))) {
+        tables.forEach(table -> foreignKeys.addAll(listForeignKeys(published, table)));
+      }
+    }
   }
 
   List<Cascade> findCascades() {
-    if (schema.findDrift().isEmpty()) {
-      return List.of();
-    }
-    return schema.getCatalog().getLiveTables().stream()
-        .flatMap(table -> listForeignKeys(table).stream())
+    return foreignKeys.stream()
+        .filter(foreignKey -> inspection.mayBeDropped(foreignKey.parent))
         .flatMap(foreignKey -> database.callInSnapshot(() -> findCascade(foreignKey)).stream())
         .toList();
   }
 
-  private List<ForeignKey> listForeignKeys(Table child) {
-    Map<Long, ForeignKey> foreignKeys = new LinkedHashMap<>();
-    database.forEachRow(
-        """
-        SELECT id, "table", on_delete = 'CASCADE', "from" FROM pragma_foreign_key_list(?)
-        WHERE on_delete IN ('CASCADE', 'SET NULL', 'SET DEFAULT')""",
-        row -> {
-          ForeignKey created =
-              new ForeignKey(child, row.getString(1), row.getBoolean(2), new ArrayList<>());
-          child.getColumns().stream()
-              .filter(
-                  column ->
-                      !column.isDropped() && SqlText.isSameName(column.name(), row.getString(3)))
-              .forEach(foreignKeys.computeIfAbsent(row.getLong(0), id -> created).columns::add);
-        },
-        child.getName());
-    SchemaInspection inspection = schema.inspectSchema();
-    return foreignKeys.values().stream()
-        .filter(foreignKey -> !foreignKey.columns.isEmpty())
+  /** Returns the columns through which a DROP TABLE can have reached {@code child}. */
+  List<Column> listCascadeColumns(Table child) {
+    return foreignKeys.stream()
         .filter(
-            foreignKey ->
-                schema
-                    .getCatalog()
-                    .findLiveTable(foreignKey.parentName)
-                    .filter(inspection::isIntact)
-                    .isEmpty())
+            key -> key.child.getId() == child.getId() && mayBeEmptied(key.parent, new HashSet<>()))
+        .flatMap(key -> key.columns.stream())
         .toList();
   }
 
-  /** Of several statements that left no referring row, the largest is the cascade. */
-  private Optional<Cascade> findCascade(ForeignKey foreignKey) {
-    database.executeScript(
+  private boolean mayBeEmptied(Table table, Set<Integer> visitedIds) {
+    return inspection.mayBeDropped(table)
+        || (visitedIds.add(table.getId())
+            && foreignKeys.stream()
+                .anyMatch(
+                    key ->
+                        key.child.getId() == table.getId()
+                            && key.deletesRows
+                            && mayBeEmptied(key.parent, visitedIds)));
+  }
+
+  private List<ForeignKey> listForeignKeys(Database published, Table child) {
+    Map<Long, ForeignKey> keysById = new LinkedHashMap<>();
+    published.forEachRow(
         """
-        CREATE TEMP TABLE IF NOT EXISTS _syncline_referring(row_key BLOB PRIMARY KEY, sequence INTEGER) WITHOUT ROWID;
-        DELETE FROM temp._syncline_referring""");
+        SELECT id, "table", on_delete = 'CASCADE', "from",
+          coalesce("to", (SELECT name FROM pragma_table_info("table") WHERE pk = seq + 1), '')
+        FROM pragma_foreign_key_list(?) WHERE on_delete IN ('CASCADE', 'SET NULL', 'SET DEFAULT')""",
+        row ->
+            schema
+                .getCatalog()
+                .findLiveTable(row.getString(1))
+                .ifPresent(
+                    parent -> {
+                      ForeignKey key =
+                          keysById.computeIfAbsent(
+                              row.getLong(0),
+                              id ->
+                                  new ForeignKey(
+                                      child,
+                                      parent,
+                                      row.getBoolean(2),
+                                      new ArrayList<>(),
+                                      new ArrayList<>()));
+                      findColumn(child, row.getString(3)).ifPresent(key.columns::add);
+                      findColumn(parent, row.getString(4)).ifPresent(key.parentColumns::add);
+                    }),
+        child.getName());
+    return keysById.values().stream().filter(key -> !key.columns.isEmpty()).toList();
+  }
+
+  private static Optional<Column> findColumn(Table table, String name) {
+    return table.getLiveColumns().stream()
+        .filter(column -> SqlText.isSameName(column.name(), name))
+        .findFirst();
+  }
+
+  /**
+   * Of several statements that left no referring row, the cascade is the one that changed a merged
+   * referring row, or else the largest.
+   */
+  private Optional<Cascade> findCascade(ForeignKey foreignKey) {
+    ReferringRows rows = new ReferringRows(database, reference, foreignKey);
+    Set<Long> referringMillis = new HashSet<>();
     boolean hasTrigger =
         SchemaObject.readApplicationObjects(database).stream()
             .anyMatch(
@@ -124,9 +162,17 @@ final class DropCascades {
             0,
             Long.MAX_VALUE,
             write -> {
-              boolean isAction =
-                  write.table().getId() == foreignKey.child.getId()
-                      && trackReference(foreignKey, write, candidates);
+              long startSequence = rows.trackWrite(write);
+              Cascade current =
+                  !candidates.isEmpty() && candidates.element().wallMillis == write.wallMillis()
+                      ? candidates.pop()
+                      : null;
+              discardCandidates(candidates, startSequence);
+              Optional.ofNullable(current).ifPresent(candidates::push);
+              boolean isAction = isAction(foreignKey, write);
+              if (isAction && startSequence < 0) {
+                referringMillis.add(write.wallMillis());
+              }
               Cascade last = candidates.peek();
               if (last != null
                   && last.wallMillis == write.wallMillis()
@@ -150,72 +196,29 @@ final class DropCascades {
               }
             });
     if (!candidates.isEmpty()) {
-      discardByPresentRows(foreignKey, candidates);
+      discardCandidates(candidates, rows.findOldestStart(inspection.isIntact(foreignKey.child)));
     }
-    return candidates.stream().max(Comparator.comparingLong(Cascade::rowCount));
+    return candidates.stream()
+        .max(
+            Comparator.comparing((Cascade cascade) -> referringMillis.contains(cascade.wallMillis))
+                .thenComparingLong(Cascade::rowCount));
   }
 
-  /**
-   * Notes since when the row refers to a parent, and returns whether the write can be the action.
-   */
-  private boolean trackReference(ForeignKey foreignKey, Write write, Deque<Cascade> candidates) {
-    List<Column> written =
-        foreignKey.columns.stream()
-            .filter(column -> write.values().containsKey(column.id()))
-            .toList();
-    if (write.operation() == Operation.UPDATE && written.isEmpty()) {
+  /** Returns whether {@code write} can be the ON DELETE action of {@code foreignKey}. */
+  private static boolean isAction(ForeignKey foreignKey, Write write) {
+    if (write.table().getId() != foreignKey.child.getId() || write.parentTableId() != 0) {
       return false;
+    } else if (foreignKey.deletesRows) {
+      return write.operation() == Operation.DELETE;
     }
-    if (write.operation() != Operation.INSERT) {
-      Cascade current =
-          !candidates.isEmpty() && candidates.element().wallMillis == write.wallMillis()
-              ? candidates.pop()
-              : null;
-      discardCandidates(
-          candidates,
-          findReferenceStart(write.key())
-              .orElseGet(
-                  () -> isReferringInReference(foreignKey, write.key()) ? -1 : NOT_REFERRING));
-      Optional.ofNullable(current).ifPresent(candidates::push);
-    }
-    boolean isReferring =
-        write.operation() != Operation.DELETE
-            && written.stream()
-                .noneMatch(column -> Value.NULL.equals(write.values().get(column.id())));
-    database.execute(
-        "REPLACE INTO temp._syncline_referring VALUES (?, ?)",
-        write.key().getBytes(),
-        isReferring ? write.lastSequence() : NOT_REFERRING);
-    boolean resetsColumns =
-        write.operation() == Operation.UPDATE
-            && written.size() == write.values().size()
-            && (!isReferring
-                || written.stream()
-                    .allMatch(
-                        column -> column.defaultValue().equals(write.values().get(column.id()))));
-    return write.parentTableId() == 0
-        && (foreignKey.deletesRows ? write.operation() == Operation.DELETE : resetsColumns);
-  }
-
-  /**
-   * A table that refers to itself was copied before the cascade, so its deleted rows are present.
-   */
-  private void discardByPresentRows(ForeignKey foreignKey, Deque<Cascade> candidates) {
-    long[] minAndMaxStart = {NOT_REFERRING, 0};
-    RowRecovery.forEachKey(
-        database,
-        foreignKey.child,
-        foreignKey.columns.stream()
-            .map(column -> quoteIdentifier(column.name()) + " NOT NULL")
-            .collect(Collectors.joining(" AND ")),
-        key -> {
-          long startSequence = findReferenceStart(key).orElse(-1L);
-          minAndMaxStart[0] = Math.min(minAndMaxStart[0], startSequence);
-          minAndMaxStart[1] = Math.max(minAndMaxStart[1], startSequence);
-        });
-    if (minAndMaxStart[1] != NOT_REFERRING) {
-      discardCandidates(candidates, minAndMaxStart[0]);
-    }
+    return write.operation() == Operation.UPDATE
+        && write.values().size()
+            == foreignKey.columns.stream()
+                .filter(
+                    column ->
+                        Value.NULL.equals(write.values().get(column.id()))
+                            || column.defaultValue().equals(write.values().get(column.id())))
+                .count();
   }
 
   /** Discards the statements that a row outlasted, which referred from {@code startSequence} on. */
@@ -223,27 +226,5 @@ final class DropCascades {
     while (!candidates.isEmpty() && candidates.element().afterSequence >= startSequence) {
       candidates.pop();
     }
-  }
-
-  private Optional<Long> findReferenceStart(RowKey key) {
-    return database.queryFirst(
-        "SELECT sequence FROM temp._syncline_referring WHERE row_key = ?",
-        row -> row.getLong(0),
-        key.getBytes());
-  }
-
-  private boolean isReferringInReference(ForeignKey foreignKey, RowKey key) {
-    return reference
-        .findRow(foreignKey.child.getId(), key)
-        .filter(
-            row ->
-                row.isVisible()
-                    && row.cells().stream()
-                        .noneMatch(
-                            cell ->
-                                Value.NULL.equals(cell.value())
-                                    && foreignKey.columns.stream()
-                                        .anyMatch(column -> column.id() == cell.columnId())))
-        .isPresent();
   }
 }

@@ -3,9 +3,12 @@ package io.syncline.storage.schema;
 import io.syncline.core.SynclineException;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.CommonHistory;
+import io.syncline.storage.batch.Delivery;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
@@ -15,29 +18,29 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Another replica of the fleet, or a snapshot, from which a repair reads the replicated values. */
 final class ReferenceReplica implements AutoCloseable {
   private final Database database;
   private final Catalog catalog;
-  private final UnaryOperator<RowState> normalizer;
+  private final @Nullable CommonHistory history;
   private final Map<Integer, TableRows> rowsByTable = new HashMap<>();
 
-  private ReferenceReplica(Database database, Catalog catalog, UnaryOperator<RowState> normalizer) {
-    this.normalizer = normalizer;
+  private ReferenceReplica(Database database, Catalog catalog, @Nullable CommonHistory history) {
+    this.history = history;
     this.database = database;
     this.catalog = catalog;
   }
 
   /** Returns a reference without tables, against which every local row is an edit. */
   static ReferenceReplica createEmpty() {
-    return new ReferenceReplica(Database.createInMemory(), Catalog.EMPTY, UnaryOperator.identity());
+    return new ReferenceReplica(Database.createInMemory(), Catalog.EMPTY, null);
   }
 
   /** Opens one read snapshot of {@code file}, after checking that it can serve {@code site}. */
-  static ReferenceReplica open(Path file, ReplicaSchema site) {
+  static ReferenceReplica open(Path file, ReplicaSchema site, Predicate<Database> hasOldEditsOf) {
     Database database = Database.openReadOnly(file);
     try {
       database.executeScript("BEGIN");
@@ -52,10 +55,16 @@ final class ReferenceReplica implements AutoCloseable {
         throw new SynclineException(
             file + " has unsent edits or schema drift; sync that site first");
       }
+      if (schema.getVersion() < site.getVersion()) {
+        throw new SynclineException(
+            Text.format(
+                "%s has schema version %d, and this site %d; unpin and sync that site, or use another reference",
+                file, schema.getVersion(), site.getVersion()));
+      }
       return new ReferenceReplica(
           database,
           schema.getCatalog(),
-          new CommonHistory(site.getDatabase(), database)::zeroCommonWrites);
+          new CommonHistory(site.getDatabase(), database, hasOldEditsOf.test(database)));
     } catch (RuntimeException e) {
       database.close();
       throw e;
@@ -66,7 +75,7 @@ final class ReferenceReplica implements AutoCloseable {
     return database;
   }
 
-  /** Returns the reference's version of the table, live or dropped, or null if it is too old. */
+  /** Returns the reference's version of the table, live or dropped, or null if {@link #isEmpty}. */
   @Nullable Table findTable(int tableId) {
     return catalog.findTable(tableId);
   }
@@ -80,14 +89,22 @@ final class ReferenceReplica implements AutoCloseable {
     return Optional.ofNullable(findTable(tableId))
         .filter(table -> !table.isDropped())
         .map(table -> getRows(table).loadValues(key, new RowClocks(database).findClock(table, key)))
-        .map(normalizer);
+        .map(this::zeroCommonWrites);
   }
 
   /**
    * Returns the site's {@code row} without the timestamps that either replica may have collected.
    */
   RowState zeroCommonWrites(RowState row) {
-    return normalizer.apply(row);
+    return history == null ? row : history.zeroCommonWrites(row);
+  }
+
+  Delivery findDelivery(Timestamp time) {
+    return history == null ? Delivery.DATED : history.findDelivery(time);
+  }
+
+  int getSchemaVersion() {
+    return catalog.getVersion();
   }
 
   /** Takes a result of {@link #findTable}. */

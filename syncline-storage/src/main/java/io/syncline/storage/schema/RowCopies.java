@@ -9,6 +9,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A local_* table that keeps the rows whose values a repair cannot record as edits. */
 final class RowCopies {
@@ -16,6 +17,8 @@ final class RowCopies {
   private final Table table;
   private final String copyName;
   private long rowCount;
+  private boolean hasAllRows;
+  private @Nullable RowKey lastKey;
 
   RowCopies(Database database, Table table, String namePrefix) {
     this.database = database;
@@ -23,20 +26,38 @@ final class RowCopies {
     copyName = SchemaObject.findUnusedName(database, namePrefix + table.getName());
   }
 
+  /** Copies the row, unless it is absent or was the last one copied. */
   void keepRow(RowKey key) {
-    String selectSql = "SELECT * FROM " + quoteIdentifier(table.getName());
-    if (rowCount++ == 0) {
-      database.executeScript(
-          Text.format("CREATE TABLE %s AS %s WHERE 0", quoteIdentifier(copyName), selectSql));
+    if (!hasAllRows && !key.equals(lastKey)) {
+      lastKey = key;
+      copyRows(
+          table.getKeyColumns().stream()
+              .map(
+                  column ->
+                      quoteIdentifier(column.name()) + " = ? COLLATE " + column.keyCollation())
+              .collect(Collectors.joining(" AND ")),
+          KeyVersions.toStoredValues(table, key).toArray());
     }
-    String keyCondition =
-        table.getKeyColumns().stream()
-            .map(column -> quoteIdentifier(column.name()) + " = ? COLLATE " + column.keyCollation())
-            .collect(Collectors.joining(" AND "));
-    database.execute(
-        Text.format(
-            "INSERT INTO %s %s WHERE %s", quoteIdentifier(copyName), selectSql, keyCondition),
-        KeyVersions.toStoredValues(table, key).toArray());
+  }
+
+  /** Call it before any {@link #keepRow}. */
+  void keepAllRows() {
+    hasAllRows = true;
+    copyRows("1");
+  }
+
+  private void copyRows(String condition, Object... parameters) {
+    String selectSql = "SELECT * FROM " + quoteIdentifier(table.getName()) + " WHERE ";
+    if (database.queryLong("SELECT EXISTS (" + selectSql + condition + ")", parameters) == 0) {
+      return;
+    } else if (rowCount == 0) {
+      database.executeScript(
+          Text.format("CREATE TABLE %s AS %s0", quoteIdentifier(copyName), selectSql));
+    }
+    rowCount +=
+        database.execute(
+            Text.format("INSERT INTO %s %s%s", quoteIdentifier(copyName), selectSql, condition),
+            parameters);
   }
 
   String getName() {

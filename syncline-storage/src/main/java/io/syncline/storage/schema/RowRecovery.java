@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -12,30 +13,34 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.storage.batch.Delivery;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Affinities;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the writes to one table that capture missed, and records them as edits.
  *
- * <p>The site's clocks say which write each cell should show, but not its value. A reference cell
- * with the same timestamp has that value, so a difference is a missed edit. If the reference has a
- * later write, that one wins, and the local row is kept in a local_* table. If it has an earlier
- * one, the local value is recorded again, provided that the table lost its capture.
+ * <p>A difference from {@link ExpectedRows} is an edit only if the reference has the same writes as
+ * the site, and no DDL explains it. Otherwise the replicated value stays, and a local_* table keeps
+ * the local row.
  */
 final class RowRecovery {
   private final Context context;
@@ -44,9 +49,15 @@ final class RowRecovery {
   private final TableRestoration.Loss loss;
   private final @Nullable Table referenceTable;
   private final TableRows rows;
+  private final ExpectedRows expectedRows;
   private final RowCopies supersededRows;
   private final RowCopies oversizedRows;
+  private final RowCopies unverifiedRows;
+  private final Set<String> unverifiedReasons = new LinkedHashSet<>();
+  private SuspectedLoss suspectedLoss;
   private boolean hadCaptureGap;
+  private boolean isRecreated;
+  private boolean needsDecision;
   private long editCount;
   private long unverifiedCellCount;
 
@@ -56,6 +67,7 @@ final class RowRecovery {
       Outbox outbox,
       UnsealedRows unsealedRows,
       RemovedWrites removedWrites,
+      DeferredValues deferredValues,
       ReferenceReplica reference,
       RepairReport report) {}
 
@@ -66,36 +78,92 @@ final class RowRecovery {
     database = context.database;
     referenceTable = context.reference.findTable(table.getId());
     rows = new TableRows(database, table);
+    expectedRows = new ExpectedRows(context, table);
+    suspectedLoss = new SuspectedLoss(table, SuspectedLoss.Cause.NONE);
     supersededRows = new RowCopies(database, table, "local_superseded_");
     oversizedRows = new RowCopies(database, table, "local_oversized_");
+    unverifiedRows = new RowCopies(database, table, "local_unverified_");
   }
 
   /** Examines every row of a table that lost its capture or its definition. */
-  void recoverAllRows() {
+  void recoverAllRows(SuspectedLoss.Cause cause) {
     hadCaptureGap = true;
-    if (referenceTable != null && referenceTable.isDropped()) {
-      context
-          .report
-          .actions()
-          .add(
-              Text.format(
-                  "table %s is dropped by a later migration; its rows were not compared",
-                  table.getName()));
-      return;
-    }
+    isRecreated = cause.isRecreated();
     recoverRows(
         consumer -> {
-          forEachKey(database, table, "1", consumer);
-          forEachAbsentKey(consumer);
+          if (!cause.equals(SuspectedLoss.Cause.NONE) && !loss.isWholeTable()) {
+            findSuspectedLoss(cause);
+          }
+          forEachKnownKey(consumer);
         });
   }
 
   /** Examines the rows whose keys {@code keySource} passes to its argument, each once. */
   void recoverRows(Consumer<Consumer<RowKey>> keySource) {
-    try (rows) {
-      keySource.accept(this::recoverRow);
+    try (rows;
+        expectedRows) {
+      if (referenceTable == null || !referenceTable.isDropped()) {
+        keySource.accept(this::recoverRow);
+      } else {
+        keepDroppedTable();
+      }
     }
+    reportOutcome();
+  }
+
+  private void keepDroppedTable() {
+    if (!loss.equals(TableRestoration.Loss.NONE) || context.removedWrites.containsTable(table)) {
+      context.deferredValues.addColumns(table, List.of());
+    }
+    if (hadCaptureGap) {
+      unverifiedRows.keepAllRows();
+      unverifiedReasons.add("a later migration drops the table or changes its key");
+      needsDecision = true;
+    }
+  }
+
+  private void findSuspectedLoss(SuspectedLoss.Cause cause) {
+    if (context.reference.isEmpty()) {
+      if (isRecreated
+          && database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.getName())) == 0) {
+        expectedRows.forEachAbsentKey(
+            rows,
+            key -> {
+              if (expectedRows.readRow(key).isVisible()) {
+                throw new ReferenceNeededException(
+                    table.getName(), "it was recreated without rows");
+              }
+            });
+      }
+      return;
+    } else if (isRecreated) {
+      expectedRows.forEachAbsentKey(rows, this::restoreConvertedKey);
+    }
+    suspectedLoss = new SuspectedLoss(table, cause);
+    forEachKnownKey(
+        key -> {
+          ExpectedRows.Row row = expectedRows.readRow(key);
+          if (row.isVisible() && context.removedWrites.findColumnIds(table, key).isEmpty()) {
+            suspectedLoss.countRow(
+                row,
+                rows.findValues(key),
+                (column, value) ->
+                    loss.columns().contains(column)
+                        || isConverted(column, row.findCell(column), value));
+          }
+        });
+    if (suspectedLoss.isAmbiguous()) {
+      unverifiedRows.keepAllRows();
+      unverifiedReasons.add("the schema change explains the differences too");
+      needsDecision = true;
+    }
+  }
+
+  private void reportOutcome() {
     List<String> actions = context.report.actions();
+    if (!suspectedLoss.describeLoss().isEmpty()) {
+      actions.add(Text.format("restored %s of %s", suspectedLoss.describeLoss(), table.getName()));
+    }
     if (hadCaptureGap || editCount > 0) {
       actions.add(Text.format("recorded %,d missed edits to %s", editCount, table.getName()));
     }
@@ -105,14 +173,25 @@ final class RowRecovery {
               "%,d rows of %s have later writes from other sites, which win; %s keeps this site's values",
               supersededRows.getRowCount(), table.getName(), supersededRows.getName()));
     }
-    if (unverifiedCellCount > 0) {
-      context
-          .report
-          .problems()
+    if (unverifiedRows.getRowCount() > 0) {
+      (needsDecision ? context.report.problems() : actions)
           .add(
               Text.format(
-                  "cannot verify %,d values of table %s: the reference lacks writes that this site has; sync both sites, then repair again",
-                  unverifiedCellCount, table.getName()));
+                  "cannot tell whether %,d rows of %s have missed writes: %s. %s keeps them as they were; sync, then repeat any intended write with `syncline sql`",
+                  unverifiedRows.getRowCount(),
+                  table.getName(),
+                  String.join("; ", unverifiedReasons),
+                  unverifiedRows.getName()));
+    }
+    if (unverifiedCellCount > 0) {
+      String problem =
+          Text.format(
+              "cannot verify %,d values of table %s: the reference lacks writes that this site has; sync both sites, then repair again with a newer reference",
+              unverifiedCellCount, table.getName());
+      if (hadCaptureGap) {
+        throw new SynclineException(problem); // The drift is the only evidence of the gap.
+      }
+      context.report.problems().add(problem);
     }
   }
 
@@ -138,61 +217,55 @@ final class RowRecovery {
         .sum();
   }
 
-  /** Visits the keys that the table lacks and that the reference, a clock or an edit has. */
-  private void forEachAbsentKey(Consumer<RowKey> consumer) {
-    Consumer<RowKey> ifAbsent =
-        key -> {
-          if (!rows.containsRow(key)) {
-            consumer.accept(key);
-          }
-        };
-    Consumer<RowKey> ifAbsentFromBoth =
-        key -> {
-          if (referenceTable == null
-              || !context.reference.getRows(referenceTable).containsRow(key)) {
-            ifAbsent.accept(key);
-          }
-        };
-    if (referenceTable != null) {
-      forEachKey(context.reference.getDatabase(), referenceTable, "1", ifAbsent);
+  private void forEachKnownKey(Consumer<RowKey> consumer) {
+    forEachKey(database, table, "1", consumer);
+    expectedRows.forEachAbsentKey(rows, consumer);
+  }
+
+  /** Gives {@code key} back to the row whose key a temporary change of type has converted. */
+  private void restoreConvertedKey(RowKey key) {
+    List<Column> columns = table.getKeyColumns();
+    List<Value> values = KeyVersions.toStoredValues(table, key);
+    String names =
+        columns.stream()
+            .map(column -> quoteIdentifier(column.name()))
+            .collect(Collectors.joining(", "));
+    for (Affinity affinity : Affinity.values()) {
+      List<Value> converted =
+          IntStream.range(0, values.size())
+              .mapToObj(index -> convertValue(columns.get(index), values.get(index), affinity))
+              .toList();
+      RowKey convertedKey = RowKey.of(table, converted);
+      if (rows.containsRow(convertedKey)
+          && expectedRows.readRow(key).isVisible()
+          && !expectedRows.readRow(convertedKey).isVisible()) {
+        database.execute(
+            Text.format(
+                "UPDATE %s SET (%s) = (%s) WHERE (%2$s) = (%3$s)",
+                quoteIdentifier(table.getName()),
+                names,
+                String.join(", ", Collections.nCopies(values.size(), "?"))),
+            Stream.concat(values.stream(), converted.stream()).toArray());
+        return;
+      }
     }
-    new RowClocks(database)
-        .forEachClock(
-            table,
-            clock -> {
-              if (context.unsealedRows.findEdits(table, clock.key()) == null) {
-                ifAbsentFromBoth.accept(clock.key());
-              }
-            });
-    context.unsealedRows.forEachKey(table, ifAbsentFromBoth);
   }
 
   private void recoverRow(RowKey key) {
-    RowState empty = RowState.ofUpdate(key, List.of());
-    RowState reference = context.reference.findRow(table.getId(), key).orElse(empty);
-    RowState clock =
-        context.reference.zeroCommonWrites(
-            Objects.requireNonNullElse(new RowClocks(database).findClock(table, key), empty));
-    RowState unsealed =
-        Objects.requireNonNullElse(context.unsealedRows.findEdits(table, key), empty);
-    RowState expected = clock.join(unsealed);
+    ExpectedRows.Row expected = expectedRows.readRow(key);
     List<Value> values = rows.findValues(key);
     Set<Integer> revertedIds = context.removedWrites.findColumnIds(table, key);
     boolean isRowReverted = revertedIds.contains(RemovedWrites.ALL_COLUMNS);
-    if (expected.equals(empty) && reference.withCells(List.of()).getMaxClock() > 0) {
-      // An INSERT or DELETE that has not arrived replaces the whole row.
-      saveSupersededRow(key, values);
-      return;
-    }
-    if (expected.insertTime() == null && isAdopted(clock, unsealed, reference)) {
-      expected = expected.withInsertTime(Timestamp.ZERO);
-    }
-    if (values == null) {
-      recoverAbsentRow(expected, reference, loss.isWholeTable() || isRowReverted);
+    if (expected.isReplaced()) {
+      recoverReplacedRow(expected, values);
+    } else if (values == null) {
+      if (expected.isVisible()) {
+        recoverAbsentRow(
+            expected, loss.isWholeTable() || isRowReverted || suspectedLoss.hasLostRows());
+      }
     } else if (expected.isVisible()) {
       recoverCells(
           expected,
-          reference,
           values,
           column ->
               isRowReverted
@@ -204,58 +277,57 @@ final class RowRecovery {
     }
   }
 
-  /**
-   * Every replica has an adopted row until an INSERT or a DELETE replaces it. After that, it was
-   * adopted if it was in the table when an UPDATE reached it.
-   */
-  private boolean isAdopted(RowState clock, RowState unsealed, RowState reference) {
-    if (referenceTable != null && reference.withCells(List.of()).getMaxClock() == 0) {
-      return reference.isVisible();
+  /** The merge replaces the whole row, unless the site has merged and collected that write. */
+  private void recoverReplacedRow(ExpectedRows.Row expected, @Nullable List<Value> values) {
+    Delivery delivery = expected.findRowDelivery();
+    if (delivery == Delivery.DATED) {
+      supersededRows.keepRow(expected.getKey());
+    } else if (values != null && expected.isInReference()) {
+      recoverCells(expected, values, loss.columns()::contains);
+    } else if (values != null) {
+      keepSupersededRow(expected.getKey(), delivery);
+      rows.deleteRow(expected.getKey());
+    } else if (expected.isInReference()) {
+      recoverAbsentRow(expected, true);
+      if (delivery == Delivery.UNKNOWN && !loss.isWholeTable()) {
+        keepSupersededRow(expected.getKey(), delivery);
+        unverifiedReasons.add("some were absent, and are restored");
+      }
     }
-    return !unsealed.cells().isEmpty()
-        || clock.cells().stream().anyMatch(cell -> cell.value() == null);
   }
 
-  private void recoverAbsentRow(RowState expected, RowState reference, boolean isLost) {
-    if (!expected.isVisible()) {
-      return;
-    }
+  private void recoverAbsentRow(ExpectedRows.Row expected, boolean isLost) {
     if (!isLost) {
-      tryRecordEdit(RowState.ofDelete(expected.key(), Timestamp.ZERO));
+      tryRecordEdit(RowState.ofDelete(expected.getKey(), Timestamp.ZERO));
       return;
     }
     List<Value> values =
         table.getCellColumns().stream()
-            .map(column -> requireValue(findExpectedCell(column, expected, reference), column))
+            .map(column -> requireValue(expected.findCell(column), column))
             .toList();
-    rows.insertRow(RowState.ofInsert(expected.key(), Timestamp.ZERO, createCells(values)));
+    rows.insertRow(RowState.ofInsert(expected.getKey(), Timestamp.ZERO, createCells(values)));
   }
 
   private void recoverCells(
-      RowState expected, RowState reference, List<Value> values, Predicate<Column> isLost) {
+      ExpectedRows.Row expected, List<Value> values, Predicate<Column> isLost) {
+    RowKey key = expected.getKey();
     List<Cell> restoredCells = new ArrayList<>();
     List<Cell> editedCells = new ArrayList<>();
     List<Value> finalValues = new ArrayList<>(values);
-    boolean isSuperseded = false;
     for (int index = 0; index < values.size(); index++) {
       Column column = table.getCellColumns().get(index);
-      ExpectedCell cell = findExpectedCell(column, expected, reference);
-      if (isLost.test(column) || isConverted(column, cell, values.get(index))) {
-        finalValues.set(index, requireValue(cell, column));
+      CellAction action =
+          isLost.test(column) ? CellAction.RESTORE : examineCell(expected, values, index);
+      if (action == CellAction.RESTORE) {
+        finalValues.set(index, requireValue(expected.findCell(column), column));
         restoredCells.add(new Cell(column.id(), Timestamp.ZERO, finalValues.get(index)));
-      } else if (!values.get(index).equals(cell.value())) {
-        isSuperseded |= cell.isSuperseded();
-        if (cell.value() == null && !hadCaptureGap) {
-          unverifiedCellCount++;
-        } else if (!cell.isSuperseded()) {
-          editedCells.add(new Cell(column.id(), Timestamp.ZERO, values.get(index)));
-        }
+      } else if (action == CellAction.RECORD) {
+        editedCells.add(new Cell(column.id(), Timestamp.ZERO, values.get(index)));
       }
     }
     if (!restoredCells.isEmpty()) {
-      rows.updateRow(expected.key(), restoredCells);
+      rows.updateRow(key, restoredCells);
     }
-    saveSupersededRow(expected.key(), isSuperseded ? values : null);
     // Only an INSERT writes the spelling of an ambiguous key.
     boolean isKeyEdited =
         table.getKeyColumns().stream()
@@ -263,62 +335,85 @@ final class RowRecovery {
                 column -> editedCells.stream().anyMatch(cell -> cell.columnId() == column.id()));
     RowState change =
         isKeyEdited
-            ? RowState.ofInsert(expected.key(), Timestamp.ZERO, createCells(finalValues))
-            : RowState.ofUpdate(expected.key(), editedCells);
+            ? RowState.ofInsert(key, Timestamp.ZERO, createCells(finalValues))
+            : RowState.ofUpdate(key, editedCells);
     if (!editedCells.isEmpty() && !tryRecordEdit(change)) {
-      recoverCells(expected, reference, finalValues, column -> true);
+      recoverCells(expected, finalValues, column -> true);
     }
+  }
+
+  /** Decides on the value at {@code index}, and copies the row if a missed write could be lost. */
+  private CellAction examineCell(ExpectedRows.Row expected, List<Value> values, int index) {
+    Column column = table.getCellColumns().get(index);
+    ExpectedRows.ExpectedCell cell = expected.findCell(column);
+    Value value = values.get(index);
+    if (value.equals(cell.value())) {
+      return CellAction.NONE;
+    } else if (suspectedLoss.isLostValue(column, value)) {
+      return CellAction.RESTORE;
+    } else if (isConverted(column, cell, value)) {
+      if (cell.value() == null || !loss.affinitiesByColumn().containsKey(column)) {
+        keepUnverifiedRow(
+            expected.getKey(), "a change of type explains the values of " + column.name());
+      }
+      return CellAction.RESTORE;
+    }
+    return switch (cell.relation()) {
+      case SAME -> CellAction.RECORD;
+      case LATER -> {
+        Delivery delivery = expected.findCellDelivery(column);
+        keepSupersededRow(expected.getKey(), delivery);
+        yield delivery == Delivery.DATED ? CellAction.NONE : CellAction.RESTORE;
+      }
+      case EARLIER -> {
+        unverifiedCellCount += context.reference.isEmpty() ? 0 : 1;
+        yield context.reference.isEmpty() ? CellAction.RECORD : CellAction.NONE;
+      }
+      case MIGRATED -> {
+        Optional<Boolean> isMatch = expected.matchesAfterMigration(column, values);
+        if (isMatch.isEmpty()) {
+          keepUnverifiedRow(
+              expected.getKey(), "a later migration drops or replaces " + column.name());
+        }
+        yield isMatch.orElse(true) ? CellAction.NONE : CellAction.RECORD;
+      }
+    };
   }
 
   /**
-   * Returns whether {@code value} can be the expected value after a change of the column's type.
+   * Returns whether {@code value} can be the expected value after a change of the column's type. A
+   * recreated table can have had any type in between.
    */
-  private boolean isConverted(Column column, ExpectedCell cell, Value value) {
-    Affinity affinity = loss.affinitiesByColumn().get(column);
-    if (affinity == null || value.equals(cell.value())) {
-      return false;
-    }
-    return cell.value() == null
-        || Affinities.convertValue(
-                database,
-                Affinities.convertValue(database, cell.value(), affinity),
-                column.affinity())
-            .equals(value);
+  private boolean isConverted(Column column, ExpectedRows.ExpectedCell cell, Value value) {
+    Value expected = cell.value();
+    boolean hasOtherType = loss.affinitiesByColumn().containsKey(column);
+    return expected == null
+        ? hasOtherType
+        : (hasOtherType || isRecreated)
+            && !expected.equals(value)
+            && Stream.of(Affinity.values())
+                .anyMatch(affinity -> convertValue(column, expected, affinity).equals(value));
   }
 
-  private ExpectedCell findExpectedCell(Column column, RowState expected, RowState reference) {
-    Cell cell = expected.findCell(column.id());
-    if (cell != null && cell.value() != null) {
-      return new ExpectedCell(cell.value(), false);
-    }
-    Column referenceColumn = referenceTable == null ? null : referenceTable.findColumn(column.id());
-    if (referenceColumn != null && referenceColumn.isDropped()) {
-      return new ExpectedCell(column.defaultValue(), true);
-    }
-    Cell referenceCell =
-        Objects.requireNonNullElse(
-            reference.findCell(column.id()),
-            new Cell(
-                column.id(),
-                Objects.requireNonNullElse(reference.deleteTime(), Timestamp.ZERO),
-                column.defaultValue()));
-    int order =
-        referenceCell.timestamp().compareTo(cell == null ? Timestamp.ZERO : cell.timestamp());
-    return new ExpectedCell(order >= 0 ? referenceCell.value() : null, order > 0);
+  private Value convertValue(Column column, Value value, Affinity affinity) {
+    return Affinities.convertValue(
+        database, Affinities.convertValue(database, value, affinity), column.affinity());
   }
 
-  private Value requireValue(ExpectedCell cell, Column column) {
-    Value value = cell.value();
+  private Value requireValue(ExpectedRows.ExpectedCell cell, Column column) {
     if (context.reference.isEmpty()) {
       throw new ReferenceNeededException(
           table.getName(), "it lacks the replicated values of " + column.name());
-    } else if (value == null) {
+    } else if (cell.relation() == ExpectedRows.Relation.EARLIER) {
       throw new SynclineException(
           Text.format(
               "cannot restore %s.%s: the reference lacks a write that this site had; sync, then repair with a newer reference",
               table.getName(), column.name()));
+    } else if (cell.value() == null) {
+      context.deferredValues.addColumns(table, List.of(column));
     }
     // The reference has no value for a row that it has deleted; the merge deletes it here too.
+    Value value = Objects.requireNonNullElse(cell.value(), column.defaultValue());
     return value.equals(Value.NULL) && column.isNotNull()
         ? TableRestoration.createPlaceholder(column)
         : value;
@@ -332,10 +427,18 @@ final class RowRecovery {
         .toList();
   }
 
-  private void saveSupersededRow(RowKey key, @Nullable List<Value> values) {
-    if (values != null) {
+  private void keepSupersededRow(RowKey key, Delivery delivery) {
+    if (delivery == Delivery.UNKNOWN) {
+      keepUnverifiedRow(key, "this site has collected their row clocks, and may lack late edits");
+      needsDecision = true;
+    } else {
       supersededRows.keepRow(key);
     }
+  }
+
+  private void keepUnverifiedRow(RowKey key, String reason) {
+    unverifiedRows.keepRow(key);
+    unverifiedReasons.add(reason);
   }
 
   /** Keeps a copy of the row instead, and returns false, if the edit is too large to be sealed. */
@@ -363,10 +466,9 @@ final class RowRecovery {
     return true;
   }
 
-  /**
-   * The value that a cell has without missed edits, or null if the reference is too old to tell.
-   *
-   * @param isSuperseded whether the value comes from a write that the site has not merged yet
-   */
-  private record ExpectedCell(@Nullable Value value, boolean isSuperseded) {}
+  private enum CellAction {
+    NONE,
+    RESTORE,
+    RECORD
+  }
 }

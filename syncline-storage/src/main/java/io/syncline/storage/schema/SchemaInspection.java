@@ -45,7 +45,11 @@ final class SchemaInspection {
     objects.forEach(object -> objectsByKey.put(object.getKey(), object));
     objects.stream()
         .dropWhile(object -> !object.name().equals(Capture.getSentinelTableName()))
-        .filter(object -> object.isTable() && catalog.findLiveTable(object.name()).isPresent())
+        .filter(
+            object ->
+                object.isTable()
+                    && (catalog.findLiveTable(object.name()).isPresent()
+                        || !expectedEntries.containsKey(object.getKey())))
         .forEach(table -> recreatedTableKeys.add(table.getKey()));
     for (Table table : catalog.getLiveTables()) {
       objects.stream()
@@ -85,6 +89,23 @@ final class SchemaInspection {
   /** Returns whether the table and its capture triggers are as Syncline left them. */
   boolean isIntact(Table table) {
     return isUnchanged("table " + table.getName()) && !hasChangedCapture(table.getName());
+  }
+
+  /**
+   * Returns whether DROP TABLE may have removed the table, whatever has its name now. ALTER TABLE
+   * keeps its position in sqlite_schema, its triggers and its guard indexes.
+   */
+  boolean mayBeDropped(Table table) {
+    String name = table.getName();
+    if (isIntact(table)) {
+      return false;
+    }
+    return recreatedTableKeys.contains("table " + findPresentName(name))
+        || !objectsByKey.containsKey("table " + Capture.getSentinelTableName())
+        || expectedEntries.entrySet().stream()
+            .filter(entry -> SqlText.isSameName(entry.getValue().tableName(), name))
+            .map(Map.Entry::getKey)
+            .noneMatch(key -> SchemaBaseline.isCaptureObject(key) && objectsByKey.containsKey(key));
   }
 
   /** Returns the indexes, views and triggers that must be removed to end the drift. */

@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +45,21 @@ public final class SchemaRepair {
   private final Database database;
   private final Outbox outbox;
   private final RepairReport report = new RepairReport();
+  private final DeferredValues deferredValues = new DeferredValues();
+  private final Predicate<Database> hasOldEditsOf;
 
   public SchemaRepair(ReplicaSchema schema) {
+    this(schema, reference -> false);
+  }
+
+  /**
+   * Prepares a repair.
+   *
+   * @param hasOldEditsOf whether the site has merged all edits of a reference that precede the
+   *     site's horizon
+   */
+  public SchemaRepair(ReplicaSchema schema, Predicate<Database> hasOldEditsOf) {
+    this.hasOldEditsOf = hasOldEditsOf;
     this.schema = schema;
     this.database = schema.getDatabase();
     outbox = new Outbox(database, schema.getSiteId(), schema.getClock());
@@ -65,7 +80,7 @@ public final class SchemaRepair {
     try (ReferenceReplica reference =
         referenceFile == null
             ? ReferenceReplica.createEmpty()
-            : ReferenceReplica.open(referenceFile, schema)) {
+            : ReferenceReplica.open(referenceFile, schema, hasOldEditsOf)) {
       runRepair(reference, referenceFile != null);
       return report.actions();
     }
@@ -86,7 +101,7 @@ public final class SchemaRepair {
    * triggers disabled. It takes the write lock only for the rows that differ from the reference.
    */
   public void compareTables(Path referenceFile) {
-    try (ReferenceReplica reference = ReferenceReplica.open(referenceFile, schema)) {
+    try (ReferenceReplica reference = ReferenceReplica.open(referenceFile, schema, hasOldEditsOf)) {
       DifferingRows differingRows = new DifferingRows(database, reference);
       Catalog catalog = schema.getCatalog();
       List<Table> tables =
@@ -100,16 +115,37 @@ public final class SchemaRepair {
               throw new SynclineException("the schema changed during the comparison; repair again");
             }
             outbox.reconcileRows(catalog);
-            RowRecovery.Context context =
-                createContext(reference, new RemovedWrites(database, catalog));
-            List<SchemaObject> triggers = dropTriggers(catalog);
-            tables.forEach(
-                table ->
+            writeWithoutTriggers(
+                reference,
+                tables,
+                (context, table) ->
                     new RowRecovery(context, table, Loss.NONE)
                         .recoverRows(consumer -> differingRows.forEachKey(table, consumer)));
-            triggers.forEach(trigger -> database.executeScript(trigger.sql()));
-            schema.getRunner().reinstallCapture(catalog);
+            restoreDeferredValues(reference);
           });
+    }
+  }
+
+  private void writeWithoutTriggers(
+      ReferenceReplica reference,
+      List<Table> tables,
+      BiConsumer<RowRecovery.Context, Table> writer) {
+    Catalog catalog = schema.getCatalog();
+    RowRecovery.Context context = createContext(reference, new RemovedWrites(database, catalog));
+    List<SchemaObject> triggers = dropTriggers(catalog);
+    tables.forEach(table -> writer.accept(context, table));
+    triggers.forEach(trigger -> database.executeScript(trigger.sql()));
+    schema.getRunner().reinstallCapture(catalog);
+  }
+
+  private void restoreDeferredValues(ReferenceReplica reference) {
+    if (!deferredValues.isEmpty() && schema.getVersion() < reference.getSchemaVersion()) {
+      deferredValues.applyMigrations(schema, reference.getSchemaVersion());
+      List<Table> tables = deferredValues.listLiveTables(schema.getCatalog());
+      writeWithoutTriggers(reference, tables, deferredValues::restoreValues);
+      tables.forEach(
+          table -> new BrokenLocalObjects(schema).rebuildSearchIndexes(table.getName(), report));
+      report.actions().add("migrated to the reference's schema version " + schema.getVersion());
     }
   }
 
@@ -125,6 +161,7 @@ public final class SchemaRepair {
               report.actions().add("reinstalled capture");
             }
             dropBrokenIndexes();
+            restoreDeferredValues(reference);
           });
     }
   }
@@ -165,12 +202,21 @@ public final class SchemaRepair {
       boolean canRecoverRows) {
     Catalog catalog = schema.getCatalog();
     database.executeScript("PRAGMA ignore_check_constraints = ON");
+    DropCascades cascades = new DropCascades(schema, reference);
+    RemovedWrites removedWrites = removeCascades(cascades, reference, canRecoverRows);
+    catalog.getLiveTables().forEach(this::dropEmptySubstitute);
     catalog.getLiveTables().stream()
         .map(Table::getName)
         .filter(schema.inspectSchema()::hasCaptureGap)
         .forEach(gapTables::add);
     dropBrokenIndexes();
-    undoRenames(emptyCopy, catalog, gapTables);
+    // ALTER TABLE otherwise fails on each trigger or view that names a dropped table.
+    database.executeScript("PRAGMA writable_schema = ON");
+    try {
+      undoRenames(emptyCopy, catalog, gapTables);
+    } finally {
+      database.executeScript("PRAGMA writable_schema = OFF");
+    }
     SchemaInspection inspection = schema.inspectSchema();
     Map<Table, TableRestoration> restorations = new LinkedHashMap<>();
     for (Table table : catalog.getLiveTables()) {
@@ -183,7 +229,6 @@ public final class SchemaRepair {
         }
       }
     }
-    RemovedWrites removedWrites = removeCascades(reference, canRecoverRows);
     if (!gapTables.isEmpty() && !canRecoverRows) {
       throw new ReferenceNeededException(
           String.join(", ", gapTables), "writes may not have been captured");
@@ -202,7 +247,14 @@ public final class SchemaRepair {
         .forEach(
             table ->
                 new RowRecovery(context, table, losses.getOrDefault(table, Loss.NONE))
-                    .recoverAllRows());
+                    .recoverAllRows(
+                        new SuspectedLoss.Cause(
+                            restorations.containsKey(table),
+                            restorations.containsKey(table)
+                                && (inspection.mayBeDropped(table)
+                                    || inspection.isRenamed(table.getName())),
+                            inspection.isRenamed(table.getName()),
+                            cascades.listCascadeColumns(table))));
     publishedObjects.stream()
         .filter(object -> !object.isTrigger())
         .forEach(object -> restoreObject(object, inspection));
@@ -224,9 +276,10 @@ public final class SchemaRepair {
   }
 
   /** A repair from the local rows takes them as they are, and so keeps the cascades. */
-  private RemovedWrites removeCascades(ReferenceReplica reference, boolean canRecoverRows) {
+  private RemovedWrites removeCascades(
+      DropCascades cascades, ReferenceReplica reference, boolean canRecoverRows) {
     RemovedWrites removedWrites = new RemovedWrites(database, schema.getCatalog());
-    for (DropCascades.Cascade cascade : new DropCascades(schema, reference).findCascades()) {
+    for (DropCascades.Cascade cascade : cascades.findCascades()) {
       if (!canRecoverRows) {
         throw new ReferenceNeededException(
             cascade.foreignKey().child().getName(), cascade.toString());
@@ -246,7 +299,7 @@ public final class SchemaRepair {
     UnsealedRows unsealedRows = new UnsealedRows(database, outbox);
     unsealedRows.updateIndex(schema.getCatalog());
     return new RowRecovery.Context(
-        database, outbox, unsealedRows, removedWrites, reference, report);
+        database, outbox, unsealedRows, removedWrites, deferredValues, reference, report);
   }
 
   private void dropBrokenIndexes() {
@@ -267,6 +320,21 @@ public final class SchemaRepair {
             .toList();
     triggers.forEach(trigger -> trigger.drop(database));
     return triggers;
+  }
+
+  /** Frees the name of a renamed {@code table} from a view or an empty table. */
+  private void dropEmptySubstitute(Table table) {
+    SchemaInspection inspection = schema.inspectSchema();
+    String name = table.getName();
+    if (inspection.isRenamed(name)
+        && schema.getCatalog().getLiveTables().stream()
+            .noneMatch(
+                other -> SqlText.isSameName(inspection.findPresentName(other.getName()), name))) {
+      SchemaObject.find(database, "table", name)
+          .filter(object -> database.queryLong("SELECT 1 FROM " + quoteIdentifier(name)) == 0)
+          .or(() -> SchemaObject.find(database, "view", name))
+          .ifPresent(this::removeUnexpectedObject);
+    }
   }
 
   /** Uses ALTER TABLE, so that local objects follow the names back. */

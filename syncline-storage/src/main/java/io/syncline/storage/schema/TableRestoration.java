@@ -20,11 +20,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Gives a replicated table its published name and definition again, keeping its rows. */
 final class TableRestoration {
+  private static final String CHANGED_TABLE = "_syncline_changed_table";
+
   private final Database database;
   private final Table table;
   private final SchemaObject definition;
@@ -62,6 +65,19 @@ final class TableRestoration {
                 index -> !present.get(index).name().equals(expected.columns().get(index).name()))
             .boxed()
             .toList();
+    for (ColumnInfo added : present.stream().skip(expected.columns().size()).toList()) {
+      if (expected.findColumn(added.name()).isPresent()) {
+        TableInfo current = TableInfo.readTable(database, table.getName());
+        String name = "added_" + added.name();
+        while (current.findColumn(name).isPresent() || expected.findColumn(name).isPresent()) {
+          name += "_";
+        }
+        renameColumn(added.name(), name);
+        report.add(
+            Text.format(
+                "renamed the added column %s.%s to %s", table.getName(), added.name(), name));
+      }
+    }
     positions.forEach(index -> renameColumn(present.get(index).name(), "_syncline_" + index));
     for (int index : positions) {
       String name = expected.columns().get(index).name();
@@ -103,22 +119,33 @@ final class TableRestoration {
     database.executeScript(
         Text.format(
             "PRAGMA legacy_alter_table = ON; ALTER TABLE %s RENAME TO %s; PRAGMA legacy_alter_table = OFF",
-            quoteIdentifier(table.getName()), quoteIdentifier(copyName)));
+            quoteIdentifier(table.getName()), CHANGED_TABLE));
     database.executeScript(definition.sql());
     Loss loss = findLoss(present);
+    boolean hasExtraColumns =
+        present.getStoredColumns().stream()
+            .anyMatch(column -> expected.findColumn(column.name()).isEmpty());
+    if (!loss.isWholeTable()) {
+      copyRows(CHANGED_TABLE, loss.columns(), findRowidName(CHANGED_TABLE, present));
+    }
+    if (loss.isWholeTable() || hasExtraColumns) {
+      // The copy has no constraints: a foreign key would restrict the deletes of its parent.
+      database.executeScript(
+          Text.format(
+              "CREATE TABLE %s AS SELECT %s FROM %s",
+              quoteIdentifier(copyName),
+              present.getStoredColumns().stream()
+                  .map(column -> quoteIdentifier(column.name()))
+                  .collect(Collectors.joining(", ")),
+              CHANGED_TABLE));
+    }
+    database.executeScript("DROP TABLE " + CHANGED_TABLE);
     if (loss.isWholeTable()) {
       report.add(
           Text.format(
               "restored table %s from the reference, because its key had changed; %s keeps the rows that it had",
               table.getName(), copyName));
       return loss;
-    }
-    copyRows(copyName, loss.columns(), findRowidName(copyName, present));
-    boolean hasExtraColumns =
-        present.getStoredColumns().stream()
-            .anyMatch(column -> expected.findColumn(column.name()).isEmpty());
-    if (!hasExtraColumns) {
-      database.executeScript("DROP TABLE " + quoteIdentifier(copyName));
     }
     report.add(
         "restored the definition of table "

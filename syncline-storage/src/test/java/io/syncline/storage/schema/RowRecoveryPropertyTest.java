@@ -2,17 +2,18 @@ package io.syncline.storage.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.migration.Migration;
-import io.syncline.core.time.Clock;
+import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random edits and syncs, then writes without capture, then a repair against an old or new
@@ -22,32 +23,70 @@ class RowRecoveryPropertyTest {
   private static final long SEED_COUNT = Long.getLong("syncline.fuzz.seedCount", 40);
   private static final String ROWS = "SELECT * FROM t ORDER BY id";
 
-  @TempDir Path directory;
+  private static final List<String> MIGRATIONS =
+      List.of(
+          "UPDATE t SET a = a * 10 + 1",
+          "UPDATE t SET b = b * 10 + a",
+          "UPDATE t SET a = b, b = a",
+          "UPDATE t SET b = b + 7");
 
-  @Test
-  void convergesAndKeepsWritesThatNoOtherSiteContests() {
-    Path source = directory.resolve("source.db");
-    try (Database database = Database.create(source, Clock.SYSTEM)) {
-      database.executeScript(
-          "CREATE TABLE t(id TEXT PRIMARY KEY COLLATE NOCASE, a, b); INSERT INTO t VALUES ('k0', 0, 0), ('k1', 0, 0), ('k2', 0, 0)");
-    }
-    for (long seed = 0; seed < SEED_COUNT; seed++) {
-      Path depotFile = directory.resolve("depot.db");
-      Path deviceFile = directory.resolve("device.db");
-      List<Migration> migrations = Adoption.adoptDatabase(source, depotFile, 1, Clock.SYSTEM);
-      try (Replica depot = Replica.create(depotFile, 1, Clock.SYSTEM)) {
-        migrations.forEach(depot.getSchema()::addMigration);
-        depot.getSchema().applyPendingMigrations();
-        depot.writeSnapshot(deviceFile);
-        try (Replica device = Replica.createFromSnapshot(deviceFile, 2, Clock.SYSTEM)) {
-          checkHistory(seed, depot, device);
-        }
-      }
-      List.of(depotFile, deviceFile).forEach(DatabaseFiles::deleteDatabase);
-    }
+  private RepairFleet fleet;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) {
+    fleet =
+        new RepairFleet(
+            directory,
+            "CREATE TABLE t(id TEXT PRIMARY KEY COLLATE NOCASE, a, b); INSERT INTO t VALUES ('k0', 0, 0), ('k1', 0, 0), ('k2', 0, 0)");
   }
 
-  private void checkHistory(long seed, Replica depot, Replica device) {
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, SEED_COUNT);
+  }
+
+  /** The reference can lag, be ahead by late edits, and be ahead by transforms. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void recordsNoEditIfNoWriteWasMissed(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Replica> replicas = List.of(fleet.depot, fleet.device, fleet.otherDevice);
+    for (int count = random.nextInt(4, 16); count > 0; count--) {
+      Replica replica = replicas.get(random.nextInt(3));
+      switch (random.nextInt(7)) {
+        case 0 -> fleet.publishMigration(MIGRATIONS.get(random.nextInt(MIGRATIONS.size())));
+        case 1 -> fleet.device.applyPendingMigrations();
+        case 2, 3 -> writeRows(replica, random);
+        default -> SchemaRepairTest.sendEdits(replica, replicas.get(random.nextInt(2)));
+      }
+    }
+    Database database = fleet.device.getDatabase();
+    database.runInTransaction(
+        () -> fleet.device.getOutbox().reconcileRows(fleet.device.getSchema().getCatalog()));
+    switch (random.nextInt(3)) {
+      case 0 -> SchemaRepairTest.dropCaptureTriggers(fleet.device);
+      case 1 -> database.executeScript("DROP TABLE t");
+      default ->
+          database.executeScript(
+              "CREATE TABLE u AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t AS SELECT * FROM u");
+    }
+
+    RepairReport report = repairDevice(fleet.writeReference());
+
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.actions()).contains("recorded 0 missed edits to t");
+    fleet.queryConvergedRows(ROWS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void convergesAndKeepsWritesThatNoOtherSiteContests(long seed) {
+    Replica depot = fleet.depot;
+    Replica device = fleet.device;
     SplittableRandom random = new SplittableRandom(seed);
     for (int count = random.nextInt(6); count > 0; count--) {
       Replica author = random.nextBoolean() ? depot : device;
@@ -56,8 +95,7 @@ class RowRecoveryPropertyTest {
         SchemaRepairTest.sendEdits(author, author.equals(depot) ? device : depot);
       }
     }
-    Path reference = directory.resolve("reference.db");
-    depot.writeSnapshot(reference);
+    Path reference = fleet.writeReference();
     boolean isContested = random.nextBoolean();
     if (!isContested) {
       SchemaRepairTest.sendEdits(depot, device);
@@ -73,16 +111,24 @@ class RowRecoveryPropertyTest {
     }
     List<String> localRows = TestSite.queryRows(device.getDatabase(), ROWS);
 
-    new SchemaRepair(device.getSchema()).repairSchema(reference);
-    SchemaRepairTest.sendEdits(device, depot);
-    SchemaRepairTest.sendEdits(depot, device);
+    repairDevice(reference);
 
-    List<String> depotRows = TestSite.queryRows(depot.getDatabase(), ROWS);
-    assertThat(TestSite.queryRows(device.getDatabase(), ROWS))
-        .as("seed=%d", seed)
-        .isEqualTo(depotRows);
+    List<String> rows = fleet.queryConvergedRows(ROWS);
     if (!isContested) {
-      assertThat(depotRows).as("seed=%d", seed).isEqualTo(localRows);
+      assertThat(rows).isEqualTo(localRows);
+    }
+  }
+
+  /** If {@code reference} is refused, the depot first gets both devices' edits. */
+  private RepairReport repairDevice(Path reference) {
+    try {
+      return fleet.repairDevice(reference);
+    } catch (SynclineException e) {
+      assertThat(e).hasMessageContaining("newer reference");
+      assertThat(fleet.device.getSchema().findDrift()).isNotEmpty();
+      SchemaRepairTest.sendEdits(fleet.device, fleet.depot);
+      SchemaRepairTest.sendEdits(fleet.otherDevice, fleet.depot);
+      return fleet.repairDevice(fleet.writeReference());
     }
   }
 

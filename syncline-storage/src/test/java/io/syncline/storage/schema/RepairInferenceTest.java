@@ -1,0 +1,230 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.time.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.storage.ReplicaRepair;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which differences a repair replicates as writes, and which it undoes as the effects of DDL. */
+class RepairInferenceTest {
+  private static final String JOB_COLUMNS = "(id INTEGER PRIMARY KEY, zip TEXT, price INTEGER)";
+  private static final String SCHEMA =
+      "CREATE TABLE job"
+          + JOB_COLUMNS
+          + """
+          ; CREATE TABLE line(id TEXT PRIMARY KEY NOT NULL, job INTEGER REFERENCES job ON DELETE CASCADE);
+          INSERT INTO job VALUES (1, '01', 10), (2, '02', 20), (3, 'x', 30);
+          INSERT INTO line VALUES ('01', 1), ('b', 2), ('c', 3), ('orphan', 9)""";
+  private static final String JOBS = "SELECT * FROM job ORDER BY id";
+  private static final String ORIGINAL_JOBS = "1,'01',10 2,'02',20 3,'x',30";
+  private static final String TRANSFORM = "UPDATE job SET price = price * 100";
+
+  private RepairFleet fleet;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) {
+    fleet = new RepairFleet(directory, SCHEMA);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          DROP TABLE job; CREATE TABLE job$COLUMNS => $ORIGINAL => 0
+          DROP TABLE job; CREATE TABLE job$COLUMNS; INSERT INTO job VALUES (4, 'n', 4) => $ORIGINAL 4,'n',4 => 0
+          DROP TABLE job; CREATE TABLE job$COLUMNS; INSERT INTO job VALUES (1, 'n', 4) => $ORIGINAL => 1
+          ALTER TABLE job RENAME TO old; CREATE TABLE job$COLUMNS; UPDATE old SET price = 3 WHERE id = 3 => 1,'01',10 2,'02',20 3,'x',3 => 0
+          ALTER TABLE job RENAME TO old; CREATE VIEW job AS SELECT * FROM old => $ORIGINAL => 0
+          ALTER TABLE job RENAME TO old; CREATE TABLE job$COLUMNS; INSERT INTO job VALUES (4, 'n', 4) => $ORIGINAL 4,'n',4 => 0
+          ALTER TABLE job RENAME TO old; CREATE TABLE job$COLUMNS; INSERT INTO job SELECT * FROM old LIMIT 2 => $ORIGINAL => 1
+          ALTER TABLE job RENAME price TO old; ALTER TABLE job ADD price REAL; UPDATE job SET price = old / 3.0 => $ORIGINAL => 0
+          CREATE TABLE j AS SELECT id, zip FROM job; $REPLACE; ALTER TABLE job ADD price INTEGER => $ORIGINAL => 1
+          CREATE TABLE j$COLUMNS; INSERT INTO j SELECT id, iif(id < 3, zip + 0, zip), price FROM job; $REPLACE => $ORIGINAL => 0
+          $REBUILD; DELETE FROM job WHERE id = 1; UPDATE job SET price = NULL WHERE id = 2 => 2,'02',NULL 3,'x',30 => 0
+          """)
+  void replicatesOnlyWhatDdlDoesNotExplain(String sql, String expectedJobs, int problemCount) {
+    executeStatements(sql);
+
+    RepairReport report = fleet.repairDevice(fleet.writeReference());
+
+    assertThat(report.problems())
+        .hasSize(problemCount)
+        .allMatch(problem -> problem.contains("local_unverified_job"));
+    assertThat(queryConverged(JOBS)).isEqualTo(expectedJobs.replace("$ORIGINAL", ORIGINAL_JOBS));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          $ENFORCE; $REBUILD => 01 b c orphan
+          $ENFORCE; DROP TABLE job => 01 b c orphan
+          $ENFORCE; DROP TABLE job; DROP TABLE line => 01 b c orphan
+          $ENFORCE; ALTER TABLE line RENAME TO item; DROP TABLE job => 01 b c orphan
+          $ENFORCE; ALTER TABLE line RENAME job TO parent; DROP TABLE job => 01 b c orphan
+          $ENFORCE; ALTER TABLE job RENAME TO old; DROP TABLE old => 01 b c orphan
+          $ENFORCE; $REBUILD; DELETE FROM line => 01 b c
+          $ENFORCE; DELETE FROM line WHERE job < 3; $REBUILD; DELETE FROM line => c
+          $ENFORCE; DELETE FROM line WHERE job = 2; DROP TABLE job; DROP TABLE line => 01 c orphan
+          $ENFORCE; DELETE FROM line WHERE job = 2; DROP TABLE line; DROP TABLE job => 01 c orphan
+          $ENFORCE; $UNCAPTURED; $REBUILD => 01 b c orphan
+          DELETE FROM line WHERE job = 2; DROP TABLE job => 01 c orphan
+          DELETE FROM line WHERE job = 2; $REBUILD => 01 c orphan
+          DELETE FROM line WHERE job < 9; ALTER TABLE job ADD note => orphan
+          DELETE FROM line WHERE job < 9; ALTER TABLE job RENAME TO old => orphan
+          DELETE FROM line WHERE job < 9; $UNCAPTURED => orphan
+          CREATE TABLE l(id NUMERIC, job); INSERT INTO l SELECT * FROM line; DROP TABLE line; CREATE TABLE line(id TEXT, job INT); INSERT INTO line SELECT * FROM l => 01 b c orphan
+          """)
+  void undoesCascadesAndKeepsDeletes(String sql, String expectedIds) {
+    executeStatements(sql);
+    SchemaRepairTest.sendEdits(fleet.device, fleet.depot);
+
+    fleet.repairDevice(fleet.writeReference());
+
+    assertThat(queryConverged("SELECT id FROM line ORDER BY id").replace("'", ""))
+        .isEqualTo(expectedIds);
+  }
+
+  @Test
+  void restoresHiddenInputsOfChainedTransforms() {
+    fleet.otherDevice.getDatabase().executeScript("UPDATE job SET zip = 'late' WHERE id = 1");
+    executeStatements("UPDATE job SET zip = 'own' WHERE id = 2; DROP TABLE job");
+    fleet.publishMigration(TRANSFORM);
+    fleet.publishMigration("UPDATE job SET zip = zip || price");
+
+    assertThat(fleet.repairDevice(fleet.writeReference()).problems()).isEmpty();
+
+    assertThat(queryConverged(JOBS)).isEqualTo("1,'late1000',1000 2,'own2000',2000 3,'x3000',3000");
+  }
+
+  @Test
+  void refusesToMigratePinnedSiteAndChangesNothing() {
+    fleet.device.getSchema().setPin(fleet.device.getSchema().getVersion());
+    executeStatements("DROP TABLE job");
+    fleet.publishMigration(TRANSFORM);
+
+    assertThatThrownBy(() -> fleet.repairDevice(fleet.writeReference()))
+        .hasMessageContaining("unpin");
+    fleet.device.getSchema().clearPin();
+    fleet.repairDevice(fleet.writeReference());
+
+    assertThat(queryConverged("SELECT price FROM job ORDER BY id")).isEqualTo("1000 2000 3000");
+  }
+
+  /** With 70 later batches, the reference has forgotten the record of the forked one. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "70, 1"})
+  void keepsEditsOfForkedChainBeforeHorizon(
+      int laterBatchCount, int problemCount, @TempDir Path directory) {
+    Path forkFile = directory.resolve("fork.db");
+    fleet.depot.writeSnapshot(forkFile);
+    try (Replica fork =
+        Replica.createFromSnapshot(forkFile, fleet.otherDevice.getSiteId(), Clock.SYSTEM)) {
+      fork.getDatabase()
+          .executeScript(
+              "UPDATE job SET price = 11 WHERE id = 1; DELETE FROM job WHERE id = 2; INSERT INTO job VALUES (4, 'n', 4)");
+      waitForNextMillisecond();
+      fleet.otherDevice.getDatabase().executeScript("UPDATE line SET job = 8 WHERE job = 9");
+      SchemaRepairTest.sendEdits(fleet.otherDevice, fleet.device);
+      SchemaRepairTest.sendEdits(fleet.otherDevice, fleet.depot);
+      fork.sealEdits();
+      fleet.depot.mergeBatches(fork.getSealedBatches().listBatches(0, 1), Map.of(1L, 1L));
+    }
+    for (int index = 0; index < laterBatchCount; index++) {
+      fleet.otherDevice.getDatabase().executeScript("UPDATE line SET job = job + 1 WHERE job > 3");
+      fleet.otherDevice.sealEdits();
+    }
+    SchemaRepairTest.sendEdits(fleet.otherDevice, fleet.depot);
+    Database database = fleet.device.getDatabase();
+    new Horizon(Timestamp.toClock(System.currentTimeMillis()), 1).storeHorizon(database);
+    executeStatements("$UNCAPTURED; UPDATE job SET price = 31 WHERE id = 3");
+
+    RepairReport report = fleet.repairDevice(fleet.writeReference());
+
+    assertThat(report.actions()).contains("recorded 1 missed edits to job");
+    assertThat(report.problems())
+        .filteredOn(problem -> problem.contains("of job"))
+        .hasSize(problemCount);
+    assertThat(TestSite.queryRows(database, JOBS))
+        .containsExactly("1,'01',11", "3,'x',31", "4,'n',4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "held",
+        "skipped",
+        "pending_update",
+        "conflict",
+        "difference",
+        "dropped",
+        "missed",
+        "restamping",
+        "clock_refusal",
+        "verified_schema"
+      })
+  void recreatesInternalTableThatNoMergeDependsOn(String name) {
+    executeStatements("UPDATE job SET price = 11 WHERE id = 1; DROP TABLE _syncline_" + name);
+
+    assertThat(new ReplicaRepair(fleet.device).repairReplica(null).problems()).isEmpty();
+
+    assertThat(queryConverged("SELECT price FROM job ORDER BY id")).isEqualTo("11 20 30");
+  }
+
+  private static void waitForNextMillisecond() {
+    long startMillis = System.currentTimeMillis();
+    while (System.currentTimeMillis() == startMillis) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private String queryConverged(String sql) {
+    return String.join(" ", fleet.queryConvergedRows(sql));
+  }
+
+  /** Runs each statement in its own millisecond, by which the outbox separates statements. */
+  private void executeStatements(String script) {
+    String sql =
+        script
+            .replace("$ENFORCE", "PRAGMA foreign_keys = ON")
+            .replace(
+                "$REBUILD", "CREATE TABLE j$COLUMNS; INSERT INTO j SELECT * FROM job; $REPLACE")
+            .replace(
+                "$REPLACE",
+                "PRAGMA legacy_alter_table = ON; DROP TABLE job; ALTER TABLE j RENAME TO job")
+            .replace("$COLUMNS", JOB_COLUMNS);
+    try (Database client = Database.open(fleet.device.getDatabase().getFile(), Clock.SYSTEM)) {
+      client.executeScript("PRAGMA foreign_keys = OFF");
+      for (String statement : sql.split("; ", -1)) {
+        if (statement.equals("$UNCAPTURED")) {
+          SchemaRepairTest.dropCaptureTriggers(fleet.device);
+        } else {
+          client.executeScript(statement);
+        }
+        waitForNextMillisecond();
+      }
+    }
+  }
+}
