@@ -38,9 +38,7 @@ def revoke_after_restore(fleet: Fleet, is_control: bool) -> None:
         shutil.rmtree(fleet.root / "hq")
         fleet.run_command("restore", "hq", fleet.root / "hq.backup")
 
-    revocation = fleet.run_command("revoke", "hq", "a", expected_code=None)
-    if revocation.returncode != 0:
-        return  # A refusal tells the operator that the laptop still has access.
+    revocation = fleet.run_command("revoke", "hq", "a")
     fleet.start_server("hq")
     fleet.execute_sql("a", "INSERT INTO job VALUES (1, 'written after the revocation')")
     fleet.run_command("sync", "a", expected_code=None)

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """SEC-3, SEC-4: withdrawing --key-destroyed by a second `revoke` does not revoke the depot's replacement."""
 
+import re
+
 from support import JOB_SQL
 from fleet import Fleet, check_equal, run_scenario
 
@@ -26,6 +28,12 @@ def withdraw_key_destroyed(fleet: Fleet, is_control: bool) -> None:
     result = fleet.run_command("revoke", "hq", "north", expected_code=None)
     sync_result = fleet.run_command("sync", "replacement", expected_code=None)
     check_equal(sync_result.returncode, 0, f"the replacement's sync ({sync_result.stderr}) after {result.stdout!r}")
+    if not is_control:
+        active_id, destroyed_id = re.findall(r"\[(\d+)]", result.stderr)
+        fleet.run_command("revoke", "hq", "north", "--site-id", destroyed_id)
+        fleet.run_command("sync", "replacement")
+        fleet.run_command("revoke", "hq", "north", "--site-id", active_id)
+        fleet.run_command("sync", "replacement", expected_code=1)
 
 
 run_scenario(withdraw_key_destroyed)

@@ -7,6 +7,8 @@ import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +27,12 @@ final class RevokeCommand extends SiteCommand {
           "For a depot whose disk and backups nobody else can have: accept the edits that only devices got from it, and do not rebuild those devices.")
   boolean isKeyDestroyed;
 
+  @Option(
+      names = "--site-id",
+      paramLabel = "ID",
+      description = "Selects one of several sites that have had NAME.")
+  @Nullable Integer siteId;
+
   @Mixin ReportOption reportOption;
 
   @Override
@@ -34,9 +42,10 @@ final class RevokeCommand extends SiteCommand {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
       depotCount =
           Futures.awaitResult(
-              isKeyDestroyed
-                  ? headquarters.revokeDestroyedSite(name)
-                  : headquarters.revokeSite(name));
+              headquarters.revokeSite(
+                  name,
+                  siteId == null ? OptionalInt.empty() : OptionalInt.of(siteId),
+                  isKeyDestroyed));
     }
     reportOption.printOutcome(
         getContext(),

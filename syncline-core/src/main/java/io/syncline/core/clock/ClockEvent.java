@@ -15,6 +15,8 @@ public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offs
     READING,
     /** A failed clock check against a depot whose own clock is verified. */
     REFUSAL,
+    /** A failed clock check that counts as a reading until the depot's clock is confirmed. */
+    UNCONFIRMED_REFUSAL,
     /** A passed clock check. */
     ACCEPTANCE
   }

@@ -49,7 +49,8 @@ final class StepSolver {
    */
   List<ClockCorrection> computeCorrections() {
     ClockEvent end = spans.get(spans.size() - 1).end;
-    boolean isChecked = end.kind() != ClockEvent.Kind.READING;
+    boolean isChecked =
+        end.kind() == ClockEvent.Kind.ACCEPTANCE || end.kind() == ClockEvent.Kind.REFUSAL;
     long backwardMillis = gaps.stream().mapToLong(gap -> gap.backwardStepMillis).sum();
     long endErrorMillis = isChecked ? end.getErrorMillis() : assumeEndError(backwardMillis);
     unassignedMillis = endErrorMillis - startErrorMillis + backwardMillis;

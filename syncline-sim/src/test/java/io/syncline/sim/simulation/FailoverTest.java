@@ -15,6 +15,7 @@ import io.syncline.sync.wire.ClockSkewException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -195,7 +196,8 @@ class FailoverTest extends SimulatedFleetTestBase {
     fleet.awaitResult(
         headquarters.callSite(
             (environment, site) ->
-                new Headquarters(environment, site).revokeDestroyedSite("depot")));
+                new Headquarters(environment, site)
+                    .revokeSite("depot", OptionalInt.empty(), true)));
 
     assertThat(syncDevice(reader, headquarters).pushedEditCount()).isZero();
 

@@ -18,6 +18,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -243,7 +244,8 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
     fleet.awaitResult(
         headquarters.callSite(
             (environment, site) ->
-                new Headquarters(environment, site).revokeDestroyedSite("stolen")));
+                new Headquarters(environment, site)
+                    .revokeSite("stolen", OptionalInt.empty(), true)));
     assertThat(syncDevice(device, headquarters).isSnapshotLoaded()).isFalse();
 
     revokeStolenDepot();

@@ -122,7 +122,7 @@ final class ClockSamples {
   }
 
   Optional<ClockEvent> findLastCheck() {
-    return findLastEvent("WHERE kind <> 'READING'");
+    return findLastEvent("WHERE kind IN ('ACCEPTANCE', 'REFUSAL')");
   }
 
   void setRefusal(long offsetMillis) {
@@ -155,6 +155,7 @@ final class ClockSamples {
 
   void clear() {
     database.execute("DELETE FROM _syncline_clock_event");
+    new ProvisionalRefusals(database).clearRefusals();
     clearRefusal();
   }
 
@@ -193,7 +194,7 @@ final class ClockSamples {
         && previous.sample().isContinuedBy(event.sample());
   }
 
-  private long getLastEventId() {
+  long getLastEventId() {
     return database.queryLong("SELECT max(id) FROM _syncline_clock_event");
   }
 

@@ -2,6 +2,7 @@ package io.syncline.storage.outbox;
 
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.ClockEvent;
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
@@ -268,10 +269,31 @@ public final class Outbox {
     database.runInTransaction(
         () -> {
           clockSamples.setRefusal(offsetMillis);
-          if (isDepotClockTrusted) {
-            clockSamples.recordEvent(ClockEvent.Kind.REFUSAL, offsetMillis);
-          }
+          clockSamples.recordEvent(
+              isDepotClockTrusted ? ClockEvent.Kind.REFUSAL : ClockEvent.Kind.UNCONFIRMED_REFUSAL,
+              offsetMillis);
         });
+  }
+
+  /**
+   * Like {@link #recordClockRefusal}, but {@link #resolveProvisionalRefusals} can overrule {@code
+   * isDepotClockTrusted}.
+   */
+  public void recordProvisionalRefusal(
+      long offsetMillis, boolean isDepotClockTrusted, ClockSample depotSample) {
+    database.runInTransaction(
+        () -> {
+          recordClockRefusal(offsetMillis, isDepotClockTrusted);
+          new ProvisionalRefusals(database).addRefusal(clockSamples.getLastEventId(), depotSample);
+        });
+  }
+
+  /**
+   * Call with the clock of a depot that has accepted this site's, before {@link
+   * #recordClockAccepted}.
+   */
+  public void resolveProvisionalRefusals(ClockSample depotSample) {
+    database.runInTransaction(() -> new ProvisionalRefusals(database).resolveRefusals(depotSample));
   }
 
   /**

@@ -2,7 +2,9 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.time.Uptime;
 import io.syncline.core.util.Text;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.Restamping;
@@ -41,6 +43,26 @@ class RestampingTest extends RestampingTestBase {
     restartProcess();
     clock.setError(0);
     clock.advanceTime(DAY);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void judgesProvisionalRefusalByTheDepotsLaterStep(boolean isDepotWrong, boolean isTrusted) {
+    clock.setError(isDepotWrong ? 0 : 2 * HOUR);
+    for (long minutes = 0; minutes < 2; minutes++) {
+      commitEdit();
+      outbox.recordProvisionalRefusal(
+          2 * HOUR, isTrusted, new ClockSample(minutes * MINUTE, new Uptime(7, minutes * MINUTE)));
+    }
+    clock.advanceTime(DAY);
+    rebootMachine();
+    clock.setError(0);
+    outbox.resolveProvisionalRefusals(
+        new ClockSample(DAY, new Uptime(8, MINUTE))); // Another depot.
+    outbox.resolveProvisionalRefusals(
+        new ClockSample(DAY + (isDepotWrong ? 2 * HOUR : 0), new Uptime(7, DAY)));
 
     assertThat(sealEdits()).isEqualTo(trueMillis);
   }

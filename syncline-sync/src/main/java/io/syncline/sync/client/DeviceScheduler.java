@@ -131,7 +131,10 @@ final class DeviceScheduler implements SealThrottle.Writer {
   CompletableFuture<DigestComparison> compareDigest(List<Address> depots) {
     checkRunning();
     Failover<DigestComparison> failover = createFailover(depots, new DigestSession(services));
-    return failover.start().whenComplete((result, failure) -> removeFailover(failover));
+    return failover
+        .start()
+        .exceptionallyCompose(this::recordRefusal)
+        .whenComplete((result, failure) -> removeFailover(failover));
   }
 
   CompletableFuture<Void> stop() {
@@ -205,12 +208,12 @@ final class DeviceScheduler implements SealThrottle.Writer {
   }
 
   /** Stores a clock refusal before the caller learns of it, since the process may then exit. */
-  private CompletableFuture<SyncResult> recordRefusal(Throwable failure) {
+  private <T> CompletableFuture<T> recordRefusal(Throwable failure) {
     RuntimeException cause = Futures.unwrapFailure(failure);
     if (cause instanceof ClockSkewException skew) {
       return services
           .getClockRecorder()
-          .recordRefusal(skew.getOffsetMillis(), skew.isPeerVerified())
+          .recordRefusal(skew)
           .thenCompose(unused -> CompletableFuture.failedFuture(cause));
     }
     return CompletableFuture.failedFuture(cause);

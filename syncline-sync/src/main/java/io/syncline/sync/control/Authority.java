@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -195,18 +196,24 @@ public final class Authority {
   /**
    * Revokes the sites named {@code name}. Revoking a site again changes nothing, except that it can
    * withdraw {@code isKeyDestroyed}.
+   *
+   * @param selectedId limits the revocation to one of the sites that have had the name
    */
-  SiteIdentity revokeSite(String name, boolean isKeyDestroyed) {
+  SiteIdentity revokeSite(String name, OptionalInt selectedId, boolean isKeyDestroyed) {
     SiteIdentity identity = findRequiredSite(name);
     if (identity.role() == Role.HEADQUARTERS) {
       throw new SynclineException("cannot revoke '" + name + "': it is headquarters");
     }
+    boolean isConfirmed = new RollbackGuard(store, clock, random).isConfirmed();
     return store.callInTransaction(
         view -> {
-          List<Integer> siteIds = findActiveSites(name, view);
-          if (siteIds.isEmpty() && !isKeyDestroyed) {
-            siteIds = findSites(name, siteId -> !view.isDistrusted(siteId));
+          if (selectedId.isEmpty() && !isConfirmed && findActiveSites(name, view).isEmpty()) {
+            throw new SynclineException(
+                Text.format(
+                    "nothing was revoked: '%s' with siteId=%d is revoked already, and this headquarters may have lost a later enrollment of that name, because it was restored or its machine has restarted. Run 'syncline serve' until 'fleet' lists that site, or pass --site-id",
+                    name, identity.siteId()));
           }
+          List<Integer> siteIds = selectRevokedSites(name, selectedId, isKeyDestroyed, view);
           for (int siteId : siteIds) {
             store.appendOwnRecord(
                 signRecord(
@@ -216,6 +223,31 @@ public final class Authority {
           }
           return identity;
         });
+  }
+
+  /** Returns the sites that need a new revocation record, and fails if the name is ambiguous. */
+  private List<Integer> selectRevokedSites(
+      String name, OptionalInt selectedId, boolean isKeyDestroyed, FleetView view) {
+    List<Integer> namedIds = findSites(name, siteId -> siteId == selectedId.orElse(siteId));
+    if (namedIds.isEmpty()) {
+      throw new SynclineException(
+          Text.format("no site named '%s' has siteId=%d", name, selectedId.orElseThrow()));
+    }
+    List<Integer> activeIds = namedIds.stream().filter(siteId -> !view.isRevoked(siteId)).toList();
+    List<Integer> withdrawnIds =
+        namedIds.stream()
+            .filter(
+                siteId -> !isKeyDestroyed && view.isRevoked(siteId) && !view.isDistrusted(siteId))
+            .toList();
+    if (activeIds.isEmpty()) {
+      return withdrawnIds;
+    } else if (withdrawnIds.stream().anyMatch(siteId -> view.findDepotKey(siteId).isPresent())) {
+      throw new SynclineException(
+          Text.format(
+              "nothing was revoked: '%s' names several sites. Pass --site-id with one of %s to revoke the active site, or with one of %s to withdraw --key-destroyed",
+              name, activeIds, withdrawnIds));
+    }
+    return activeIds;
   }
 
   SkippedPredecessor skipPredecessor(SkippedPredecessor skipped) {

@@ -7,6 +7,7 @@ import io.syncline.sync.security.SiteIdentity;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -77,9 +78,16 @@ public final class AuthorityOperations {
                 }));
   }
 
-  /** Revokes a site. Completes with the number of other depots that have stored the record. */
-  public CompletableFuture<Integer> revokeSite(String name, boolean isKeyDestroyed) {
-    return storeAndSpread(() -> authority.revokeSite(name, isKeyDestroyed));
+  /**
+   * Revokes a site. It first fetches the depots' records, because a restored headquarters may not
+   * know which site has the name. Completes with the number of other depots that have stored the
+   * record.
+   */
+  public CompletableFuture<Integer> revokeSite(
+      String name, OptionalInt siteId, boolean isKeyDestroyed) {
+    return exchangeRecords()
+        .thenCompose(
+            unused -> storeAndSpread(() -> authority.revokeSite(name, siteId, isKeyDestroyed)));
   }
 
   /** Declares a batch lost. Completes like {@link #revokeSite}. */

@@ -4,6 +4,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
@@ -154,6 +155,7 @@ final class InboundHandshake implements Link.Listener {
                     ClockComparison.describeOffset(offsetMillis)))
             .setEpochMillis(nowMillis)
             .setClockContinuity(depot.getClockMonitor().getContinuity())
+            .setClockReading(ClockComparison.encodeReading(services.getClock()))
             .setIsClockVerified(depot.getClockMonitor().isVerified()));
     return false;
   }
@@ -221,6 +223,7 @@ final class InboundHandshake implements Link.Listener {
         Welcome.newBuilder()
             .setEpochMillis(selectClock(hello).getEpochMillis())
             .setClockContinuity(depot.getClockMonitor().getContinuity())
+            .setClockReading(ClockComparison.encodeReading(services.getClock()))
             .setIsClockVerified(depot.getClockMonitor().isVerified())
             .setIsIsolated(depot.getGossip().isIsolated())
             .setVectorDifference(VectorCodec.encodeDifference(peerVector.get(), heads));
@@ -245,14 +248,17 @@ final class InboundHandshake implements Link.Listener {
         >= services.getSettings().maxDeviceCount();
   }
 
-  /** Takes the peer's time minus the depot's. Only a verified depot blames the peer. */
+  /**
+   * Takes the peer's time minus the depot's. Only a depot with a confirmed clock blames the peer.
+   */
   private void recordClockRefusal(long offsetMillis) {
     depot.getStatistics().recordClockRefusal();
     LOGGER.warn(
         "refused {}: its clock is {} this depot's",
         link.getPeer(),
         ClockComparison.describeOffset(offsetMillis));
-    if (depot.getClockMonitor().isVerified()) {
+    if (depot.getClockMonitor().isVerified()
+        || depot.getClockMonitor().getContinuity() == ClockContinuity.STEADY) {
       SiteRecord.Builder refusal = SiteRecord.newBuilder().setClockOffsetMillis(offsetMillis);
       Depot.runInBackground(depot.getGossip().publishSiteRecord(link.getPeer().siteId(), refusal));
     }

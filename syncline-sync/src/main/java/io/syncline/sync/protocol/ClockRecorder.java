@@ -1,14 +1,18 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.RestampedRanges;
+import io.syncline.sync.protocol.wire.Welcome;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
 import io.syncline.sync.wire.RestampCodec;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +34,14 @@ public final class ClockRecorder {
 
   /** Fails if the clock has stepped since the handshake. */
   public CompletableFuture<Boolean> recordAcceptance(OutboundHandshake.Agreement agreement) {
+    Welcome welcome = agreement.welcome();
     return recordAcceptance(
-        agreement.offsetMillis(), agreement.clockSteps(), agreement.welcome().getRestampedRanges());
+        agreement.offsetMillis(),
+        agreement.clockSteps(),
+        welcome.getRestampedRanges(),
+        welcome.hasClockReading()
+            ? ClockComparison.decodeReading(welcome.getClockReading())
+            : null);
   }
 
   /**
@@ -42,12 +52,23 @@ public final class ClockRecorder {
    */
   public CompletableFuture<Boolean> recordAcceptance(
       long offsetMillis, ClockStepDetector steps, RestampedRanges ranges) {
+    return recordAcceptance(offsetMillis, steps, ranges, null);
+  }
+
+  private CompletableFuture<Boolean> recordAcceptance(
+      long offsetMillis,
+      ClockStepDetector steps,
+      RestampedRanges ranges,
+      @Nullable ClockSample depotSample) {
     return replica.execute(
         opened ->
             opened
                 .getDatabase()
                 .runInTransaction(
                     () -> {
+                      if (depotSample != null) {
+                        opened.getOutbox().resolveProvisionalRefusals(depotSample);
+                      }
                       opened.getOutbox().recordClockAccepted(offsetMillis);
                       steps.checkNoStep();
                       opened
@@ -66,6 +87,27 @@ public final class ClockRecorder {
                 .findLastClockCheck()
                 .map(check -> ClockComparison.classifyContinuity(check, clock))
                 .orElse(ClockContinuity.UNMEASURED));
+  }
+
+  /**
+   * A refusal is final if the depot's uptime continues a confirmed time, and otherwise provisional.
+   */
+  public CompletableFuture<Boolean> recordRefusal(ClockSkewException skew) {
+    boolean isSteady = skew.getPeerContinuity() == ClockContinuity.STEADY;
+    ClockSample depotSample = skew.getPeerSample();
+    if (isSteady || depotSample == null) {
+      return recordRefusal(skew.getOffsetMillis(), isSteady || skew.isPeerVerified());
+    }
+    ClockStepDetector steps = new ClockStepDetector(clock);
+    return replica.execute(
+        opened -> {
+          if (!steps.hasStepped()) {
+            opened
+                .getOutbox()
+                .recordProvisionalRefusal(
+                    skew.getOffsetMillis(), skew.isPeerVerified(), depotSample);
+          }
+        });
   }
 
   /** Only the refusal of a verified depot moves edits; any other is only shown. */

@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.ClockContinuity;
@@ -126,7 +127,12 @@ public final class OutboundHandshake implements Link.Listener {
   private void receiveWelcome(Welcome welcome) {
     long offsetMillis =
         checkClock(
-            welcome.getEpochMillis(), welcome.getIsClockVerified(), welcome.getClockContinuity());
+            welcome.getEpochMillis(),
+            welcome.getIsClockVerified(),
+            welcome.getClockContinuity(),
+            welcome.hasClockReading()
+                ? ClockComparison.decodeReading(welcome.getClockReading())
+                : null);
     VersionVector peerVector =
         VectorCodec.applyDifference(sentVector, welcome.getVectorDifference());
     Agreement agreement =
@@ -144,13 +150,22 @@ public final class OutboundHandshake implements Link.Listener {
     }
     if (refusal.getReason() == Refusal.Reason.CLOCK_SKEW) {
       checkClock(
-          refusal.getEpochMillis(), refusal.getIsClockVerified(), refusal.getClockContinuity());
+          refusal.getEpochMillis(),
+          refusal.getIsClockVerified(),
+          refusal.getClockContinuity(),
+          refusal.hasClockReading()
+              ? ClockComparison.decodeReading(refusal.getClockReading())
+              : null);
     }
     throw Handshakes.toFailure(refusal);
   }
 
   /** Returns this site's offset. A comparison across a step of its own clock proves nothing. */
-  private long checkClock(long peerMillis, boolean isPeerVerified, ClockContinuity continuity) {
+  private long checkClock(
+      long peerMillis,
+      boolean isPeerVerified,
+      ClockContinuity continuity,
+      @Nullable ClockSample peerSample) {
     ClockComparison comparison =
         new ClockComparison(sentMillis, peerMillis, services.getClock().getEpochMillis());
     clockSteps.checkNoStep();
@@ -170,7 +185,8 @@ public final class OutboundHandshake implements Link.Listener {
               isPeerVerified ? "this site's clock" : "the clock that is wrong"),
           offsetMillis,
           isPeerVerified,
-          continuity);
+          continuity,
+          peerSample);
     }
     return comparison.getOffsetMillis();
   }

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -167,15 +168,17 @@ public final class Headquarters {
 
   /** Revokes a site. Completes with the number of serving sites that have stored the record. */
   public CompletableFuture<Integer> revokeSite(String name) {
-    return operations.revokeSite(name, false);
+    return revokeSite(name, OptionalInt.empty(), false);
   }
 
   /**
-   * Like {@link #revokeSite}, for a site whose keys nobody has. Devices still relay the ranges of
-   * such a depot, and do not rebuild their replicas.
+   * Revokes a site. A present {@code siteId} selects one of the sites that have had the name. If
+   * {@code isKeyDestroyed}, devices still relay the ranges of that depot, and do not rebuild their
+   * replicas.
    */
-  public CompletableFuture<Integer> revokeDestroyedSite(String name) {
-    return operations.revokeSite(name, true);
+  public CompletableFuture<Integer> revokeSite(
+      String name, OptionalInt siteId, boolean isKeyDestroyed) {
+    return operations.revokeSite(name, siteId, isKeyDestroyed);
   }
 
   /** Declares a batch lost, so that its successors apply. Completes like {@link #revokeSite}. */

@@ -3,8 +3,10 @@ package io.syncline.sync.wire;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
 import io.syncline.core.util.Text;
 import io.syncline.sync.protocol.wire.ClockContinuity;
+import io.syncline.sync.protocol.wire.ClockReading;
 import java.time.Duration;
 import java.util.OptionalLong;
 
@@ -49,6 +51,21 @@ public record ClockComparison(long sentMillis, long peerMillis, long receivedMil
     return offsetMillis.isEmpty() || reference.kind() == ClockEvent.Kind.READING
         ? ClockContinuity.UNMEASURED
         : ClockContinuity.STEADY;
+  }
+
+  public static ClockReading encodeReading(Clock clock) {
+    ClockSample sample = ClockSample.read(clock);
+    return ClockReading.newBuilder()
+        .setWallMillis(sample.wallMillis())
+        .setUptimeOriginId(sample.uptime().originId())
+        .setUptimeMillis(sample.uptime().millis())
+        .build();
+  }
+
+  public static ClockSample decodeReading(ClockReading reading) {
+    return new ClockSample(
+        checkEpochMillis(reading.getWallMillis()),
+        new Uptime(reading.getUptimeOriginId(), checkEpochMillis(reading.getUptimeMillis())));
   }
 
   /** Formats the size of an offset for messages, such as {@code 2 h 0 min 5 s}. */

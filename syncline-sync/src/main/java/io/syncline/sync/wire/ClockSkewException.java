@@ -1,7 +1,9 @@
 package io.syncline.sync.wire;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.clock.ClockSample;
 import io.syncline.sync.protocol.wire.ClockContinuity;
+import org.jspecify.annotations.Nullable;
 
 /** This site's clock, or a batch that it stamped, is more than five minutes from a peer's clock. */
 public final class ClockSkewException extends SynclineException {
@@ -11,14 +13,20 @@ public final class ClockSkewException extends SynclineException {
 
   private final boolean isPeerVerified;
   private final ClockContinuity peerContinuity;
+  private final transient @Nullable ClockSample peerSample;
 
   public ClockSkewException(String message, long offsetMillis, boolean isPeerVerified) {
-    this(message, offsetMillis, isPeerVerified, ClockContinuity.UNMEASURED);
+    this(message, offsetMillis, isPeerVerified, ClockContinuity.UNMEASURED, null);
   }
 
   public ClockSkewException(
-      String message, long offsetMillis, boolean isPeerVerified, ClockContinuity peerContinuity) {
+      String message,
+      long offsetMillis,
+      boolean isPeerVerified,
+      ClockContinuity peerContinuity,
+      @Nullable ClockSample peerSample) {
     super(message);
+    this.peerSample = peerSample;
     this.peerContinuity = peerContinuity;
     this.isPeerVerified = isPeerVerified;
     this.offsetMillis = offsetMillis;
@@ -32,6 +40,11 @@ public final class ClockSkewException extends SynclineException {
   /** Returns whether the peer is a depot whose clock has agreed with the other depots. */
   public boolean isPeerVerified() {
     return isPeerVerified;
+  }
+
+  /** Returns the peer's own clock at the comparison, if it sent it. */
+  public @Nullable ClockSample getPeerSample() {
+    return peerSample;
   }
 
   public ClockContinuity getPeerContinuity() {

@@ -26,6 +26,7 @@ import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.RecordingHandler;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,7 +68,7 @@ class AuthorizationTest extends ControlFleetTestBase {
   void deliversNoFrameOfRevokedSite() {
     ControlNode secondProcess = fleet.openNode(root.resolve("hq"), fleet.clock);
     new Authority(secondProcess.site.getControlStore(), fleet.clock, new SplittableRandom(1))
-        .revokeSite("laptop", false);
+        .revokeSite("laptop", OptionalInt.empty(), false);
 
     assertThat(connectLaptop(headquarters).awaitClose().orElseThrow())
         .hasMessageContaining("has been revoked");

@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""P8, SEC-3: a restored only depot does not know a name's second enrollment. revoke must fail until it does."""
+
+import shutil
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, check_equal, run_scenario
+
+
+def revoke_unknown_enrollment(fleet: Fleet, is_control: bool) -> None:
+    fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT)")
+    fleet.join_site("a", "device")
+    fleet.run_command("revoke", "hq", "a")
+    shutil.rmtree(fleet.root / "a")
+    (fleet.root / "a.credentials").unlink(missing_ok=True)
+    fleet.run_command("backup", "hq", fleet.root / "hq.backup")
+    fleet.add_devices("a")
+    if not is_control:
+        fleet.kill_server("hq")
+        shutil.rmtree(fleet.root / "hq")
+        fleet.run_command("restore", "hq", fleet.root / "hq.backup")
+        check_equal(fleet.run_command("revoke", "hq", "a", expected_code=None).returncode, 1, "exit code of revoke")
+        fleet.start_server("hq")
+    fleet.sync_device("a")
+    fleet.run_command("revoke", "hq", "a")
+    check_equal(
+        fleet.run_command("sync", "a", expected_code=None).returncode, 1, "exit code of the revoked site's sync"
+    )
+
+
+run_scenario(revoke_unknown_enrollment)
