@@ -41,6 +41,8 @@ expect_failure() {
 
 mkdir migrations
 echo 'CREATE TABLE job(id INTEGER PRIMARY KEY, title TEXT UNIQUE, euros REAL)' >migrations/V1__job.sql
+echo "CREATE TABLE part(id INTEGER PRIMARY KEY, code TEXT); INSERT INTO part VALUES (1, 'P1'), (2, 'P2')" \
+  >migrations/V2__part.sql
 "$old" init hq
 "$old" migrate hq migrations --yes
 start_server "$old" hq
@@ -57,20 +59,29 @@ insert_row early
 
 expect_failure 'while an earlier release uses it' "$new" status north
 expect_failure 'upgrade the depot' "$new" sync early
-for server in north hq south; do
+for server in north hq; do
   upgrade_server $server
   for site in hq north south early late; do insert_row $site; done
   "$new" sync early
 done
 
 echo 'ALTER TABLE job ADD cents INTEGER; UPDATE job SET cents = euros * 100; ALTER TABLE job DROP euros' \
-  >migrations/V2__cents.sql
+  >migrations/V3__cents.sql
+echo 'CREATE TABLE new_part(code TEXT PRIMARY KEY); INSERT INTO new_part SELECT code FROM part;
+  DROP TABLE part; ALTER TABLE new_part RENAME TO part' >migrations/V4__part_key.sql
 "$new" migrate hq migrations --yes
 expect_failure 'its own edits were delivered' "$old" sync late
+insert_row south
+for site in late south; do
+  [ "$(sqlite3 -cmd '.timeout 60000' $site/data.db 'SELECT schema_version, sum(id) FROM syncline_status, part')" = '2|3' ]
+done
+upgrade_server south
+"$new" sync south
 "$new" fleet hq
 insert_row late
 for site in late early hq north south; do
   "$new" sync $site
   [ "$(sqlite3 $site/data.db 'SELECT count(*) FROM job WHERE cents = 125')" = $row_count ]
+  [ "$(sqlite3 $site/data.db 'SELECT * FROM part ORDER BY code' | xargs)" = 'P1 P2' ]
 done
 echo "Every site has all $row_count rows."

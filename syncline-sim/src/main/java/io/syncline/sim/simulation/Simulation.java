@@ -9,6 +9,7 @@ import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.sim.simulation.runtime.Trace;
+import io.syncline.sim.simulation.workload.VersionRows;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.runtime.Futures;
 import java.nio.file.Path;
@@ -64,6 +65,10 @@ final class Simulation implements SiteListener {
   @Override
   public void onReplicaCommit(SimulatedSite site) {
     recorder.observeReplica(site);
+    if (site.hasReplica()) {
+      VersionRows.findDifference(site.getDatabase())
+          .ifPresent(difference -> recorder.getHistory().failures().add(site + ": " + difference));
+    }
   }
 
   private void runFleet() {

@@ -3,6 +3,7 @@ package io.syncline.storage.collection;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.log.VersionVector;
@@ -44,6 +45,7 @@ record HistorySource(
   boolean coversCut(Database database) {
     Horizon collected = Horizon.readHorizon(database);
     if (schemaVersion < collected.schemaVersion()
+        || lacksResidualBatch(database, collected)
         || !applied.covers(new CollectionCuts(database).readCut())) {
       return false;
     }
@@ -56,6 +58,18 @@ record HistorySource(
         heads.isEmpty() ? Map.of() : new AppliedBatches(database).getMaxClocks();
     return heads.stream()
         .allMatch(head -> head.minClock > maxClocks.getOrDefault(head.siteId, -1L));
+  }
+
+  /** No vector covers a residual batch; the schema version does. */
+  private boolean lacksResidualBatch(Database database, Horizon collected) {
+    return database
+        .queryList(
+            "SELECT content FROM _syncline_migration WHERE is_applied AND version > ?",
+            row -> Migration.decode(row.getBytes(0)).getResidualEffects().batches(),
+            schemaVersion)
+        .stream()
+        .flatMap(List::stream)
+        .anyMatch(batch -> batch.header().minClock() < collected.clock());
   }
 
   void encodeSource(ByteWriter writer) {

@@ -3,6 +3,7 @@ package io.syncline.sim.simulation.fault;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.ItemColumn;
 import io.syncline.sim.simulation.workload.MigrationGenerator;
+import io.syncline.sim.simulation.workload.VersionRows;
 import io.syncline.storage.Replica;
 import io.syncline.storage.schema.ReplicaSchema;
 import java.util.Map;
@@ -94,7 +95,9 @@ final class SchemaFaults implements FaultGroup {
   }
 
   private String generateMigration(Replica replica) {
-    String sql = generator.generateMigration(ItemColumn.readColumns(replica.getDatabase()));
+    String sql =
+        generator.generateMigration(ItemColumn.readColumns(replica.getDatabase()))
+            + VersionRows.formatStatements(replica.getSchema().getVersion() + 1);
     context.recordStep("plan version " + (replica.getSchema().getVersion() + 1) + ": " + sql);
     return sql;
   }

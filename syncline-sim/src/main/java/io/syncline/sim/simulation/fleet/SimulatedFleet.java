@@ -5,7 +5,9 @@ import io.syncline.sim.simulation.runtime.Scheduler;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
 import io.syncline.storage.Replica;
+import io.syncline.storage.schema.plan.MigrationPlan;
 import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.storage.schema.publish.MigrationWorkflow;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
@@ -14,6 +16,7 @@ import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
+import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -232,13 +235,22 @@ public final class SimulatedFleet implements AutoCloseable {
   }
 
   /**
-   * Plans the DDL that {@code sqlFactory} returns for the newest version that {@code site} knows.
+   * Plans and stages the file that {@code sqlFactory} returns for the newest version that {@code
+   * site} knows.
    */
   public static Migration planMigration(Site site, Function<Replica, String> sqlFactory) {
     try (Replica replica = openMigratedReplica(site)) {
-      return MigrationPlanner.planNext(
-              replica.getSchema().getMigrations(), sqlFactory.apply(replica), site.getClock())
-          .migration();
+      MigrationPlan plan =
+          MigrationPlanner.planNext(
+              replica.getSchema().getMigrations(), sqlFactory.apply(replica), site.getClock());
+      if (plan.dataScript() == null) {
+        return plan.migration();
+      }
+      try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+        return new MigrationWorkflow(replica.getSchema())
+            .prepareToPublish(List.of(plan), scratch.path())
+            .get(0);
+      }
     }
   }
 
