@@ -30,6 +30,9 @@ def edit_price_after_data_fix(fleet: Fleet, is_control: bool) -> None:
         f"a wrote 150 last, but price={price} and a lists {counts}; history: "
         f"{[(write['site'], write['value'], write['outcome']) for write in writes]}",
     )
+    check_true(price == 150 or fleet.get_status("hq")["dropped_value_count"] == 1, "hq does not list the write of 150")
+    outcomes = [write["outcome"] for write in writes if write["value"] == 150]
+    check_true(outcomes == ["current" if price == 150 else "dropped"], f"price={price}, but outcomes={outcomes}")
 
 
 run_scenario(edit_price_after_data_fix)

@@ -64,6 +64,13 @@ public final class DroppedValues {
             tableName));
   }
 
+  /** Gives an INSERT without values the cell that stands for it in the list. */
+  public static RowState addInsertCell(RowState row) {
+    return row.cells().isEmpty() && row.isVisible()
+        ? row.withCells(List.of(new Cell(0, Objects.requireNonNull(row.insertTime()), Value.NULL)))
+        : row;
+  }
+
   public long getValueCount() {
     return metadata.getLong(COUNTER_NAME);
   }

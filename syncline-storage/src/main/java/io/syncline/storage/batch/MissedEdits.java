@@ -74,9 +74,7 @@ public final class MissedEdits {
     ResidualEffects effects = migration.getResidualEffects();
     if (siteId != Migration.AUTHOR_SITE_ID
         || effects.tables().isEmpty()
-        || new AppliedBatches(database)
-            .getMaxClocks().entrySet().stream()
-                .noneMatch(entry -> effects.isLate(entry.getKey(), entry.getValue()))) {
+        || !hasMergedLateBatch(database, effects)) {
       return;
     }
     for (TableUse use : effects.tables()) {
@@ -85,6 +83,12 @@ public final class MissedEdits {
         checkMergedRows(migration, use, table);
       }
     }
+  }
+
+  static boolean hasMergedLateBatch(Database database, ResidualEffects effects) {
+    return new AppliedBatches(database)
+        .getMaxClocks().entrySet().stream()
+            .anyMatch(entry -> effects.isLate(entry.getKey(), entry.getValue()));
   }
 
   private void checkMergedRows(Migration migration, TableUse use, Table table) {
@@ -100,7 +104,7 @@ public final class MissedEdits {
     }
   }
 
-  private static boolean hasLateWrite(Migration migration, RowState row) {
+  static boolean hasLateWrite(Migration migration, RowState row) {
     return Stream.concat(
             Stream.of(row.insertTime(), row.deleteTime()),
             row.cells().stream().map(Cell::timestamp))
@@ -122,10 +126,20 @@ public final class MissedEdits {
             .filter(cell -> cell.value() != null && cell.timestamp().clock() != 0)
             .filter(cell -> isListedAuthor(cell.timestamp().siteId()))
             .toList();
-    boolean isInsert = cells.stream().anyMatch(cell -> cell.timestamp().equals(row.insertTime()));
+    Timestamp insertTime = row.insertTime();
+    boolean readsKey =
+        table.getKeyColumns().stream()
+            .anyMatch(key -> table.getLineage().dependsOn(column.id(), key.id()));
+    boolean isInsert =
+        cells.isEmpty()
+            ? readsKey
+                && insertTime != null
+                && isListedAuthor(insertTime.siteId())
+                && insertTime.clock() != 0
+            : cells.stream().anyMatch(cell -> cell.timestamp().equals(insertTime));
     store.storeMissedEdits(
         table,
-        new RowState(row.key(), isInsert ? row.insertTime() : null, null, cells),
+        new RowState(row.key(), isInsert ? insertTime : null, null, cells),
         column.addedVersion(),
         clock.getEpochMillis());
   }
@@ -160,6 +174,11 @@ public final class MissedEdits {
   }
 
   private boolean isListedAuthor(int authorId) {
+    return isListedAuthor(siteId, authorId);
+  }
+
+  /** Returns whether site {@code siteId} lists the late edits of {@code authorId}. */
+  public static boolean isListedAuthor(int siteId, int authorId) {
     return authorId == siteId || siteId == Migration.AUTHOR_SITE_ID;
   }
 }

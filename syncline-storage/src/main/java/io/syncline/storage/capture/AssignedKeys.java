@@ -20,8 +20,8 @@ import java.util.stream.Collectors;
  * <p>A restored or cloned copy has its original's runs. To diverge from it, an insert after a pause
  * takes a random step, and skips keys in proportion to the pause.
  */
-final class AssignedKeys {
-  static final long MARKER_ROWID = -6148914691236517206L;
+public final class AssignedKeys {
+  public static final long MARKER_ROWID = -6148914691236517206L;
   static final String IS_NOT_MARKER = "last_insert_rowid() <> " + MARKER_ROWID;
 
   private static final String ZONE_TABLE = Capture.NAME_PREFIX + "key_zone";

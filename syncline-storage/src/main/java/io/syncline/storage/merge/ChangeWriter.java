@@ -134,6 +134,9 @@ final class ChangeWriter implements AutoCloseable {
                   : new SqlTableWriter(stores.database, table),
               internalWriter,
               (column, row) -> runOrDefer(() -> stores.missed.recordFailure(table, column, row)),
+              (row, write) ->
+                  runOrDefer(
+                      () -> stores.discarded.recordIgnoredWrite(stores.schema, table, row, write)),
               stores.getConflictContext());
     }
     return merger;

@@ -4,6 +4,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.DiscardedWrites;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.MissedEdits;
@@ -34,6 +35,7 @@ final class MergeStores {
   final HeldBatches held;
   final DroppedValues dropped;
   final MissedEdits missed;
+  final DiscardedWrites discarded;
   final Metadata metadata;
   final WriteScheduler scheduler;
   final StorageExecutors executors;
@@ -72,6 +74,7 @@ final class MergeStores {
     held = new HeldBatches(database);
     dropped = new DroppedValues(database);
     missed = new MissedEdits(database, siteId, clock);
+    discarded = new DiscardedWrites(database, siteId, clock);
     metadata = new Metadata(database);
   }
 

@@ -237,6 +237,9 @@ final class PageMerge {
         writer,
         internalRows,
         (column, row) -> deferredSql.add(() -> stores.missed.recordFailure(table, column, row)),
+        (row, write) ->
+            deferredSql.add(
+                () -> stores.discarded.recordIgnoredWrite(stores.schema, table, row, write)),
         stores.getConflictContext());
   }
 

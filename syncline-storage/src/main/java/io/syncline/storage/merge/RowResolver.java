@@ -70,8 +70,11 @@ final class RowResolver {
     // A local UPDATE proves that the row existed.
     RowState adopted = change.insertTime() == null ? change.withInsertTime(Timestamp.ZERO) : change;
     RowState merged = clock != null ? clock.join(change) : adopted;
-    if (merged.isVisible()) {
-      deriver.deriveUpdate(merged, change); // Reports the expressions that fail on these edits.
+    // Both calls report the expressions that fail on these edits; only an INSERT writes the key.
+    if (merged.isVisible() && change.isVisible() && table.getLineage().hasDerivedColumns()) {
+      deriver.deriveRow(merged);
+    } else if (merged.isVisible()) {
+      deriver.deriveUpdate(merged, change);
     }
     return new Resolution(null, merged, isShadowed);
   }

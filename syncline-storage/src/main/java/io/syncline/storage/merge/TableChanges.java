@@ -6,10 +6,9 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
-import io.syncline.core.value.Value;
+import io.syncline.storage.batch.DroppedValues;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /**
@@ -57,12 +56,7 @@ record TableChanges(
 
   private RowState separateDroppedCells(RowState change) {
     if (table.isDropped()) {
-      boolean isKeyOnlyInsert = change.cells().isEmpty() && change.isVisible();
-      droppedRows.add(
-          isKeyOnlyInsert
-              ? change.withCells(
-                  List.of(new Cell(0, Objects.requireNonNull(change.insertTime()), Value.NULL)))
-              : change);
+      droppedRows.add(DroppedValues.addInsertCell(change));
       return RowState.ofUpdate(change.key(), List.of());
     }
     boolean hasDroppedCell = false;

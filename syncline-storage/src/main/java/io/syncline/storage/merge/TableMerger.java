@@ -1,11 +1,14 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.IgnoredWrites;
 import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.MissedEdits;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.row.RowClocks;
@@ -32,6 +35,9 @@ final class TableMerger implements AutoCloseable {
   private final InternalRowWriter internalWriter;
   private final SqliteEvaluator evaluator;
   private final RowResolver resolver;
+  private final IgnoredWrites ignoredWrites;
+  private final BiConsumer<RowState, Cell> ignoredWriteListener;
+  private final int siteId;
   private final RowClocks.Cursor clocks;
   private final ConflictDetector conflicts;
   private final PendingUpdates pendingUpdates;
@@ -45,6 +51,7 @@ final class TableMerger implements AutoCloseable {
       TableWriter writer,
       InternalRowWriter internalWriter,
       BiConsumer<Column, RowState> failureListener,
+      BiConsumer<RowState, Cell> ignoredWriteListener,
       ConflictDetector.Context conflictContext) {
     shadowedRows = new ShadowedRows(database);
     this.table = table;
@@ -53,6 +60,9 @@ final class TableMerger implements AutoCloseable {
     this.internalWriter = internalWriter;
     evaluator = new SqliteEvaluator(table);
     resolver = new RowResolver(table, writer, new RowDeriver(table, evaluator, failureListener));
+    ignoredWrites = new IgnoredWrites(table, evaluator);
+    this.ignoredWriteListener = ignoredWriteListener;
+    siteId = conflictContext.siteId();
     pendingUpdates = new PendingUpdates(database, internalWriter);
     conflicts = new ConflictDetector(database, table, writer, internalWriter, conflictContext);
     hadShadowedRows = shadowedRows.containsTable(table.getId());
@@ -128,6 +138,18 @@ final class TableMerger implements AutoCloseable {
       throw createWriteError("key=" + change.key());
     }
     clocks.putClock(resolution.clock(), resolution.hasValues());
+    if (table.getLineage().hasDerivedColumns()) {
+      reportIgnoredWrites(change, resolution.clock());
+    }
+  }
+
+  private void reportIgnoredWrites(RowState change, RowState merged) {
+    for (Cell write : change.cells()) {
+      if (MissedEdits.isListedAuthor(siteId, write.timestamp().siteId())
+          && ignoredWrites.isIgnored(merged, write)) {
+        ignoredWriteListener.accept(merged, write);
+      }
+    }
   }
 
   private ApplyException createWriteError(String rowDescription) {

@@ -3,6 +3,7 @@ package io.syncline.storage.report;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Section;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.IgnoredWrites;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -15,6 +16,7 @@ import io.syncline.storage.batch.Edit;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,7 +43,7 @@ public final class WriteHistory {
     SUPERSEDED,
     /** The row was deleted, before or after the write. */
     DELETED,
-    /** The column or table was dropped. */
+    /** The column or table was dropped, or a transform ignores the value. */
     DROPPED,
     /** This replica has not applied the write, or the row's INSERT. */
     PENDING
@@ -70,10 +72,14 @@ public final class WriteHistory {
     return SortedWrites.collectWrites(
         database,
         consumer -> {
-          RowSearch search =
-              new RowSearch(table.getId(), key, row -> explainRow(table, row, current, consumer));
-          batches.accept(batch -> batch.forEachChunk(search::addChunk));
-          search.finishSearch();
+          try (SqliteEvaluator evaluator = new SqliteEvaluator(table)) {
+            IgnoredWrites ignored = new IgnoredWrites(table, evaluator);
+            RowSearch search =
+                new RowSearch(
+                    table.getId(), key, row -> explainRow(table, row, current, ignored, consumer));
+            batches.accept(batch -> batch.forEachChunk(search::addChunk));
+            search.finishSearch();
+          }
         });
   }
 
@@ -106,29 +112,34 @@ public final class WriteHistory {
   /** The keys of a section ascend, so one statement and one clock cursor serve all its rows. */
   private void explainSection(Section section, Consumer<Write> consumer) {
     Table table = catalog.getTable(section.getTableId());
-    if (table.isDropped()) {
-      section.forEachRow(row -> explainRow(table, row, null, consumer));
-      return;
-    }
+
     RowClocks.Cursor clocks = new RowClocks(database).openCursor(table);
-    try (TableRows rows = new TableRows(database, table)) {
+    try (TableRows rows = new TableRows(database, table);
+        SqliteEvaluator evaluator = new SqliteEvaluator(table)) {
+      IgnoredWrites ignored = new IgnoredWrites(table, evaluator);
       section.forEachRow(
-          row ->
-              explainRow(
-                  table, row, rows.loadValues(row.key(), clocks.findClock(row.key())), consumer));
+          row -> {
+            RowState current =
+                table.isDropped() ? null : rows.loadValues(row.key(), clocks.findClock(row.key()));
+            explainRow(table, row, current, ignored, consumer);
+          });
     }
   }
 
   /** {@code current} is null if the table was dropped. */
   private void explainRow(
-      Table table, RowState row, @Nullable RowState current, Consumer<Write> consumer) {
+      Table table,
+      RowState row,
+      @Nullable RowState current,
+      IgnoredWrites ignored,
+      Consumer<Write> consumer) {
     for (Edit edit : Edit.unfoldRow(catalog, table.getId(), row)) {
       if (edit.values().isEmpty()) {
-        consumer.accept(explainWrite(table, edit, null, current));
+        consumer.accept(explainWrite(table, edit, null, current, ignored));
       }
       for (Cell cell : row.cells()) {
         if (cell.timestamp().equals(edit.timestamp())) {
-          consumer.accept(explainWrite(table, edit, cell, current));
+          consumer.accept(explainWrite(table, edit, cell, current, ignored));
         }
       }
     }
@@ -154,7 +165,11 @@ public final class WriteHistory {
   }
 
   private static Write explainWrite(
-      Table table, Edit edit, @Nullable Cell cell, @Nullable RowState current) {
+      Table table,
+      Edit edit,
+      @Nullable Cell cell,
+      @Nullable RowState current,
+      IgnoredWrites ignored) {
     Column column = cell == null ? null : table.findColumn(cell.columnId());
     Outcome outcome = Outcome.PENDING;
     Timestamp winnerTimestamp = null;
@@ -174,7 +189,8 @@ public final class WriteHistory {
       Cell shown = cell == null ? null : findWinningCell(table, current, cell.columnId());
       if (cell == null
           || (shown != null && cell.withReplacedTime(shown.replacedTime()).equals(shown))) {
-        outcome = Outcome.CURRENT;
+        outcome =
+            cell != null && ignored.isIgnored(current, cell) ? Outcome.DROPPED : Outcome.CURRENT;
       } else if (shown != null && !cell.timestamp().isAfter(shown.timestamp())) {
         outcome = Outcome.SUPERSEDED;
         winnerTimestamp = shown.timestamp();

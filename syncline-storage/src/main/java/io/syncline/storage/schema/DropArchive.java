@@ -1,19 +1,34 @@
 package io.syncline.storage.schema;
 
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
 import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualBatch;
+import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * Saves the data that a migration drops in a SQLite file, whenever headquarters applies it. The
- * file is written under the write lock of the transaction that applies the drop, so each value is
- * in the archive or arrives after the drop and enters the quarantine.
+ * Saves the data that a migration drops or deletes in a SQLite file, whenever headquarters applies
+ * it. The file is written under the write lock of the transaction that applies the drop, so each
+ * value is in the archive or arrives after the drop and enters the quarantine.
  */
 public final class DropArchive {
   /** The directory beside the replica that keeps the data that migrations dropped. */
@@ -48,13 +63,122 @@ public final class DropArchive {
   /** Adds the data in one transaction, which is durable when this method returns. */
   void writeArchive(Migration migration) {
     List<DroppedData> drops = findDrops(migration);
-    if (!drops.isEmpty()) {
+    List<ResidualBatch> deletions = findDeletions(migration);
+    if (!drops.isEmpty() || !deletions.isEmpty()) {
       createDirectory();
       try (Database archive = Database.createWithRollbackJournal(getFile(migration))) {
         archive.runInTransaction(
-            () -> drops.forEach(drop -> drop.copyRows(schema.getDatabase(), archive)));
+            () -> {
+              for (DroppedData drop : drops) {
+                boolean deletesRows =
+                    deletions.removeIf(batch -> batch.tableId() == drop.table().getId());
+                copyColumns(
+                    drop.table(),
+                    deletesRows ? drop.table().getLiveColumns() : drop.columns(),
+                    archive);
+              }
+              deletions.forEach(batch -> copyDeletedRows(migration, batch, archive));
+            });
       }
     }
+  }
+
+  private List<ResidualBatch> findDeletions(Migration migration) {
+    List<ResidualBatch> deletions = new ArrayList<>();
+    if (schema.getSiteId() == Migration.AUTHOR_SITE_ID) {
+      for (ResidualBatch batch : migration.getResidualEffects().batches()) {
+        AtomicBoolean hasDelete = new AtomicBoolean();
+        forEachDeletedKey(migration, batch, key -> hasDelete.set(true));
+        if (hasDelete.get()) {
+          deletions.add(batch);
+        }
+      }
+    }
+    return deletions;
+  }
+
+  private void forEachDeletedKey(
+      Migration migration, ResidualBatch batch, Consumer<RowKey> consumer) {
+    if (schema.getCatalog().findTable(batch.tableId()) != null) {
+      batch
+          .openBatch(hash -> new ResidualBlocks(schema.getDatabase()).findBlock(migration, hash))
+          .forEachRow(
+              (tableId, row) -> {
+                if (row.deleteTime() != null) {
+                  consumer.accept(row.key());
+                }
+              });
+    }
+  }
+
+  private void copyColumns(Table table, List<Column> columns, Database archive) {
+    List<String> names =
+        quoteNames(Stream.concat(table.getKeyColumns().stream(), columns.stream()).distinct());
+    addRows(
+        archive,
+        table,
+        names,
+        target ->
+            DroppedData.copyColumns(
+                schema.getDatabase(), quoteIdentifier(table.getName()), archive, target, names));
+  }
+
+  private void copyDeletedRows(Migration migration, ResidualBatch batch, Database archive) {
+    Table table = schema.getCatalog().getTable(batch.tableId());
+    List<Column> keyColumns = table.hasAmbiguousKey() ? List.of() : table.getKeyColumns();
+    List<String> names =
+        quoteNames(Stream.concat(keyColumns.stream(), table.getCellColumns().stream()));
+    String parameters = String.join(", ", Collections.nCopies(names.size(), "?"));
+    addRows(
+        archive,
+        table,
+        names,
+        target -> {
+          try (TableRows rows = new TableRows(schema.getDatabase(), table);
+              Statement insert =
+                  archive.prepare(Text.format("INSERT INTO %s VALUES (%s)", target, parameters))) {
+            forEachDeletedKey(
+                migration,
+                batch,
+                key -> {
+                  List<Value> values = rows.findValues(key);
+                  if (values != null) {
+                    Stream<Value> keyValues =
+                        KeyVersions.toStoredValues(table, key).stream().limit(keyColumns.size());
+                    insert.bindAll(Stream.concat(keyValues, values.stream()).toArray());
+                    insert.execute();
+                  }
+                });
+          }
+        });
+  }
+
+  /**
+   * Adds the rows that the archive lacks; it has some if a restored headquarters repeats the
+   * migration. Its columns are untyped, so values keep their storage class.
+   *
+   * @param writer inserts the rows into the table whose quoted name it receives
+   */
+  private static void addRows(
+      Database archive, Table table, List<String> names, Consumer<String> writer) {
+    String tableName = quoteIdentifier(table.getName());
+    archive.executeScript(
+        Text.format("CREATE TABLE IF NOT EXISTS %s(%s)", tableName, String.join(", ", names)));
+    if (archive.queryLong("SELECT 1 FROM " + tableName) == 0) {
+      writer.accept(tableName);
+      return;
+    }
+    archive.executeScript(
+        "CREATE TABLE _syncline_added AS SELECT * FROM " + tableName + " LIMIT 0");
+    writer.accept("_syncline_added");
+    archive.executeScript(
+        Text.format(
+            "INSERT INTO %1$s SELECT * FROM _syncline_added EXCEPT SELECT * FROM %1$s; DROP TABLE _syncline_added",
+            tableName));
+  }
+
+  private static List<String> quoteNames(Stream<Column> columns) {
+    return columns.map(column -> quoteIdentifier(column.name())).toList();
   }
 
   public void createDirectory() {

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** The stored data that a migration removes from one table, under the replica's present names. */
 public record DroppedData(Table table, List<Column> columns, boolean isWholeTable) {
@@ -68,32 +67,6 @@ public record DroppedData(Table table, List<Column> columns, boolean isWholeTabl
                       row.getLong(0), row.getLong(1), table.getName(), column.name())));
     }
     return lines;
-  }
-
-  /**
-   * Adds the rows that the archive lacks; it has some if a restored headquarters repeats the drop.
-   * Its columns are untyped, so values keep their storage class.
-   */
-  void copyRows(Database source, Database archive) {
-    List<String> names =
-        Stream.concat(table.getKeyColumns().stream(), columns.stream())
-            .distinct()
-            .map(column -> quoteIdentifier(column.name()))
-            .toList();
-    String tableName = quoteIdentifier(table.getName());
-    archive.executeScript(
-        Text.format("CREATE TABLE IF NOT EXISTS %s(%s)", tableName, String.join(", ", names)));
-    if (archive.queryLong("SELECT 1 FROM " + tableName) == 0) {
-      copyColumns(source, tableName, archive, tableName, names);
-      return;
-    }
-    archive.executeScript(
-        "CREATE TABLE _syncline_added AS SELECT * FROM " + tableName + " LIMIT 0");
-    copyColumns(source, tableName, archive, "_syncline_added", names);
-    archive.executeScript(
-        Text.format(
-            "INSERT INTO %1$s SELECT * FROM _syncline_added EXCEPT SELECT * FROM %1$s; DROP TABLE _syncline_added",
-            tableName));
   }
 
   /**

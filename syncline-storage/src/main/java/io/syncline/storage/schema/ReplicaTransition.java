@@ -7,6 +7,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.batch.DiscardedWrites;
 import io.syncline.storage.batch.MissedEdits;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.HiddenValues;
@@ -21,12 +22,14 @@ final class ReplicaTransition {
   private final OnlineMigrator onlineMigrator;
   private final Outbox outbox;
   private final MissedEdits missedEdits;
+  private final DiscardedWrites discardedWrites;
 
   ReplicaTransition(Database database, int siteId, Clock clock, OnlineMigrator onlineMigrator) {
     this.onlineMigrator = onlineMigrator;
     this.database = database;
     this.outbox = new Outbox(database, siteId, clock);
     this.missedEdits = new MissedEdits(database, siteId, clock);
+    this.discardedWrites = new DiscardedWrites(database, siteId, clock);
   }
 
   /** Needs a transaction in which capture is suspended, and CHECK and foreign keys are off. */
@@ -43,6 +46,7 @@ final class ReplicaTransition {
       }
     }
 
+    discardedWrites.checkAppliedEdits(previous, migration);
     prepared.ifPresent(tables -> tables.startSteps(migration));
     StepRunner.runSteps(database, previous, migration, this::recordFailure);
     prepared.ifPresent(tables -> tables.finishSteps(migration, this::recordFailure));

@@ -3,9 +3,12 @@ package io.syncline.storage.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.storage.Replica;
+import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +70,24 @@ class IndirectWriteTest {
     for (Replica site : fleet.replicas) {
       assertThat(TestSite.queryRows(site.getDatabase(), "SELECT * FROM stock"))
           .containsExactly("1,1");
+    }
+    assertThat(readArchive("part")).contains("2,'pump',6");
+    assertThat(readArchive("stock")).containsExactly("2,2");
+  }
+
+  @Test
+  void archivesEveryColumnOfPartlyCopiedTable() {
+    fleet.migrate(
+        "CREATE TABLE pump(id INTEGER PRIMARY KEY, price INT); INSERT INTO pump SELECT id, price FROM part WHERE name = 'pump'; DROP TABLE stock; DROP TABLE part");
+    assertThat(readArchive("part")).containsExactly("1,'valve',5", "2,'pump',6");
+  }
+
+  private List<String> readArchive(String tableName) {
+    ReplicaSchema schema = fleet.headquarters.getSchema();
+    try (Database archive =
+        Database.openReadOnly(
+            new DropArchive(schema).getFile(schema.findMigration(2).orElseThrow()))) {
+      return TestSite.queryRows(archive, "SELECT * FROM " + tableName);
     }
   }
 }

@@ -2,7 +2,11 @@ package io.syncline.storage.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.storage.Replica;
+import io.syncline.storage.schema.plan.MigrationPlan;
+import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.storage.schema.publish.MigrationWorkflow;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -10,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A late edit shows in the result, or headquarters and its author list it. */
@@ -115,6 +120,99 @@ class LateEditListingTest {
     writeResultAndThenInput(sql);
     assertPhone("'0171'");
     assertListedValues();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE customer SET price = 120 WHERE id = 1",
+        "UPDATE customer SET price = 120 WHERE phone = 'old' AND price > 110",
+        "UPDATE customer SET price = length(phone) WHERE id = 1; UPDATE customer SET price = price * 100",
+        "UPDATE customer SET price = min(price, 120)",
+        CREATE_COPY
+            + "INSERT INTO copy SELECT id, phone, mobile, iif(id = 1, NULL, price) FROM customer"
+            + RENAME_COPY
+      })
+  void listsWriteThatTransformReplaces(String sql) {
+    fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 / id");
+    fleet.migrate(sql);
+    fleet.assertEqualsPlainSqlite();
+    assertListedValues("missed_migration [1] {price=150}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE customer SET price = price / 100",
+        "UPDATE customer SET price = 1 WHERE price = 150",
+        "UPDATE customer SET phone = CASE phone WHEN 'old' THEN 'known' ELSE 'other' END"
+      })
+  void doesNotListWriteThatTransformConverts(String sql) {
+    fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150, phone = 'late'");
+    fleet.migrate(sql);
+    fleet.assertEqualsPlainSqlite();
+    assertListedValues();
+  }
+
+  @Test
+  void listsReplacedWriteInLargeMerge() {
+    fleet.editRows(
+        fleet.laptop,
+        "WITH RECURSIVE n(i) AS (SELECT 10 UNION ALL SELECT i + 1 FROM n LIMIT 6000) INSERT INTO customer(id, price) SELECT i, 150 FROM n");
+    fleet.migrate("UPDATE customer SET price = 120 WHERE id = 77");
+    assertListedValues("missed_migration [77] {price=150}");
+  }
+
+  /** When the laptop's edits are sealed, and when headquarters merges them. */
+  enum Timing {
+    SEALED_AFTER_MIGRATION,
+    SEALED_BEFORE_MIGRATION,
+    MERGED_AFTER_DRY_RUN
+  }
+
+  @ParameterizedTest
+  @EnumSource(Timing.class)
+  void listsOnlyLateWritesThatMigrationDiscards(Timing timing) {
+    fleet.migrate(
+        "ALTER TABLE customer ADD memo; CREATE TABLE tag(name TEXT PRIMARY KEY); CREATE TABLE job(code TEXT PRIMARY KEY) STRICT");
+    fleet.editRows(
+        fleet.laptop,
+        "UPDATE customer SET memo = 'early', price = 7 WHERE id = 3; INSERT INTO tag VALUES ('early')");
+    fleet.syncAll();
+    fleet.editRows(fleet.headquarters, "UPDATE customer SET price = 8 WHERE id = 2");
+    fleet
+        .laptop
+        .getDatabase()
+        .executeScript(
+            "UPDATE customer SET memo = 'late', price = 150 WHERE id = 1; INSERT INTO tag VALUES ('late'); INSERT INTO job VALUES ('J2b')");
+    ReplicaSchema schema = fleet.headquarters.getSchema();
+    MigrationPlan plan =
+        MigrationPlanner.planNext(
+            schema.getMigrations(),
+            """
+        UPDATE customer SET price = 120 WHERE id < 9; ALTER TABLE customer DROP memo; DROP TABLE tag;
+        ALTER TABLE job ADD number INT; UPDATE job SET number = substr(code, 2)
+        """,
+            fleet);
+    Migration migration =
+        new MigrationWorkflow(schema)
+            .prepareToPublish(List.of(plan), schema.getDatabase().getFile().getParent())
+            .get(0);
+    if (timing == Timing.SEALED_BEFORE_MIGRATION) {
+      fleet.laptop.sealEdits();
+    } else if (timing == Timing.MERGED_AFTER_DRY_RUN) {
+      fleet.syncAll();
+    }
+    for (Replica site : fleet.replicas) {
+      site.getSchema().addMigration(migration);
+      site.getSchema().applyPendingMigrations();
+    }
+    fleet.syncAll();
+    assertListedValues(
+        "missed_migration [1] {price=150}",
+        "dropped [1] {memo='late'}",
+        "dropped ['late'] {}",
+        "missed_migration ['J2b'] {}");
   }
 
   private void writeResultAndThenInput(String sql) {

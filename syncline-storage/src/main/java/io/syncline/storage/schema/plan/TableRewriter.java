@@ -78,10 +78,10 @@ public final class TableRewriter {
         new Replacement(replaced.get(0).start(), replaced.get(replaced.size() - 1).getEnd(), text));
   }
 
-  /** Returns the SQL of a table with a rowid alias, with AUTOINCREMENT. */
-  public static String addAutoincrement(TableDefinition definition) {
+  /** Returns the SQL of a table with a rowid alias, with what key assignment needs. */
+  public static String addKeyAssignment(TableDefinition definition) {
     TableRewriter rewriter = new TableRewriter(definition);
-    rewriter.requireAutoincrement();
+    rewriter.enableKeyAssignment();
     return rewriter.applyReplacements();
   }
 

@@ -30,9 +30,9 @@ final class PlainScriptRun {
   private final Database database;
   private final KeyRunAllocator keyAllocator;
 
-  private PlainScriptRun(Database database, int siteId) {
+  private PlainScriptRun(Database database, ReplicaSchema replica) {
     this.database = database;
-    keyAllocator = new KeyRunAllocator(database, siteId);
+    keyAllocator = new KeyRunAllocator(database, new DeletedKeys(replica));
   }
 
   /**
@@ -46,7 +46,7 @@ final class PlainScriptRun {
         Database database = Database.open(resultFile, Clock.SYSTEM)) {
       timeFunctions.installOn(database, script.sql());
       database.executeScript("PRAGMA synchronous = OFF");
-      PlainScriptRun run = new PlainScriptRun(database, replica.getSiteId());
+      PlainScriptRun run = new PlainScriptRun(database, replica);
       database.runInTransaction(() -> run.restoreDeclaredSchema(replica.getCatalog(), script));
       run.runStatements(new MigrationScript(script.sql()));
     }
@@ -87,11 +87,12 @@ final class PlainScriptRun {
   }
 
   private void runStatement(ScriptSession session, MigrationScript.Entry entry) {
+    keyAllocator.prepareStatement(entry);
     if (entry.getKind() == StatementKind.CREATE_INDEX
         && entry.parsed().containsSequence("CREATE", "UNIQUE")) {
       DeclaredSchema.createUniqueIndexIfPossible(database, entry.parsed());
     } else {
-      keyAllocator.runStatement(entry, () -> session.executeStatement(entry));
+      session.executeStatement(entry);
     }
   }
 

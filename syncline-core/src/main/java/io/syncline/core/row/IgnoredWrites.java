@@ -1,0 +1,159 @@
+package io.syncline.core.row;
+
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.ColumnLineage;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.Token;
+import io.syncline.core.sql.Tokenizer;
+import io.syncline.core.value.Value;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Detects the writes of hidden columns that a transform replaces or ignores in their row, by
+ * evaluating the row with other values in their place. Not thread-safe.
+ *
+ * <p>A write is ignored if its adjacent values give the same result, and the transform converts no
+ * other value either: each gives that result or stays unchanged. So an assignment ignores a write,
+ * whereas a recoding or a rounding applies it.
+ */
+public final class IgnoredWrites {
+  private static final long DISTANT_OFFSET = 1_000_000_000_000_003L;
+  private static final int MAX_LITERAL_COUNT = 16;
+
+  private final Table table;
+  private final ColumnLineage lineage;
+  private final RowDeriver deriver;
+  private final Map<Integer, List<Column>> successorsByColumnId = new HashMap<>();
+  private final Map<Integer, List<Value>> literalsByColumnId = new HashMap<>();
+
+  public IgnoredWrites(Table table, DerivationEvaluator evaluator) {
+    this.table = table;
+    lineage = table.getLineage();
+    deriver = new RowDeriver(table, evaluator, (column, row) -> {});
+  }
+
+  /**
+   * Returns whether {@code write} is the latest write of a column of the visible {@code row}, and
+   * yet has no effect on it. The hidden cells of {@code row} have values.
+   */
+  public boolean isIgnored(RowState row, Cell write) {
+    if (!lineage.isSource(write.columnId()) || write.timestamp().clock() == 0 || !row.isVisible()) {
+      return false;
+    }
+    List<Column> successors =
+        successorsByColumnId.computeIfAbsent(write.columnId(), this::findSuccessors);
+    Value value = write.requireValue();
+    if (successors.isEmpty()
+        || !isLatestWrite(row, write)
+        || (value.equals(Value.NULL) && write.timestamp().equals(row.insertTime()))) {
+      return false;
+    }
+    List<Value> results = deriveResults(successors, row, write);
+    return !results.contains(value)
+        && streamAdjacentValues(value)
+            .allMatch(
+                probe -> deriveResults(successors, row, write.withValue(probe)).equals(results))
+        && !isShownInAnyColumn(row, write)
+        && streamDistantValues(write)
+            .allMatch(
+                probe -> {
+                  List<Value> probed = deriveResults(successors, row, write.withValue(probe));
+                  return probed.equals(results)
+                      || probed.stream().anyMatch(result -> isSameValue(result, probe));
+                });
+  }
+
+  private boolean isShownInAnyColumn(RowState row, Cell write) {
+    List<Column> readers =
+        lineage.getDerivedColumns().stream()
+            .filter(column -> lineage.dependsOn(column.id(), write.columnId()))
+            .toList();
+    return deriveResults(readers, row, write).stream()
+        .anyMatch(result -> isSameValue(result, write.requireValue()));
+  }
+
+  private List<Column> findSuccessors(int columnId) {
+    return lineage.getDerivedColumns().stream()
+        .filter(column -> lineage.replaces(column.id(), columnId))
+        .toList();
+  }
+
+  private boolean isLatestWrite(RowState row, Cell write) {
+    Cell stored = row.findCell(write.columnId());
+    return stored != null
+        && stored.timestamp().equals(write.timestamp())
+        && row.cells().stream()
+            .filter(cell -> lineage.replaces(cell.columnId(), write.columnId()))
+            .allMatch(cell -> write.timestamp().isAfter(cell.timestamp()));
+  }
+
+  private List<Value> deriveResults(List<Column> columns, RowState row, Cell write) {
+    return deriver.deriveValues(
+        columns,
+        row.withCells(
+            row.cells().stream()
+                .map(cell -> cell.columnId() == write.columnId() ? write : cell)
+                .toList()));
+  }
+
+  /** Disregards a change of affinity. */
+  private static boolean isSameValue(Value left, Value right) {
+    if (left.toObject() instanceof Number leftNumber
+        && right.toObject() instanceof Number rightNumber) {
+      return leftNumber.doubleValue() == rightNumber.doubleValue();
+    }
+    return left.equals(right)
+        || String.valueOf(left.toObject()).equals(String.valueOf(right.toObject()));
+  }
+
+  private static Stream<Value> streamAdjacentValues(Value value) {
+    if (value instanceof Value.TextValue text) {
+      return Stream.of(text.toObject() + "1", "1" + text.toObject()).map(Value::ofText);
+    } else if (value instanceof Value.BlobValue blob) {
+      return Stream.of(
+          Value.ofBlob(Arrays.copyOf(blob.getBytes(), blob.getByteCount() + 1)),
+          Value.ofBlob(new byte[0]));
+    }
+    return value.equals(Value.NULL)
+        ? streamShiftedNumbers(Value.ofInteger(0), 1)
+        : streamShiftedNumbers(value, 1);
+  }
+
+  private Stream<Value> streamDistantValues(Cell write) {
+    return Stream.concat(
+        streamShiftedNumbers(write.requireValue(), DISTANT_OFFSET),
+        literalsByColumnId.computeIfAbsent(write.columnId(), this::findLiterals).stream());
+  }
+
+  private static Stream<Value> streamShiftedNumbers(Value value, long distance) {
+    if (value instanceof Value.IntegerValue integer) {
+      return LongStream.of(distance, -distance)
+          .mapToObj(offset -> Value.ofInteger(integer.value() + offset));
+    }
+    return value instanceof Value.RealValue real
+        ? LongStream.of(distance, -distance).mapToObj(offset -> Value.ofReal(real.value() + offset))
+        : Stream.of();
+  }
+
+  /** Returns texts and integers in the expressions that read {@code columnId}. */
+  private List<Value> findLiterals(int columnId) {
+    return table.getColumns().stream()
+        .filter(column -> lineage.dependsOn(column.id(), columnId))
+        .flatMap(column -> Stream.ofNullable(column.derivation()))
+        .flatMap(derivation -> Tokenizer.tokenize(derivation.expression()).stream())
+        .filter(token -> token.type() == Token.Type.STRING || token.text().matches("[0-9]{1,18}"))
+        .map(
+            token ->
+                token.type() == Token.Type.STRING
+                    ? Value.ofText(token.getName())
+                    : Value.ofInteger(Long.parseLong(token.text())))
+        .distinct()
+        .limit(MAX_LITERAL_COUNT)
+        .toList();
+  }
+}

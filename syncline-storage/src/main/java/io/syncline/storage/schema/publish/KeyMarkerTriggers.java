@@ -1,0 +1,109 @@
+package io.syncline.storage.schema.publish;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+import static io.syncline.core.sql.SqlText.quoteString;
+
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.util.Text;
+import io.syncline.storage.capture.AssignedKeys;
+import io.syncline.storage.capture.UserTriggers;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.plan.TableRewriter;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
+
+/**
+ * Temporary triggers that make SQLite assign the keys that {@link #NEXT_KEY_FUNCTION} returns. They
+ * advance the AUTOINCREMENT counter with the marker row of {@link AssignedKeys}, and leave {@code
+ * last_insert_rowid()} and {@code changes()} as they are.
+ */
+final class KeyMarkerTriggers {
+  /** Takes a table's name and the value of {@link #formatMaxKey}. */
+  static final String NEXT_KEY_FUNCTION = "_syncline_next_key";
+
+  private final Database database;
+  private int tableCount;
+
+  KeyMarkerTriggers(Database database) {
+    this.database = database;
+    database.executeScript(
+        """
+        CREATE TEMP TABLE _syncline_marker(id INTEGER PRIMARY KEY, table_index);
+        CREATE TEMP TABLE _syncline_change(id PRIMARY KEY) WITHOUT ROWID""");
+  }
+
+  static String formatMaxKey(TableInfo table) {
+    return Text.format(
+        "max(coalesce((SELECT max(%s) FROM main.%s), 0), coalesce((SELECT seq FROM main.sqlite_sequence WHERE name = %s), 0))",
+        quoteIdentifier(table.key().get(0).name()),
+        quoteIdentifier(table.name()),
+        quoteString(table.name()));
+  }
+
+  void createTriggers(TableInfo table) {
+    SchemaObject.readApplicationObjects(database).stream()
+        .filter(object -> object.belongsTo(table.name()))
+        .forEach(object -> enableMarker("main", object));
+    SchemaObject.readTemporaryObjects(database).stream()
+        .filter(object -> object.isTrigger() && object.belongsTo(table.name()))
+        .forEach(object -> enableMarker("temp", object));
+    database.executeScript(
+        Text.format(
+            """
+            CREATE TEMP TRIGGER _syncline_assign_%1$d BEFORE INSERT ON main.%2$s WHEN NEW.%3$s = -1 BEGIN
+              INSERT INTO _syncline_marker VALUES (%4$d, %1$d);
+              DELETE FROM _syncline_marker WHERE id = %4$d;
+            END;
+            CREATE TEMP TRIGGER _syncline_advance_%1$d AFTER DELETE ON _syncline_marker WHEN OLD.table_index = %1$d BEGIN
+              INSERT OR IGNORE INTO %2$s(%3$s) VALUES ((SELECT %5$s(%6$s, %7$s) - 1));
+              SELECT RAISE(ABORT, %8$s) WHERE changes() > 0;
+            END""",
+            tableCount++,
+            quoteIdentifier(table.name()),
+            quoteIdentifier(table.key().get(0).name()),
+            AssignedKeys.MARKER_ROWID,
+            NEXT_KEY_FUNCTION,
+            quoteString(table.name()),
+            formatMaxKey(table),
+            quoteString(
+                "cannot assign a key in "
+                    + table.name()
+                    + ": turn PRAGMA ignore_check_constraints off")));
+  }
+
+  void dropTriggers() {
+    while (tableCount > 0) {
+      database.executeScript(
+          Text.format(
+              "DROP TRIGGER temp._syncline_assign_%1$d; DROP TRIGGER temp._syncline_advance_%1$d",
+              --tableCount));
+    }
+  }
+
+  /** Rewrites a table or trigger that the script has created as a replica stores it. */
+  private void enableMarker(String schemaName, SchemaObject object) {
+    String sql =
+        object.isTable()
+            ? TableRewriter.addKeyAssignment(TableDefinition.parse(object.sql()))
+            : object.isTrigger() ? UserTriggers.addMarkerGuard(object.sql()) : object.sql();
+    if (sql.equals(object.sql())) {
+      return;
+    }
+    long changeCount = database.queryLong("SELECT changes()");
+    SchemaTable.editRows(
+        database,
+        () ->
+            database.execute(
+                "UPDATE " + schemaName + ".sqlite_schema SET sql = ? WHERE type = ? AND name = ?",
+                sql,
+                object.type(),
+                object.name()));
+    // Restores changes().
+    database.execute(
+        """
+        WITH RECURSIVE _syncline_series(id) AS (SELECT 1 UNION ALL SELECT 1 FROM _syncline_series LIMIT ?)
+        REPLACE INTO _syncline_change SELECT id FROM _syncline_series""",
+        changeCount);
+  }
+}

@@ -1,0 +1,99 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.storage.Replica;
+import io.syncline.storage.capture.KeyLayout;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The keys of the rows that a migration inserts. */
+class MigrationKeyTest {
+  private static final String SERIES =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 17000) ";
+  private static final String REBUILD =
+      """
+      CREATE TABLE copy(id INTEGER PRIMARY KEY, number INT);
+      INSERT INTO copy SELECT * FROM job; DROP TABLE job; ALTER TABLE copy RENAME TO job;
+      """;
+
+  private MigrationFleet fleet;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) {
+    fleet = new MigrationFleet(directory);
+    fleet.migrate(
+        "CREATE TABLE job(id INTEGER PRIMARY KEY, number INT); CREATE TABLE event(id INTEGER PRIMARY KEY, job_id INT, number INT)");
+    fleet.editRows(
+        fleet.laptop, "INSERT INTO job DEFAULT VALUES; INSERT INTO event DEFAULT VALUES");
+    fleet.syncAll();
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", REBUILD})
+  void triggersSeeFinalKeysOfInsertLongerThanRun(String prefix) {
+    fleet.migrate(
+        prefix
+            + """
+            CREATE TRIGGER created AFTER INSERT ON job BEGIN INSERT INTO event VALUES (NULL, new.id, new.number); END;
+            CREATE TEMP TRIGGER checked BEFORE INSERT ON job BEGIN SELECT RAISE(ABORT, 'no number') WHERE new.number IS NULL; END;
+            """
+            + SERIES
+            + "INSERT OR ABORT INTO job(number) SELECT i FROM n; DROP TRIGGER checked");
+    assertRows("SELECT count(*) FROM job JOIN event USING (number) WHERE job.id = job_id", "17000");
+    assertThat(
+            fleet
+                .laptop
+                .getDatabase()
+                .queryList(
+                    "SELECT id FROM job WHERE number UNION ALL SELECT id FROM event WHERE number",
+                    row -> row.getLong(0)))
+        .hasSize(34_000)
+        .allMatch(key -> KeyLayout.isKeyOfSite(key, 0));
+  }
+
+  @Test
+  void keepsConsecutiveExplicitKeys() {
+    fleet.migrate(
+        "INSERT INTO job(number) VALUES (0);"
+            + SERIES
+            + "INSERT INTO job SELECT id + i, i FROM n, job WHERE number = 0");
+    assertRows(
+        "SELECT count(*), count(DISTINCT id - number) FROM job WHERE number >= 0", "17001,1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CREATE TRIGGER checked BEFORE INSERT ON event BEGIN SELECT 1; END;"})
+  void preservesLastRowidAndChangeCount(String prefix) {
+    fleet.migrate(
+        prefix
+            + "INSERT INTO job(number) VALUES (1), (2), (3); INSERT INTO event VALUES (NULL, last_insert_rowid(), changes())");
+    assertRows("SELECT job.number, event.number FROM job JOIN event ON job.id = job_id", "3,3");
+  }
+
+  @Test
+  void doesNotReuseDeletedKeyAfterRebuild() {
+    fleet.migrate("INSERT INTO job(number) VALUES (1), (2)");
+    fleet.editRows(fleet.headquarters, "DELETE FROM job WHERE number = 2");
+    fleet.editRows(fleet.laptop, "UPDATE job SET number = 9 WHERE number = 2");
+    long deletedKey = fleet.laptop.getDatabase().queryLong("SELECT max(id) FROM job");
+    fleet.migrate(REBUILD + "INSERT INTO job(number) VALUES (3)");
+    assertRows("SELECT number FROM job WHERE id > " + deletedKey, "3");
+  }
+
+  private void assertRows(String query, String... expectedRows) {
+    for (Replica site : fleet.replicas) {
+      assertThat(TestSite.queryRows(site.getDatabase(), query)).containsExactly(expectedRows);
+    }
+  }
+}
