@@ -59,6 +59,8 @@ record ConnectionOptions(
   Properties createSqliteProperties() {
     Properties sqliteProperties = new Properties();
     sqliteProperties.put("foreign_keys", "true");
+    // sqlite-jdbc's default is too short for the literal of a large value.
+    sqliteProperties.put("limit_sql_length", Integer.toString(Integer.MAX_VALUE));
     sqliteProperties.putAll(properties);
     sqliteProperties.remove("password");
     sqliteProperties.remove("application_id");

@@ -55,7 +55,7 @@ final class SharedSite {
     SqliteVersion.checkVersion();
     this.key = key;
     this.directory = directory;
-    replica = Replica.open(key.databaseFile, key.clock);
+    replica = Site.openReplicaOnly(directory, key.databaseFile, key.clock);
     walVerifier = new WalVerifier(key.databaseFile);
     sampleClock();
     sampler =

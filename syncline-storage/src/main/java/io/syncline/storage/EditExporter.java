@@ -1,5 +1,6 @@
 package io.syncline.storage;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Chunk;
 import io.syncline.core.batch.Section;
 import io.syncline.core.row.Cell;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -61,12 +63,21 @@ public final class EditExporter {
   public static long exportEdits(
       Replica replica, boolean includesUnreplicated, PrintWriter output) {
     Database database = replica.getDatabase();
+    checkSealable(replica);
     if (!replica.getOutbox().isEmpty()) {
       database.runInTransaction(
           () -> replica.getOutbox().reconcileRows(replica.getSchema().getCatalog()));
     }
     return database.callInSnapshot(
         () -> new EditExporter(replica, output).writeScript(includesUnreplicated));
+  }
+
+  private static void checkSealable(Replica replica) {
+    Optional<String> obstacle = replica.getSchema().findSealObstacle();
+    if (obstacle.isPresent()) {
+      throw new SynclineException(
+          "cannot export the edits, because " + obstacle.get() + "; run 'syncline repair' first");
+    }
   }
 
   private long writeScript(boolean includesUnreplicated) {
@@ -78,7 +89,8 @@ public final class EditExporter {
             """,
             FIRST_LINE, replica.getSiteId(), catalog.getVersion()));
     writeTriggerWarning();
-    output.print("BEGIN;\nPRAGMA defer_foreign_keys = ON;\n");
+    // The edits include the effects of every foreign key action that ran for their author.
+    output.print("PRAGMA foreign_keys = OFF;\nBEGIN;\n");
     SealedBatches sealed = replica.getSealedBatches();
     long afterSequence = includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE;
     sealed.forEachUnconfirmedBatch(
@@ -94,7 +106,7 @@ public final class EditExporter {
             writeEdit(new TableEdit(catalog.getTable(edit.tableId()), edit.change()));
           });
     }
-    output.print("COMMIT;\n");
+    output.print("COMMIT;\nPRAGMA foreign_keys = ON;\n");
     return editCount;
   }
 

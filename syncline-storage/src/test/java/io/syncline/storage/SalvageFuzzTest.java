@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,7 +99,9 @@ class SalvageFuzzTest {
         "_syncline_schema_object",
         "_syncline_schema_state",
         "_syncline_sealed_receipt",
-        "_syncline_seen"
+        "_syncline_seen",
+        "local_search_data",
+        "local_search_config"
       })
   void keepsAllEditsAndLocalRowsAfterOneDamagedPage(String treeName) throws IOException {
     checkCompleteSalvage(treeName, new SplittableRandom(treeName.hashCode()));
@@ -116,6 +119,26 @@ class SalvageFuzzTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  void keepsEditsOrListsThemAfterDamagedSchemaPage(int seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    commitTransactions(random, 20);
+    List<String> expectedRows = queryRows(laptop, ROWS_SQL);
+    Path file = damagePages(random, "sqlite_schema");
+
+    try (Replica successor = createSuccessor()) {
+      List<String> losses =
+          ReplicaSalvage.copyIntoSnapshot(file, successor, directory, hash -> Optional.empty());
+      sendEdits(successor);
+      if (losses.stream()
+          .noneMatch(loss -> loss.contains("unsent") || loss.contains("uncaptured"))) {
+        assertThat(queryRows(depot, ROWS_SQL)).isEqualTo(expectedRows);
+      }
+      assertThat(queryRows(depot, "SELECT sum(balance) FROM account")).containsExactly("0");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
   void keepsWholeTransactionsIfOutboxAndTableAreDamaged(int seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     List<List<String>> states = new ArrayList<>(List.of(queryRows(laptop, ROWS_SQL)));
@@ -126,7 +149,8 @@ class SalvageFuzzTest {
     Path file = damagePages(random, "_syncline_outbox", "note");
 
     try (Replica successor = createSuccessor()) {
-      assertThat(ReplicaSalvage.copyIntoSnapshot(file, successor, directory))
+      assertThat(
+              ReplicaSalvage.copyIntoSnapshot(file, successor, directory, hash -> Optional.empty()))
           .anyMatch(loss -> loss.contains("first damaged transaction"));
       sendEdits(successor);
       assertThat(states.contains(queryRows(depot, ROWS_SQL))).isTrue();
@@ -150,7 +174,9 @@ class SalvageFuzzTest {
     commitTransactions(random, 5);
 
     try (Replica restored = Replica.open(backupFile, fleet)) {
-      assertThat(ReplicaSalvage.copyIntoBackup(laptop.getDatabase().getFile(), restored, directory))
+      assertThat(
+              ReplicaSalvage.copyIntoBackup(
+                  laptop.getDatabase().getFile(), restored, directory, hash -> Optional.empty()))
           .isEmpty();
       assertThat(queryRows(restored, ROWS_SQL)).isEqualTo(queryRows(laptop, ROWS_SQL));
       sendEdits(restored);
@@ -166,7 +192,9 @@ class SalvageFuzzTest {
     Path file = damagePages(new SplittableRandom(0), "tag");
 
     try (Replica successor = createSuccessor()) {
-      assertThat(ReplicaSalvage.copyIntoSnapshot(file, successor, directory)).isEmpty();
+      assertThat(
+              ReplicaSalvage.copyIntoSnapshot(file, successor, directory, hash -> Optional.empty()))
+          .isEmpty();
       assertThat(successor.getStatus().pendingEditCount()).isOne();
       assertThat(successor.getStatus().quarantinedEditCount()).isOne();
       assertThat(queryRows(successor, ROWS_SQL)).isEqualTo(queryRows(depot, ROWS_SQL));
@@ -199,7 +227,8 @@ class SalvageFuzzTest {
     Path file = damagePages(random, treeName);
 
     try (Replica successor = createSuccessor()) {
-      assertThat(ReplicaSalvage.copyIntoSnapshot(file, successor, directory))
+      assertThat(
+              ReplicaSalvage.copyIntoSnapshot(file, successor, directory, hash -> Optional.empty()))
           .noneMatch(loss -> loss.contains("unsent") || loss.contains("local object"));
       assertThat(queryRows(successor, ROWS_SQL)).isEqualTo(expectedRows);
       assertThat(queryRows(successor, LOCAL_SQL)).containsExactly("5,'five'", "9,'nine'");

@@ -7,6 +7,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.storage.EditExporter;
 import io.syncline.storage.Replica;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -49,7 +50,7 @@ final class ExportCommand extends BaseCommand {
       throw new SynclineException(directory + " has no data.db; name the directory of a site");
     }
     DurableFiles.checkReplaceable(file, EditExporter.FIRST_LINE);
-    try (Replica replica = Replica.open(databaseFile, getContext().clock())) {
+    try (Replica replica = Site.openReplicaOnly(directory, databaseFile, getContext().clock())) {
       DurableFiles.writePrivateFile(file, stream -> writeScript(replica, stream));
     }
     reportOption.printOutcome(

@@ -3,6 +3,7 @@ package io.syncline.cli.command;
 import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ProcessContext;
+import io.syncline.storage.Replica;
 import io.syncline.sync.join.SnapshotFetcher;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
@@ -25,9 +26,27 @@ final class SnapshotCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) throws IOException {
-    SnapshotFile.exportSnapshot(site, file, () -> downloadSnapshot(getContext(), site));
+    if (hasUndeliverableEdits(site)) {
+      SnapshotFile.exportWithUnsentEdits(site, file);
+      printWarning(
+          "no depot is reachable, so the file has unsent edits; 'recover' accepts it, and 'join' does not");
+    } else {
+      SnapshotFile.exportSnapshot(site, file, () -> downloadSnapshot(getContext(), site));
+    }
     reportOption.printWrittenFile(getContext(), file);
     return ExitCode.DONE;
+  }
+
+  private boolean hasUndeliverableEdits(Site site) {
+    try (Replica replica = site.openReplica()) {
+      if (site.getIdentity().role().isDepot() || replica.getStatus().pendingEditCount() == 0) {
+        return false;
+      }
+    }
+    try (NodeRuntime runtime = new NodeRuntime(getContext())) {
+      return !Futures.awaitResult(
+          SnapshotFetcher.isAnyDepotReachable(runtime.getEnvironment(), site));
+    }
   }
 
   static Path downloadSnapshot(ProcessContext context, Site site) {

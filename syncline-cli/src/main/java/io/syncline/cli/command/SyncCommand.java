@@ -22,7 +22,6 @@ import io.syncline.sync.site.Site;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -54,10 +53,7 @@ final class SyncCommand extends SiteCommand {
   @Override
   int runOnSite(Site site) throws InterruptedException {
     if (depots.isEmpty() && site.getDepotAddresses().isEmpty()) {
-      // The only depot of a fleet syncs with its own server.
-      site.getControlStore().getView().getDepots().stream()
-          .flatMap(depot -> Stream.ofNullable(depot.address()))
-          .forEach(depots::add);
+      depots.addAll(site.getControlStore().getServerAddresses());
     }
     return isWatching ? watchUntilStopped(site) : syncOnce(site);
   }

@@ -157,7 +157,15 @@ final class OutboxRecovery {
     long reconciledSequence =
         database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
     long validSequence = Math.min(reconciledSequence, maxSequence);
-    long upperBound = maxSequence;
+    // A later transaction can have restored the prior value, which hides the write from the check.
+    long upperBound =
+        database.queryLong(
+            Text.format(
+                "SELECT coalesce(min(sequence) - 1, ?2) FROM _syncline_outbox WHERE sequence > ?1 AND sequence <= ?2 AND %s = ?3",
+                RecordKind.KIND_SQL),
+            reconciledSequence,
+            maxSequence,
+            RecordKind.PRIOR_CELL.code);
     for (long sequence = upperBound;
         validSequence < upperBound;
         sequence = (validSequence + upperBound + 1) / 2) {

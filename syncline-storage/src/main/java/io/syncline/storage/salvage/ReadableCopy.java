@@ -1,21 +1,19 @@
 package io.syncline.storage.salvage;
 
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.TableCheck;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
-import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +25,10 @@ import java.util.stream.Stream;
 record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoCloseable {
   static final String SCHEMA_TABLE = "sqlite_schema";
   static final String SEQUENCE_TABLE = "sqlite_sequence";
+
+  /** With writable_schema, SQLite skips malformed definitions and reads a truncated file. */
+  private static final String TOLERATE_DAMAGE_SQL =
+      "PRAGMA writable_schema = ON; PRAGMA cell_size_check = ON";
 
   /** A replica cannot be opened or inspected without their rows. */
   private static final List<String> REQUIRED_TABLES =
@@ -49,14 +51,22 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
       if (CorruptReplica.findDefect(sourceFile).isEmpty()) {
         DatabaseFiles.copyPages(source, copyFile);
       } else {
-        // Skips malformed definitions, and reads a truncated file.
-        source.executeScript("PRAGMA writable_schema = ON; PRAGMA cell_size_check = ON");
-        try (Database copy = Database.createWithRollbackJournal(copyFile)) {
+        source.executeScript(TOLERATE_DAMAGE_SQL);
+        Path readableFile = Path.of(copyFile + ".schema");
+        if (SchemaTableRecovery.rewriteIfDamaged(source, readableFile)) {
+          damagedTables.add(SCHEMA_TABLE);
+        } else {
+          readableFile = sourceFile;
+        }
+        try (Database readable = Database.openReadOnly(readableFile);
+            Database copy = Database.createWithRollbackJournal(copyFile)) {
+          readable.executeScript(TOLERATE_DAMAGE_SQL);
           copy.executeScript("PRAGMA synchronous = OFF; PRAGMA ignore_check_constraints = ON");
           copy.runInTransaction(
               () -> {
-                copyObjects(source, copy, damagedTables);
+                copyObjects(readable, copy, damagedTables);
                 completeRequiredTables(template, copy, damagedTables);
+                recreateVirtualTables(copy, damagedTables);
               });
         }
       }
@@ -85,19 +95,8 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
 
   private static void copyObjects(Database source, Database copy, Set<String> damagedTables) {
     copyHeaderFields(source, copy, "application_id", "user_version");
-    Map<Long, SchemaObject> objectsByRowid = new TreeMap<>();
-    Consumer<Statement> collector =
-        row ->
-            objectsByRowid.put(
-                row.getLong(4),
-                new SchemaObject(
-                    row.getString(0), row.getString(1), row.getString(2), row.getString(3)));
-    if (!new ReadableRows(source, SCHEMA_TABLE, "type, name, tbl_name, sql", collector)
-        .scanByRowid("rowid")) {
-      damagedTables.add(SCHEMA_TABLE);
-    }
     List<SchemaObject> declarations = new ArrayList<>();
-    for (SchemaObject object : objectsByRowid.values()) {
+    for (SchemaObject object : SchemaObject.readAll(source)) {
       if (object.name().startsWith("sqlite_")) {
         continue;
       }
@@ -122,6 +121,16 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
 
   private static void completeRequiredTables(
       Database template, Database copy, Set<String> damagedTables) {
+    if (damagedTables.contains(SCHEMA_TABLE)) {
+      for (SchemaObject object : SchemaObject.readAll(template)) {
+        if (object.tableName().startsWith("_syncline_")
+            && !object.tableName().startsWith("_syncline_capture_")
+            && SchemaObject.find(copy, object.type(), object.name()).isEmpty()) {
+          copy.execute(object.sql());
+          damagedTables.add(object.name());
+        }
+      }
+    }
     REQUIRED_TABLES.stream()
         .filter(damagedTables::contains)
         .forEach(name -> ReadableRows.copyRows(template, copy, name));
@@ -129,6 +138,56 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
       copy.execute(
           "UPDATE _syncline_migration SET is_applied = version <= (SELECT max(schema_version) FROM _syncline_commit_point)");
     }
+  }
+
+  /**
+   * A virtual table with a damaged shadow table would fail each write that a trigger makes to it.
+   */
+  private static void recreateVirtualTables(Database copy, Set<String> damagedTables) {
+    for (SchemaObject table : SchemaObject.readApplicationObjects(copy)) {
+      if (table.isTable() && !SchemaRows.hasTree(table)) {
+        SalvageReport.tryStep(
+            () -> copy.runInTransaction(() -> recreateIfDamaged(copy, table, damagedTables)));
+      }
+    }
+  }
+
+  private static void recreateIfDamaged(
+      Database copy, SchemaObject table, Set<String> damagedTables) {
+    String name = SqlText.quoteIdentifier(table.name());
+    List<String> shadowNames =
+        copy
+            .queryList(
+                "SELECT name FROM pragma_table_list WHERE type = 'shadow'", row -> row.getString(0))
+            .stream()
+            .filter(shadow -> shadow.substring(0, shadow.lastIndexOf('_')).equals(table.name()))
+            .toList();
+    if (shadowNames.stream().noneMatch(damagedTables::contains)
+        && (!damagedTables.contains(SCHEMA_TABLE)
+            || SalvageReport.tryStep(
+                () -> copy.executeScript("SELECT 1 FROM " + name + " LIMIT 1")))) {
+      return;
+    }
+    String contentName = table.name() + "_content";
+    boolean hasContent = shadowNames.contains(contentName);
+    if (hasContent) {
+      copy.executeScript(
+          "CREATE TEMP TABLE _syncline_content AS SELECT * FROM "
+              + SqlText.quoteIdentifier(contentName));
+    }
+    SchemaRows.removeObjects(copy, List.of(table));
+    shadowNames.forEach(
+        shadow -> copy.executeScript("DROP TABLE " + SqlText.quoteIdentifier(shadow)));
+    copy.execute(table.sql());
+    if (hasContent) {
+      copy.executeScript(
+          Text.format(
+              "INSERT INTO %s SELECT * FROM _syncline_content; DROP TABLE _syncline_content",
+              SqlText.quoteIdentifier(contentName)));
+    }
+    // Only a full-text index with content can be rebuilt.
+    SalvageReport.tryStep(
+        () -> copy.executeScript(Text.format("INSERT INTO %1$s(%1$s) VALUES ('rebuild')", name)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.syncline.storage.salvage;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
@@ -9,12 +10,15 @@ import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.merge.UnsentWork;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.ResidualBlocks;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Carries what only a site's previous {@code data.db} holds over to the replica that replaces it.
@@ -35,11 +39,17 @@ public final class ReplicaSalvage {
 
   private final ReadableCopy copy;
   private final Replica target;
+  private final Function<Hash, Optional<byte[]>> blockFinder;
   private final SalvageReport report;
   private final ReplicaSchema copySchema;
   private final ReplicaSchema targetSchema;
 
-  private ReplicaSalvage(ReadableCopy copy, Replica target, SalvageReport report) {
+  private ReplicaSalvage(
+      ReadableCopy copy,
+      Replica target,
+      Function<Hash, Optional<byte[]>> blockFinder,
+      SalvageReport report) {
+    this.blockFinder = blockFinder;
     this.copy = copy;
     this.target = target;
     this.report = report;
@@ -52,14 +62,19 @@ public final class ReplicaSalvage {
    * target}, which was just created from a snapshot.
    *
    * @param scratchDirectory gets a working copy, which the caller deletes
+   * @param blockFinder returns the residual blocks of migrations that only one file has applied
    * @return descriptions of what could not be kept
    */
   public static List<String> copyIntoSnapshot(
-      Path previousFile, Replica target, Path scratchDirectory) {
+      Path previousFile,
+      Replica target,
+      Path scratchDirectory,
+      Function<Hash, Optional<byte[]>> blockFinder) {
     return runSalvage(
         previousFile,
         target,
         scratchDirectory,
+        blockFinder,
         "the unsent edits and the local objects",
         ReplicaSalvage::copyContents);
   }
@@ -68,15 +83,24 @@ public final class ReplicaSalvage {
    * Like {@link #copyIntoSnapshot}, but copies only the unsent edits, to a backup of the same site.
    */
   public static List<String> copyIntoBackup(
-      Path previousFile, Replica target, Path scratchDirectory) {
+      Path previousFile,
+      Replica target,
+      Path scratchDirectory,
+      Function<Hash, Optional<byte[]>> blockFinder) {
     return runSalvage(
-        previousFile, target, scratchDirectory, UNSENT_EDITS, ReplicaSalvage::copyEditsIntoBackup);
+        previousFile,
+        target,
+        scratchDirectory,
+        blockFinder,
+        UNSENT_EDITS,
+        ReplicaSalvage::copyEditsIntoBackup);
   }
 
   private static List<String> runSalvage(
       Path previousFile,
       Replica target,
       Path scratchDirectory,
+      Function<Hash, Optional<byte[]>> blockFinder,
       String description,
       Consumer<ReplicaSalvage> steps) {
     SalvageReport report = new SalvageReport();
@@ -90,7 +114,7 @@ public final class ReplicaSalvage {
             if (copy.replica().getSiteId() != target.getSiteId()) {
               throw new SynclineException(previousFile + " belongs to another site");
             }
-            steps.accept(new ReplicaSalvage(copy, target, report));
+            steps.accept(new ReplicaSalvage(copy, target, blockFinder, report));
           }
         });
     return report.getLosses();
@@ -164,13 +188,16 @@ public final class ReplicaSalvage {
   }
 
   /** Migrates {@code schema} up to the version of {@code other}, and raises its pin as far. */
-  private static void migrateReplica(ReplicaSchema schema, ReplicaSchema other) {
+  private void migrateReplica(ReplicaSchema schema, ReplicaSchema other) {
     int version = other.getVersion();
     if (schema.getVersion() >= version) {
       return;
     }
     OptionalInt pin = schema.getPin();
-    other.getMigrations().subList(0, version).forEach(schema::addMigration);
+    for (Migration migration : other.getMigrations().subList(schema.getVersion(), version)) {
+      new ResidualBlocks(schema.getDatabase()).copyMissingBlocks(migration, blockFinder);
+      schema.addMigration(migration);
+    }
     schema.setPin(version);
     try {
       schema.applyPendingMigrations();

@@ -25,7 +25,7 @@ public final class DatabaseFiles {
   public static void copyPages(Database source, Path target) {
     source.callInSnapshot(
         () -> {
-          source.queryLong("SELECT count(*) FROM sqlite_schema");
+          source.readSchemaCookie(); // Starts the read transaction.
           try {
             int resultCode =
                 source.getConnection().getDatabase().backup("main", target.toString(), null);

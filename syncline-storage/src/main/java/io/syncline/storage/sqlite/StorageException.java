@@ -56,8 +56,8 @@ public final class StorageException extends SynclineException {
       case SQLITE_FULL -> "; free disk space and retry";
       case SQLITE_BUSY -> "; another connection holds a write transaction, so end it and retry";
       case SQLITE_CORRUPT, SQLITE_NOTADB ->
-          "; stop Syncline and move this file and its -wal file aside, keeping them: 'sync' or 'serve'"
-              + " rebuilds log.db and data.db from a depot (unsent edits are only in data.db);"
+          "; 'sync' or 'serve' replaces a corrupt data.db from a depot and keeps its unsent edits."
+              + " They rebuild log.db after you stop Syncline and move it and its -wal file aside;"
               + " for any other file, restore a backup";
       default -> "";
     };

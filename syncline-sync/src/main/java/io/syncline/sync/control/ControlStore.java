@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -71,6 +72,11 @@ public final class ControlStore implements AutoCloseable {
       database.close();
       throw e;
     }
+  }
+
+  /** Fails while a process of an earlier release has {@code file} open. */
+  public static void checkNoOlderProcess(Path file, Clock clock) {
+    ControlFile.checkNoOlderProcess(file, clock);
   }
 
   /** Returns the view as of this object's last write or {@link #refreshView}. */
@@ -122,6 +128,14 @@ public final class ControlStore implements AutoCloseable {
       }
     }
     return List.copyOf(addresses);
+  }
+
+  /** Like {@link #getDepotAddresses}, but gives the only depot of a fleet its own address. */
+  public List<Address> getServerAddresses() {
+    List<Address> addresses = getDepotAddresses();
+    return addresses.isEmpty()
+        ? view.getDepots().stream().flatMap(depot -> Stream.ofNullable(depot.address())).toList()
+        : addresses;
   }
 
   /** Returns every enrolled site, by site id. */

@@ -5,6 +5,7 @@ import io.syncline.storage.integrity.ReplicaPosition;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +32,10 @@ public final class FileMonitor {
 
   private @Nullable ReplicaPosition position;
 
+  private boolean isMarked;
+
   public FileMonitor(NodeServices services) {
+    isMarked = new CorruptDatabase(services.getSite()).isMarked();
     this.services = services;
   }
 
@@ -52,7 +56,16 @@ public final class FileMonitor {
                                 "SQLite reports that "
                                     + services.getSite().getDatabaseFile()
                                     + " is malformed")
-                            .filter(unused -> services.hasMetCorruption())));
+                            .filter(unused -> services.hasMetCorruption() || isNewlyMarked())));
+  }
+
+  /**
+   * Another process can mark the file as corrupt. A node that starts with the marker replaces it.
+   */
+  private boolean isNewlyMarked() {
+    boolean wasMarked = isMarked;
+    isMarked = new CorruptDatabase(services.getSite()).isMarked();
+    return isMarked && !wasMarked;
   }
 
   private Optional<String> findReplacedFile(Database database) {

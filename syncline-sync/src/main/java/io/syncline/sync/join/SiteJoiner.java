@@ -21,6 +21,7 @@ import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SiteLayout;
 import io.syncline.sync.site.SiteSetup;
 import io.syncline.sync.site.SnapshotFile;
+import io.syncline.sync.site.SnapshotInstaller;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
@@ -106,7 +107,7 @@ public final class SiteJoiner {
       SnapshotShrinker.shrinkSnapshot(
           snapshot, site.siteId(), SyncSettings.DEFAULT.deviceHistoryMillis(), clock);
     }
-    Site.installSnapshot(layout, snapshot, site.siteId(), clock);
+    SnapshotInstaller.installSnapshot(layout, snapshot, store, clock);
     try (Replica replica = Replica.open(layout.getDatabaseFile(), clock)) {
       ReplicaSchema schema = replica.getSchema();
       if (options.pin() != null) {

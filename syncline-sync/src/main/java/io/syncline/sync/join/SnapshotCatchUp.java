@@ -17,8 +17,6 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
-import io.syncline.sync.site.SiteLayout;
-import io.syncline.sync.site.SnapshotInstaller;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.wire.Link;
@@ -89,15 +87,7 @@ public final class SnapshotCatchUp {
         .tryNextDepot()
         .thenCompose(
             file ->
-                environment
-                    .createWorker("restore")
-                    .submitAction(
-                        () ->
-                            SnapshotInstaller.installSnapshot(
-                                new SiteLayout(site.getDirectory()),
-                                file,
-                                services.getSiteId(),
-                                site.getClock())))
+                environment.createWorker("restore").submitAction(() -> site.installSnapshot(file)))
         .exceptionallyCompose(
             failure -> {
               if (Futures.unwrapFailure(failure) instanceof DatabaseInUseException) {

@@ -83,6 +83,30 @@ public final class SnapshotFetcher {
         .startOperation(() -> fetchSnapshot(environment, site.getControlStore(), target, progress));
   }
 
+  /** Completes with whether a depot answers {@code site}. Callable from any thread. */
+  public static CompletableFuture<Boolean> isAnyDepotReachable(Environment environment, Site site) {
+    return environment
+        .getEventLoop()
+        .startOperation(
+            () -> {
+              ControlService service = new ControlService(environment, site.getControlStore());
+              return site.getDepotAddresses().stream()
+                  .map(
+                      address ->
+                          service
+                              .openSession(address)
+                              .handle(
+                                  (connection, failure) ->
+                                      failure == null
+                                          || !(Futures.unwrapFailure(failure)
+                                              instanceof TransportException)))
+                  .reduce(
+                      CompletableFuture.completedFuture(false),
+                      (left, right) -> left.thenCombine(right, Boolean::logicalOr))
+                  .whenComplete((isReachable, failure) -> service.close());
+            });
+  }
+
   /** Downloads through a control service of its own, from the depots that {@code store} knows. */
   static CompletableFuture<Path> fetchSnapshot(
       Environment environment, ControlStore store, Path target, TransferProgress progress) {
@@ -90,7 +114,7 @@ public final class SnapshotFetcher {
     return new SnapshotFetcher(
             environment,
             service,
-            store::getDepotAddresses,
+            store::getServerAddresses,
             /* requiresCorrectClock= */ true,
             target,
             progress)

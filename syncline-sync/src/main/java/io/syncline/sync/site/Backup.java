@@ -1,6 +1,7 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.CorruptReplica;
@@ -71,7 +72,13 @@ public final class Backup {
   /** Fails if a restore would reject {@code copy}. A damaged log is fetched again from peers. */
   private static void checkRestorable(Site site, SiteLayout copy) {
     Optional<String> defect = CorruptReplica.findDefect(copy.getDatabaseFile());
-    if (defect.isPresent()) {
+    if (defect.filter(text -> text.contains(" index ")).isPresent()) {
+      // Unlike a StorageException, this does not stop a running site.
+      throw new SynclineException(
+          Text.format(
+              "no backup was written, because %s is corrupt: %s; 'syncline compare' rebuilds the index",
+              site.getDatabaseFile(), defect.get()));
+    } else if (defect.isPresent()) {
       throw StorageException.forCorruptFile(
           site.getDatabaseFile(),
           "no backup was written, because the file is corrupt: " + defect.get());
@@ -104,6 +111,11 @@ public final class Backup {
     SiteLayout staged = new SiteLayout(replacement.getScratchDirectory().resolve("restore"));
     extractSite(staged.directory(), file, clock);
     checkSameSite(layout, staged, file);
+    if (Files.exists(staged.getCorruptionMarkerFile())) {
+      throw new SynclineException(
+          file
+              + " holds a corrupt data.db; restore it into a new directory, or use another backup");
+    }
     // Every Syncline process opens control.db first, and a restored one marks the whole site.
     List<Path> databases = new ArrayList<>(layout.getSqliteFiles());
     Collections.reverse(databases);
@@ -119,7 +131,10 @@ public final class Backup {
             .losses()
             .addAll(
                 ReplicaSalvage.copyIntoBackup(
-                    previous.getDatabaseFile(), replica, replacement.getScratchDirectory()));
+                    previous.getDatabaseFile(),
+                    replica,
+                    replacement.getScratchDirectory(),
+                    hash -> findResidualBlock(previous, hash, clock)));
         FileWarnings.recordReplacementLosses(
             replica.getDatabase(), replaced.directory(), replaced.losses(), clock.getEpochMillis());
       }
@@ -137,6 +152,12 @@ public final class Backup {
     }
     Files.deleteIfExists(layout.getCorruptionMarkerFile());
     return replaced;
+  }
+
+  private static Optional<byte[]> findResidualBlock(SiteLayout layout, Hash hash, Clock clock) {
+    try (Site site = Site.open(layout.directory(), clock)) {
+      return site.getControlStore().findResidualBlock(hash);
+    }
   }
 
   private static void extractSite(Path directory, Path file, Clock clock) {
@@ -158,6 +179,12 @@ public final class Backup {
               });
       try (Replica replica = Replica.open(setup.getLayout().getDatabaseFile(), clock)) {
         replica.recordRestore();
+      } catch (StorageException e) {
+        if (!e.isCorrupt()) {
+          throw e;
+        }
+        // Earlier releases backed up corrupt files. Only the backup may still have the keys.
+        DurableFiles.writePrivateFile(setup.getLayout().getCorruptionMarkerFile(), output -> {});
       }
 
       DropArchiveEntries.moveMissingFiles(

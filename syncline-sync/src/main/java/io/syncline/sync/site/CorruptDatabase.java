@@ -7,7 +7,6 @@ import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.files.DurableFiles;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,11 +18,9 @@ import org.slf4j.LoggerFactory;
 public final class CorruptDatabase {
   private static final Logger LOGGER = LoggerFactory.getLogger(CorruptDatabase.class);
 
-  private final Site site;
   private final SiteLayout layout;
 
   public CorruptDatabase(Site site) {
-    this.site = site;
     layout = site.getLayout();
   }
 
@@ -65,12 +62,6 @@ public final class CorruptDatabase {
     if (confirmCorruption() && DatabaseFiles.isInUse(layout.getDatabaseFile())) {
       throw new DatabaseInUseException(describeRemedy());
     }
-  }
-
-  /** Consumes {@code snapshotFile}. */
-  void replaceFromSnapshot(Path snapshotFile) {
-    SnapshotInstaller.installSnapshot(
-        layout, snapshotFile, site.getIdentity().siteId(), site.getClock());
   }
 
   SynclineException createError() {

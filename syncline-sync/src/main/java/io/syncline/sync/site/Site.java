@@ -9,17 +9,15 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.ResidualBlocks;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Credentials;
 import io.syncline.sync.security.SiteIdentity;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,6 +48,22 @@ public final class Site implements AutoCloseable {
     CredentialsFile identity = CredentialsFile.read(layout.getIdentityFile());
 
     return new Site(layout, clock, ControlStore.open(layout.getControlFile(), identity, clock));
+  }
+
+  /**
+   * Opens the replica in {@code databaseFile} without the keys of its site in {@code directory}.
+   * Like {@link #open}, it converts nothing while an earlier release has the site open.
+   */
+  public static Replica openReplicaOnly(Path directory, Path databaseFile, Clock clock) {
+    Path controlFile = new SiteLayout(directory).getControlFile();
+    try (Database database = Database.openWithoutSchema(databaseFile, clock)) {
+      database.loadPlainDefinitions();
+      if (ReplicaFormat.readVersion(database) < ReplicaFormat.VERSION
+          && Files.exists(controlFile)) {
+        ControlStore.checkNoOlderProcess(controlFile, clock);
+      }
+    }
+    return Replica.open(databaseFile, clock);
   }
 
   public SiteIdentity getIdentity() {
@@ -109,12 +123,12 @@ public final class Site implements AutoCloseable {
    * one.
    */
   public boolean hasDatabase() {
-    return hasContent(getDatabaseFile()) && !new CorruptDatabase(this).isMarked();
+    return DatabaseFiles.hasContent(getDatabaseFile()) && !new CorruptDatabase(this).isMarked();
   }
 
   /** Opens a replica that the caller confines to one thread and closes. */
   public Replica openReplica() {
-    if (hasContent(getDatabaseFile()) && !hasDatabase()) {
+    if (DatabaseFiles.hasContent(getDatabaseFile()) && !hasDatabase()) {
       throw new CorruptDatabase(this).createError();
     }
     if (!hasDatabase()) {
@@ -193,12 +207,7 @@ public final class Site implements AutoCloseable {
 
   /** Consumes a snapshot file to replace the missing or corrupt {@code data.db}, atomically. */
   public void installSnapshot(Path snapshotFile) {
-    if (hasContent(getDatabaseFile()) && !hasDatabase()) {
-      new CorruptDatabase(this).replaceFromSnapshot(snapshotFile);
-    } else {
-      DurableFiles.deleteRecursively(layout.getCorruptionMarkerFile());
-      installSnapshot(layout, snapshotFile, getIdentity().siteId(), clock);
-    }
+    SnapshotInstaller.installSnapshot(layout, snapshotFile, controlStore, clock);
   }
 
   @Override
@@ -213,33 +222,6 @@ public final class Site implements AutoCloseable {
 
   SiteLayout getLayout() {
     return layout;
-  }
-
-  /** Consumes a snapshot file to create {@code data.db} in a directory that is not open. */
-  public static void installSnapshot(
-      SiteLayout layout, Path snapshotFile, int siteId, Clock clock) {
-    Path databaseFile = layout.getDatabaseFile();
-    if (hasContent(databaseFile)) {
-      throw new IllegalStateException(databaseFile + " exists; merge the snapshot instead");
-    }
-    Replica.createFromSnapshot(snapshotFile, siteId, clock).close();
-    DatabaseFiles.deleteDatabase(
-        databaseFile); // A leftover WAL would be replayed onto the new file.
-    try {
-      DurableFiles.publishFile(snapshotFile, databaseFile);
-    } catch (IOException e) {
-      throw FileFailures.describeFailure("create", databaseFile, e);
-    }
-  }
-
-  private static boolean hasContent(Path file) {
-    try {
-      return Files.size(file) > 0;
-    } catch (NoSuchFileException e) {
-      return false;
-    } catch (IOException e) {
-      throw FileFailures.describeFailure("read", file, e);
-    }
   }
 
   private static String findRemedy(SiteLayout layout) {

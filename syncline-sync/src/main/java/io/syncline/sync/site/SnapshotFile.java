@@ -1,17 +1,23 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.SnapshotRecovery;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.snapshot.TransferProgress;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** A snapshot with the fleet's control records and no private key, for joining without a depot. */
@@ -19,6 +25,7 @@ public final class SnapshotFile {
   private static final String AUTHORITY_ENTRY = "authority";
   private static final String BLOCK_ENTRY = "block";
   private static final String RECORDS_ENTRY = "records";
+  private static final String WALL_TIME_ENTRY = "wall_time";
   private static final String DATABASE_ENTRY = "snapshot.db";
 
   private SnapshotFile() {}
@@ -56,17 +63,49 @@ public final class SnapshotFile {
               }
               Files.move(download.get(), snapshot, StandardCopyOption.REPLACE_EXISTING);
             }
-            writer.addBytes(AUTHORITY_ENTRY, getAuthorityKey(site.getControlStore()));
-            // Read first, so that the blocks include those of every migration among the records.
-            byte[] records = site.getControlStore().exportRecords();
-            for (Iterator<byte[]> blocks = site.getControlStore().exportResidualBlocks();
-                blocks.hasNext(); ) {
-              writer.addBytes(BLOCK_ENTRY, blocks.next());
-            }
-            writer.addBytes(RECORDS_ENTRY, records);
+            addRecords(writer, site);
             writer.addFile(DATABASE_ENTRY, snapshot);
           });
     }
+  }
+
+  /**
+   * Exports a snapshot with the unsent edits of a device, which only {@link #importSnapshot}
+   * accepts. They are sealed in a copy, and the file has the device's wall time for a clock check.
+   * Blocks.
+   */
+  public static void exportWithUnsentEdits(Site site, Path file) {
+    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+      Path copyFile = scratch.path().resolve("copy.db");
+      Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
+      try (Replica replica = site.openReplica()) {
+        DatabaseFiles.copyPages(replica.getDatabase(), copyFile);
+      }
+      try (Replica copy = Replica.open(copyFile, site.getClock())) {
+        copy.writeSnapshot(snapshot);
+      }
+      ArchiveWriter.writeArchive(
+          file,
+          ArchiveKind.SNAPSHOT,
+          writer -> {
+            addRecords(writer, site);
+            writer.addBytes(
+                WALL_TIME_ENTRY,
+                ByteBuffer.allocate(Long.BYTES).putLong(site.getClock().getEpochMillis()).array());
+            writer.addFile(DATABASE_ENTRY, snapshot);
+          });
+    }
+  }
+
+  private static void addRecords(ArchiveWriter writer, Site site) throws IOException {
+    writer.addBytes(AUTHORITY_ENTRY, getAuthorityKey(site.getControlStore()));
+    // Read first, so that the blocks include those of every migration among the records.
+    byte[] records = site.getControlStore().exportRecords();
+    for (Iterator<byte[]> blocks = site.getControlStore().exportResidualBlocks();
+        blocks.hasNext(); ) {
+      writer.addBytes(BLOCK_ENTRY, blocks.next());
+    }
+    writer.addBytes(RECORDS_ENTRY, records);
   }
 
   /**
@@ -76,8 +115,20 @@ public final class SnapshotFile {
   public static void importSnapshot(Site site, Path file) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
-      extractSnapshot(file, site.getControlStore(), snapshot, TransferProgress.NONE);
-      if (!site.hasDatabase()) {
+      extractSnapshot(
+          file,
+          site.getControlStore(),
+          snapshot,
+          TransferProgress.NONE,
+          wallMillis -> {
+            if (wallMillis > site.getClock().getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
+              throw new SynclineException(
+                  Text.format(
+                      "%s has unsent edits of a device whose clock read %s; correct that clock and write the snapshot again",
+                      file, Instant.ofEpochMilli(wallMillis)));
+            }
+          });
+      if (new CorruptDatabase(site).confirmCorruption() || !site.hasDatabase()) {
         site.installSnapshot(snapshot);
         return;
       }
@@ -93,6 +144,27 @@ public final class SnapshotFile {
   /** Stores the file's records in {@code store} and writes its database to {@code target}. */
   public static void extractSnapshot(
       Path file, ControlStore store, Path target, TransferProgress progress) {
+    extractSnapshot(
+        file,
+        store,
+        target,
+        progress,
+        wallMillis -> {
+          throw new SynclineException(
+              file
+                  + " has unsent edits, so only 'syncline recover' accepts it; sync its device and write the snapshot again");
+        });
+  }
+
+  /**
+   * Passes the wall time of a file with unsent edits to {@code unsentEditCheck}, which can throw.
+   */
+  private static void extractSnapshot(
+      Path file,
+      ControlStore store,
+      Path target,
+      TransferProgress progress,
+      LongConsumer unsentEditCheck) {
     try {
       store.importRecords(
           ArchiveReader.readArchive(
@@ -107,6 +179,10 @@ public final class SnapshotFile {
                   store.importRecords(reader.readBytes(BLOCK_ENTRY));
                 }
                 byte[] records = reader.readBytes(RECORDS_ENTRY);
+                if (reader.isAtEntry(WALL_TIME_ENTRY)) {
+                  unsentEditCheck.accept(
+                      ByteBuffer.wrap(reader.readBytes(WALL_TIME_ENTRY)).getLong());
+                }
                 reader.extractFile(DATABASE_ENTRY, target, progress);
                 return records;
               }));

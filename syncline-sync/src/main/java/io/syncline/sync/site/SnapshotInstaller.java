@@ -6,6 +6,7 @@ import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.salvage.DatabaseReplacement;
 import io.syncline.storage.salvage.ReplicaSalvage;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import java.io.IOException;
@@ -26,10 +27,10 @@ public final class SnapshotInstaller {
    * meanwhile. A corrupt file is copied to a subdirectory {@code corrupt-N}. Blocks.
    */
   public static void installSnapshot(
-      SiteLayout layout, Path snapshotFile, int siteId, Clock clock) {
+      SiteLayout layout, Path snapshotFile, ControlStore store, Clock clock) {
     Path file = layout.getDatabaseFile();
     try {
-      Replica.createFromSnapshot(snapshotFile, siteId, clock).close();
+      Replica.createFromSnapshot(snapshotFile, store.getIdentity().siteId(), clock).close();
       try (SiteReplacement replacement = new SiteReplacement(layout)) {
         boolean isMarked = Files.exists(layout.getCorruptionMarkerFile());
         if (!DatabaseFiles.hasContent(file)) {
@@ -40,7 +41,7 @@ public final class SnapshotInstaller {
           }
           replacement.createDatabase(snapshotFile);
         } else if (isMarked) {
-          replaceCorruptFile(layout, replacement, snapshotFile, clock);
+          replaceCorruptFile(layout, replacement, snapshotFile, store, clock);
         }
         Files.deleteIfExists(layout.getCorruptionMarkerFile());
       }
@@ -52,7 +53,11 @@ public final class SnapshotInstaller {
   }
 
   private static void replaceCorruptFile(
-      SiteLayout layout, SiteReplacement replacement, Path snapshotFile, Clock clock)
+      SiteLayout layout,
+      SiteReplacement replacement,
+      Path snapshotFile,
+      ControlStore store,
+      Clock clock)
       throws IOException {
     DatabaseReplacement database = replacement.lockDatabase(layout.getDatabaseFile());
     SiteLayout previous = replacement.copyLockedDatabases();
@@ -61,7 +66,10 @@ public final class SnapshotInstaller {
     try (Replica replica = Replica.open(snapshotFile, clock)) {
       losses =
           ReplicaSalvage.copyIntoSnapshot(
-              previous.getDatabaseFile(), replica, replacement.getScratchDirectory());
+              previous.getDatabaseFile(),
+              replica,
+              replacement.getScratchDirectory(),
+              store::findResidualBlock);
       FileWarnings.recordReplacementLosses(
           replica.getDatabase(), directory, losses, clock.getEpochMillis());
     }

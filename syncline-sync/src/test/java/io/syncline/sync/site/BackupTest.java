@@ -107,6 +107,25 @@ class BackupTest extends ControlFleetTestBase {
   }
 
   @Test
+  void restoresKeysFromBackupOfCorruptFile() {
+    ArchiveWriter.writeArchive(
+        backupFile,
+        ArchiveKind.BACKUP,
+        writer -> {
+          writer.addFile("identity", root.resolve("hq/identity"));
+          writer.addBytes("data.db", new byte[8192]);
+        });
+    fleet.closeNode(headquarters);
+
+    assertThatThrownBy(() -> fleet.restoreNode(backupFile, "hq"))
+        .hasMessageContaining("holds a corrupt data.db");
+    Backup.restoreBackup(root.resolve("restored"), backupFile, fleet.clock);
+    try (Site site = Site.open(root.resolve("restored"), fleet.clock)) {
+      assertThatThrownBy(site::openReplica).hasMessageContaining("is corrupt");
+    }
+  }
+
+  @Test
   void refusesToReplaceFileThatIsNoBackup() {
     assertThatThrownBy(() -> fleet.createBackup(headquarters, "hq/data.db"))
         .hasMessageContaining("is not a syncline-backup file");

@@ -1,0 +1,11 @@
+# Recovery with unsent edits
+
+Found by an independent, model-run test of the operator's tools. A fleet's only depot could not be recovered once each laptop had
+an unsent edit.
+
+**Cause.** `snapshot` refused such a laptop, and no depot could take the edit.
+
+**Fix.** While no depot is reachable, `snapshot` seals a copy. Only `recover` accepts that file, and refuses it if the laptop's
+wall time in it is ahead of the depot's. A clock error smaller than the file's age passes that check.
+
+**Tests.** `repro/operations/corrupt_only_depot_unsent_edits.py`.
