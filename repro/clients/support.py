@@ -1,12 +1,14 @@
 """Shared steps of the reproductions in this directory."""
 
+import contextlib
 import os
 import subprocess
 import sys
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import SetupError, get_class_path
+from fleet import Fleet, SetupError, get_class_path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent / "support"
 
@@ -30,3 +32,29 @@ def run_java(class_name: str, *arguments: object, timeout_s: float = 300) -> dic
         raise SetupError(f"{class_name}: exit {result.returncode}: {result.stderr[-1500:]}")
     print(result.stdout, end="")
     return dict(line.split("=", 1) for line in result.stdout.splitlines() if "=" in line)
+
+
+@contextlib.contextmanager
+def start_application(fleet: Fleet, site: str) -> Iterator[Callable[..., str]]:
+    """Start EmbeddedApplication.java on `site`, and yield a function that runs one of its commands."""
+    process = subprocess.Popen(
+        get_java_command("EmbeddedApplication", fleet.root / site),
+        text=True,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+
+    def call_application(*words: object) -> str:
+        print(*words, sep="\t", file=process.stdin, flush=True)
+        reply = process.stdout.readline().strip()
+        print(*(str(word)[:120] for word in words), "->", reply[:900], flush=True)
+        if not reply:
+            raise SetupError("EmbeddedApplication has exited")
+        return reply
+
+    call_application.process_id = process.pid
+    try:
+        yield call_application
+    finally:
+        process.kill()
+        process.wait()

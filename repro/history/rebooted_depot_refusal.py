@@ -24,7 +24,7 @@ def refuse_after_reboot(fleet: Fleet, is_control: bool) -> None:
     if not is_control:
         fleet.start_server("hq")
     wait_until(lambda: run_sync(fleet, "tablet", "depot", expected_code=None)["exit_code"] == 0, "the tablet syncs")
-    errors = [round(entry["error_millis"] / 1000 / HOUR_S) for entry in fleet.get_status("tablet")["restampings"]]
+    errors = [round(entry["clock_error_millis"] / 1000 / HOUR_S) for entry in fleet.get_status("tablet")["restampings"]]
     check_equal(errors, [2], "restamped errors in hours")
 
 

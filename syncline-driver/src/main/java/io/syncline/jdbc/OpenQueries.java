@@ -2,10 +2,10 @@ package io.syncline.jdbc;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.sqlite.core.Codes;
 import org.sqlite.core.CoreResultSet;
 import org.sqlite.core.CoreStatement;
 import org.sqlite.core.DB;
@@ -69,6 +69,9 @@ final class OpenQueries {
       try {
         detachQuery(statement, statement.getRows());
       } catch (SQLException e) {
+        if (e.getErrorCode() != Codes.SQLITE_CONSTRAINT) {
+          rollBackPendingWrite(statement.getDatabase());
+        }
         statement.pointer.safeRunInt(DB::reset);
         statement.getRows().close();
         throw e;
@@ -85,7 +88,7 @@ final class OpenQueries {
         try {
           detachQuery(statement, query.getRows());
         } catch (SQLException e) {
-          ((Statement) statement).close(); // Its consumed rows must not look like the end.
+          statement.pointer.close(); // Makes next() throw; a closed result would look complete.
           throw e;
         }
       }
@@ -98,6 +101,15 @@ final class OpenQueries {
       for (CoreStatement statement : List.copyOf(detachedQueries.keySet())) {
         removeQuery(statement);
       }
+    }
+  }
+
+  /** A reset would keep the write, and with auto-commit would commit it. */
+  private static void rollBackPendingWrite(DB database) throws SQLException {
+    try {
+      database._exec("ROLLBACK");
+    } catch (SQLException noActiveTransaction) {
+      database._exec("BEGIN; ROLLBACK");
     }
   }
 

@@ -32,14 +32,23 @@ final class RowBuffer implements AutoCloseable {
 
   /** Copies the row on which {@code source} has stopped and all later ones, which finishes it. */
   Rows copyRows(SafeStmtPtr source) throws SQLException {
-    return source.safeRun(
-        (database, pointer) -> getTable(database, pointer).appendRows(database, pointer));
+    try {
+      return source.safeRun(
+          (database, pointer) -> getTable(database, pointer).appendRows(database, pointer));
+    } catch (SQLException e) {
+      if (e.getErrorCode() != Codes.SQLITE_CONSTRAINT && e.getErrorCode() != Codes.SQLITE_ERROR) {
+        close(); // The error may have rolled the tables back. The next copy opens new storage.
+      }
+      throw e;
+    }
   }
 
   @Override
   public synchronized void close() throws SQLException {
     if (storage != null) {
       storage.close();
+      storage = null;
+      tables.clear();
     }
   }
 
@@ -90,8 +99,10 @@ final class RowBuffer implements AutoCloseable {
 
     /** Closes the query and frees the space of its rows. */
     void deleteRows() throws SQLException {
-      close();
-      getDatabase()._exec(deleteSql);
+      if (!conn.isClosed()) {
+        close();
+        getDatabase()._exec(deleteSql);
+      }
     }
   }
 

@@ -14,7 +14,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 import org.sqlite.core.CoreStatement;
 import org.sqlite.jdbc4.JDBC4Connection;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
@@ -36,6 +39,11 @@ final class SynclineConnection extends JDBC4Connection {
 
   /** False while the superclass's constructor applies its pragmas. */
   private final boolean isInitialized;
+
+  private final AtomicBoolean isCloseStarted = new AtomicBoolean();
+
+  /** SQLite forgets an interrupt that arrives while the driver waits for the write lock. */
+  private volatile boolean isCancelled;
 
   private @Nullable PreparedStatement lastRowidQuery;
 
@@ -75,9 +83,14 @@ final class SynclineConnection extends JDBC4Connection {
   /** Runs {@code call}, which executes {@code statement} and ends its previous result. */
   synchronized <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
       S statement, CheckedSql sql, SqlCall<T> call) throws SQLException {
+    isCancelled = false;
     openQueries.endResult(statement);
     SqlCall<T> trackedCall =
         () -> {
+          if (isCancelled) {
+            throw new SQLiteException(
+                "the statement was cancelled", SQLiteErrorCode.SQLITE_INTERRUPT);
+          }
           T result = call.call();
           if (sql.access() == Access.READ || sql.access() == Access.NONE) {
             openQueries.addQuery(statement);
@@ -94,6 +107,11 @@ final class SynclineConnection extends JDBC4Connection {
     if (getAutoCommit()) {
       openQueries.detachQueries();
     }
+  }
+
+  void cancelStatement() throws SQLException {
+    isCancelled = true;
+    getDatabase().interrupt();
   }
 
   OpenQueries getOpenQueries() {
@@ -236,7 +254,7 @@ final class SynclineConnection extends JDBC4Connection {
 
   @Override
   public void close() throws SQLException {
-    if (!isClosed()) {
+    if (!isCloseStarted.getAndSet(true)) {
       try {
         openQueries.closeBuffer();
         transactions.closeWalGuard();

@@ -55,6 +55,11 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   }
 
   @Override
+  public void cancel() throws SQLException {
+    connection.cancelStatement();
+  }
+
+  @Override
   public ResultSet getGeneratedKeys() throws SQLException {
     return GeneratedKeys.createResultSet(
         List.of("last_insert_rowid()"),

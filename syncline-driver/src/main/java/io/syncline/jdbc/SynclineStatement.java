@@ -107,6 +107,11 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   }
 
   @Override
+  public void cancel() throws SQLException {
+    connection.cancelStatement();
+  }
+
+  @Override
   public ResultSet getGeneratedKeys() throws SQLException {
     return keyedInsert != null ? keyedInsert.getGeneratedKeys() : super.getGeneratedKeys();
   }

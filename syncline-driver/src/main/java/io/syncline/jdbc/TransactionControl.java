@@ -202,7 +202,7 @@ final class TransactionControl {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
     } else if (isTransactionExpected
         || access == Access.MAINTENANCE
-        || (access == Access.READ && !isSerializable)) {
+        || (access == Access.READ && !isSerializable && !isReadOnly)) {
       return;
     } else if (isReadOnly) {
       if (!isAutoCommit) {
@@ -228,7 +228,9 @@ final class TransactionControl {
       try {
         result = statement.call();
       } catch (SQLException e) {
-        tryStatement(commitStatement);
+        if (e.getErrorCode() == Codes.SQLITE_CONSTRAINT) {
+          tryStatement(commitStatement);
+        }
         throw e;
       }
       database._exec("COMMIT");

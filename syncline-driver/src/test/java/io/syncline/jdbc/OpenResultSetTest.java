@@ -96,7 +96,7 @@ class OpenResultSetTest extends FleetTestBase {
       executeSql(other, INSERT_LOG);
 
       assertThatThrownBy(() -> executeSql(connection, INSERT_LOG)).hasMessageContaining("JSON");
-      assertThat(rows.isClosed()).isTrue();
+      assertThatThrownBy(() -> TestFleet.readColumn(rows)).hasMessageContaining("closed");
     }
   }
 
