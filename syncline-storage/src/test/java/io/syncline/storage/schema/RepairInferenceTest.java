@@ -11,12 +11,15 @@ import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which differences a repair replicates as writes, and which it undoes as the effects of DDL. */
@@ -105,6 +108,46 @@ class RepairInferenceTest {
 
     assertThat(queryConverged("SELECT id FROM line ORDER BY id").replace("'", ""))
         .isEqualTo(expectedIds);
+  }
+
+  static Stream<Arguments> listMigrationsAndDrift() {
+    String replacement = " FROM job; DROP TABLE job; ALTER TABLE j RENAME TO job";
+    return Stream.of(
+            TRANSFORM,
+            "ALTER TABLE job ADD cents; UPDATE job SET cents = price * 100 || zip",
+            "ALTER TABLE job DROP zip",
+            "ALTER TABLE job RENAME zip TO code",
+            "DROP TABLE line",
+            "CREATE TABLE j(id INTEGER PRIMARY KEY, zip INTEGER, price TEXT); INSERT INTO j SELECT *"
+                + replacement,
+            "CREATE TABLE j(id TEXT PRIMARY KEY NOT NULL, zip TEXT, price INTEGER); INSERT INTO j SELECT *"
+                + replacement,
+            "DROP TABLE line; CREATE TABLE j(id INTEGER NOT NULL, zip TEXT, price INTEGER, region INTEGER NOT NULL DEFAULT 7, PRIMARY KEY(id, region)); INSERT INTO j(id, zip, price) SELECT *"
+                + replacement)
+        .flatMap(
+            migration ->
+                Stream.of(
+                        "$UNCAPTURED; $WRITES",
+                        "$REBUILD; $WRITES",
+                        "$WRITES; $ENFORCE; DROP TABLE job")
+                    .map(drift -> Arguments.of(migration, drift)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMigrationsAndDrift")
+  void givesResultOfPlainSqliteBehindPendingMigration(String migration, String drift) {
+    String writes =
+        "UPDATE job SET price = 11 WHERE id = 1; DELETE FROM job WHERE id = 2; INSERT INTO job VALUES (4, 'n', 4)";
+    executeStatements(drift.replace("$WRITES", writes));
+    fleet.publishMigration(migration);
+
+    assertThat(fleet.repairDevice(fleet.writeReference()).problems())
+        .allMatch(problem -> problem.contains("local_unverified_line"));
+
+    try (Database plain = Database.createInMemory()) {
+      plain.executeScript(String.join(";", SCHEMA, writes, migration));
+      assertThat(fleet.queryConvergedRows(JOBS)).isEqualTo(TestSite.queryRows(plain, JOBS));
+    }
   }
 
   @Test
