@@ -51,11 +51,7 @@ final class DifferingRows {
                       || !Objects.equals(rows.findValues(key), referenceRows.findValues(key)),
                   table,
                   key));
-      RowRecovery.forEachKey(
-          reference.getDatabase(),
-          referenceTable,
-          "1",
-          key -> addKeyIf(!rows.containsRow(key), table, key));
+      reference.forEachKey(table, key -> addKeyIf(!rows.containsRow(key), table, key));
     }
     return database.queryLong(
             "SELECT 1 FROM temp._syncline_differing WHERE table_id = ?", table.getId())

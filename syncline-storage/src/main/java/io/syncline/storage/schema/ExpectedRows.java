@@ -82,9 +82,7 @@ final class ExpectedRows implements AutoCloseable {
             ifAbsent.accept(key);
           }
         };
-    if (referenceTable != null) {
-      RowRecovery.forEachKey(reference.getDatabase(), referenceTable, "1", ifAbsent);
-    }
+    reference.forEachKey(table, ifAbsent);
     new RowClocks(context.database())
         .forEachClock(
             table,

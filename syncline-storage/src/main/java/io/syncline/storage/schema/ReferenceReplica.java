@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,24 @@ final class ReferenceReplica implements AutoCloseable {
 
   int getSchemaVersion() {
     return catalog.getVersion();
+  }
+
+  /**
+   * Passes the keys of the reference's rows that the site's version of {@code table} can look up.
+   */
+  void forEachKey(Table table, Consumer<RowKey> consumer) {
+    Table source = findTable(table.getId());
+    if (source != null && !source.isDropped()) {
+      RowRecovery.forEachKey(
+          database,
+          source,
+          "1",
+          key -> {
+            if (key.getValues().size() <= table.getKeyColumns().size()) {
+              consumer.accept(key);
+            }
+          });
+    }
   }
 
   /** Takes a result of {@link #findTable}. */

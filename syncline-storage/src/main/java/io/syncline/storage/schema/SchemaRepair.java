@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -104,6 +105,16 @@ public final class SchemaRepair {
     try (ReferenceReplica reference = ReferenceReplica.open(referenceFile, schema, hasOldEditsOf)) {
       DifferingRows differingRows = new DifferingRows(database, reference);
       Catalog catalog = schema.getCatalog();
+      for (Table table : catalog.getLiveTables()) {
+        if (Objects.requireNonNull(reference.findTable(table.getId())).isDropped()) {
+          report
+              .problems()
+              .add(
+                  Text.format(
+                      "table %s was not compared, because a later migration drops it or changes its key; before the next sync, pass a site at schema version %d with --reference",
+                      table.getName(), catalog.getVersion()));
+        }
+      }
       List<Table> tables =
           catalog.getLiveTables().stream().filter(differingRows::collectRows).toList();
       if (tables.isEmpty()) {

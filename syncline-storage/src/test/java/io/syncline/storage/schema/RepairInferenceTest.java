@@ -151,6 +151,22 @@ class RepairInferenceTest {
   }
 
   @Test
+  void skipsKeysOfLaterVersionAndNamesUncomparedTable() {
+    executeStatements("$UNCAPTURED; UPDATE job SET price = 11 WHERE id = 1");
+    fleet.publishMigration(
+        """
+        DROP TABLE line;
+        CREATE TABLE j(id INTEGER NOT NULL, zip TEXT, price INTEGER, region INTEGER NOT NULL DEFAULT 7, PRIMARY KEY(id, region));
+        INSERT INTO j(id, zip, price) SELECT * FROM job; DROP TABLE job; ALTER TABLE j RENAME TO job""");
+    fleet.depot.getDatabase().executeScript("INSERT INTO job VALUES (1, 'n', 5, 8)");
+
+    RepairReport report = new ReplicaRepair(fleet.device).repairAndCompare(fleet.writeReference());
+
+    assertThat(report.problems()).anyMatch(problem -> problem.contains("line was not compared"));
+    assertThat(queryConverged("SELECT price FROM job ORDER BY id, region")).isEqualTo("11 5 20 30");
+  }
+
+  @Test
   void restoresHiddenInputsOfChainedTransforms() {
     fleet.otherDevice.getDatabase().executeScript("UPDATE job SET zip = 'late' WHERE id = 1");
     executeStatements("UPDATE job SET zip = 'own' WHERE id = 2; DROP TABLE job");
