@@ -19,7 +19,9 @@ import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.log.Interval;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.merge.MergeStart;
 import io.syncline.storage.merge.Merger;
 import io.syncline.storage.merge.ResidualMerger;
 import io.syncline.storage.merge.RowRepairer;
@@ -286,7 +288,16 @@ public final class Replica implements AutoCloseable {
    * batches that this call unblocks wait for {@link #replayBatches}.
    */
   public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    return getMerger().mergeBatches(batches, streamOffsets);
+    return mergeBatches(batches, MergeStart.readState(database), streamOffsets);
+  }
+
+  /**
+   * Merges batches that were selected for {@code start}. It returns early, without raising the
+   * applied vector, if the contents were replaced or restored since.
+   */
+  public MergeResult mergeBatches(
+      List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
+    return getMerger().mergeBatches(batches, start, streamOffsets);
   }
 
   /**
@@ -374,11 +385,24 @@ public final class Replica implements AutoCloseable {
    * @param clockCheck as in {@link #sealEdits(Runnable)}
    */
   public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable clockCheck) {
+    return rebuildFromSnapshot(snapshotFile, clockCheck, removed -> {});
+  }
+
+  /**
+   * Like {@link #rebuildFromSnapshot(Path, Runnable)}.
+   *
+   * @param removalCheck receives, in the transaction, each interval that the site has applied and
+   *     the snapshot lacks; throws to cancel
+   */
+  public MergeResult rebuildFromSnapshot(
+      Path snapshotFile, Runnable clockCheck, Consumer<Interval> removalCheck) {
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
     return new SnapshotCrossCheck(this, clock)
         .checkRebuild(
             snapshotFile,
-            () -> getMerger().rebuildFromSnapshot(snapshotFile, () -> sealEdits(clockCheck)));
+            () ->
+                getMerger()
+                    .rebuildFromSnapshot(snapshotFile, () -> sealEdits(clockCheck), removalCheck));
   }
 
   /** Returns a row's merged and sealed timestamps with the values that the table holds. */

@@ -8,6 +8,7 @@ import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.collection.HistoryRestoration.Outcome;
+import io.syncline.storage.row.Horizon;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ class HistoryRestorationTest {
   private ReplicaFixture fixture;
   private Replica depot;
   private Replica laptop;
+  private Replica author;
   private Batch insert;
   private Batch update;
   private Batch delete;
@@ -37,7 +39,7 @@ class HistoryRestorationTest {
     fixture.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT)");
     depot = fixture.createReplica();
     laptop = fixture.createReplica();
-    Replica author = fixture.createReplica();
+    author = fixture.createReplica();
     insert =
         fixture.commitBatch(depot, "INSERT INTO job VALUES (1, 'new'), (2, 'new'), (3, 'new')");
     deliverBatch(insert, depot, laptop, author);
@@ -119,6 +121,47 @@ class HistoryRestorationTest {
 
     assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
     assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'late'");
+  }
+
+  @Test
+  void finishesAlthoughSourceAlwaysHasANewerLateWrite() {
+    deliverBatch(secondLateBatch, depot);
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.AWAITING_EDITS);
+
+    deliverBatch(secondLateBatch, laptop);
+    deliverBatch(commitLateBatch("UPDATE job SET state = 'third' WHERE id = 1"), depot, laptop);
+    deliverBatch(commitLateBatch("UPDATE job SET state = 'fourth' WHERE id = 1"), depot);
+
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'third'", "'late'");
+  }
+
+  @Test
+  void holdsOnlyTheBatchesThatDependOnAMissingWrite() {
+    deliverBatch(secondLateBatch, depot, laptop);
+    deliverBatch(commitLateBatch("INSERT INTO job VALUES (4, 'a')"), depot, laptop);
+    deliverBatch(
+        commitLateBatch("UPDATE job SET state = 'b' WHERE id = 4; INSERT INTO job VALUES (5, 'b')"),
+        depot,
+        laptop);
+    Batch missing = commitLateBatch("UPDATE job SET state = 'c' WHERE id = 5");
+    deliverBatch(missing, depot);
+
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.AWAITING_EDITS);
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'paid'", "'late'");
+
+    deliverBatch(missing, laptop);
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'paid'", "'late'", "'b'", "'c'");
+  }
+
+  /** Commits before the laptop's horizon. */
+  private Batch commitLateBatch(String sql) {
+    fixture.advanceClock(-2_500);
+    Batch batch = fixture.commitBatch(author, sql);
+    fixture.advanceClock(1_500);
+    assertThat(Horizon.readHorizon(laptop.getDatabase()).excludesBatch(batch)).isTrue();
+    return batch;
   }
 
   private Outcome restoreAndReplay(Replica source) {

@@ -91,10 +91,13 @@ public final class AppliedBatches {
     for (int index = batches.size() - 1; index >= 0; index--) {
       Batch batch = batches.get(index);
       BatchHeader header = batch.header();
-      if (!appliedPredecessors.contains(batch.hash())
-          && !chains.computeIfAbsent(header.siteId(), this::readChain).containsHash(batch.hash())) {
+      AppliedChain chain = chains.computeIfAbsent(header.siteId(), this::readChain);
+      boolean isForgotten = appliedPredecessors.contains(batch.hash());
+      if (!isForgotten && !chain.containsHash(batch.hash())) {
         unapplied.addFirst(batch);
       } else if (index > 0
+          // The floor can have let a fork's batch apply without its predecessor.
+          && (isForgotten || chain.isFloorHead(header.getPredecessorHead()))
           && batches.get(index - 1).header().siteId() == header.siteId()
           && batches.get(index - 1).hash().equals(header.predecessor())
           && !isSkipped(header.siteId(), header.predecessor())) {
@@ -156,6 +159,10 @@ public final class AppliedBatches {
   public boolean recordSkipped(int siteId, Hash hash) {
     return database.execute("INSERT OR IGNORE INTO _syncline_skipped VALUES (?, ?)", siteId, hash)
         > 0;
+  }
+
+  public long getMaxClock(int siteId) {
+    return readChain(siteId).getMaxClock();
   }
 
   /** Returns, per site id, the greatest clock of its applied batches. */

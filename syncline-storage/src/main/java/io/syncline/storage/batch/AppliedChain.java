@@ -66,12 +66,21 @@ final class AppliedChain {
     return entries.size();
   }
 
+  /** A floor of format version 1 makes it an upper bound. */
   long getMaxClock() {
-    return entries.values().stream().mapToLong(ChainHead::maxClock).reduce(floorClock, Math::max);
+    return entries.values().stream()
+        .mapToLong(ChainHead::maxClock)
+        .reduce(Math.max(floorClock, version1FloorClock), Math::max);
   }
 
   boolean containsHash(Hash hash) {
     return entries.containsKey(hash);
+  }
+
+  /** Returns whether {@code head} is the latest forgotten batch, and not merely below the floor. */
+  boolean isFloorHead(ChainHead head) {
+    return (head.sequence() == floorSequence && head.maxClock() == floorClock)
+        || head.maxClock() == version1FloorClock;
   }
 
   /** Returns whether {@code head} is an entry, or follows no forgotten one in sequence or clock. */

@@ -58,6 +58,14 @@ public final class SealedBatches {
             == 0;
   }
 
+  public boolean containsBatch(Batch batch) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_sealed WHERE sequence = ? AND hash = ?",
+            batch.header().sequence(),
+            batch.hash())
+        != 0;
+  }
+
   /** Returns the number of sealed edits that no depot has confirmed. */
   public long getUnacknowledgedEditCount() {
     return database.queryLong(

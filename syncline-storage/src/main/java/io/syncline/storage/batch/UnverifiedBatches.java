@@ -3,7 +3,9 @@ package io.syncline.storage.batch;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.batch.ChainHead;
 import io.syncline.core.batch.Envelope;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.time.Clock;
@@ -16,6 +18,9 @@ import java.util.function.IntPredicate;
  * Envelope}. Every site then lists it, until its author sends it again or headquarters releases it.
  */
 public final class UnverifiedBatches {
+  /** The predecessor of a batch that was reconstructed from rows. No sealed batch has it. */
+  public static final ChainHead RECONSTRUCTED_HEAD = new ChainHead(0, Hash.ZERO, 1);
+
   static final String REASON = "revoked_depot";
 
   private final Database database;
@@ -81,6 +86,12 @@ public final class UnverifiedBatches {
     batches.stream().filter(Batch::isEnvelope).map(Envelope::decode).forEach(this::openEnvelope);
     if (database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_unverified)") != 0) {
       batches.forEach(this::removeBatch);
+      database
+          .queryList(
+              "SELECT header, hash FROM _syncline_unverified WHERE sequence = 1", bodies::mapBatch)
+          .stream()
+          .filter(batch -> isReconstructed(batch) && isApplied(batch))
+          .forEach(this::removeBatch);
     }
   }
 
@@ -94,8 +105,15 @@ public final class UnverifiedBatches {
 
   /** Returns whether this file has applied {@code batch} or a later one of its author. */
   public boolean isApplied(Batch batch) {
-    return new AppliedBatches(database)
-        .isChainApplied(batch.header().siteId(), batch.toChainHead());
+    AppliedBatches applied = new AppliedBatches(database);
+    BatchHeader header = batch.header();
+    return isReconstructed(batch)
+        ? header.maxClock() <= applied.getMaxClock(header.siteId())
+        : applied.isChainApplied(header.siteId(), batch.toChainHead());
+  }
+
+  private static boolean isReconstructed(Batch batch) {
+    return batch.header().getPredecessorHead().equals(RECONSTRUCTED_HEAD);
   }
 
   private void openEnvelope(Envelope envelope) {

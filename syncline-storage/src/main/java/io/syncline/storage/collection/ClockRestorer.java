@@ -8,6 +8,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.Horizon;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -67,34 +68,36 @@ final class ClockRestorer {
   }
 
   /**
-   * Returns whether a write for which {@code isMissing} is true hides a timestamp that {@code
-   * local} may have collected, of the row or of one of the columns.
+   * Returns the writes of {@code source} that, while pending, hide a timestamp that {@code local}
+   * may have collected, of the row or of one of the columns.
    */
-  static boolean isUndecided(
-      Table table,
-      RowState local,
-      RowState source,
-      IntPredicate isColumnNeeded,
-      Predicate<Timestamp> isMissing) {
-    if (isWrite(local.deleteTime())) {
-      return false;
-    }
+  static List<Timestamp> listHidingWrites(
+      Table table, RowState local, RowState source, IntPredicate isColumnNeeded) {
+    // Nothing after a known DELETE was collected, unless a restoration has left a lower bound.
+    boolean hasDelete = isWrite(local.deleteTime());
+    Predicate<@Nullable Timestamp> isUnknown =
+        time -> !isWrite(time) && (!hasDelete || (time != null && time.clock() > 0));
+    List<Timestamp> times = new ArrayList<>();
     for (Cell cell : source.cells()) {
-      if (isColumnNeeded.test(cell.columnId()) && isMissing.test(cell.timestamp())) {
-        Cell localCell = local.findCell(cell.columnId());
-        // A write of a hidden column also hides the values of the columns that replace it.
-        if (localCell == null
-            || !isWrite(localCell.timestamp())
-            || (table.getLineage().isSource(cell.columnId())
-                && cell.timestamp().isAfter(localCell.timestamp()))) {
-          return true;
-        }
+      Cell localCell = local.findCell(cell.columnId());
+      Timestamp localTime = localCell == null ? null : localCell.timestamp();
+      // A write of a hidden column also hides the values of the columns that replace it.
+      if (isColumnNeeded.test(cell.columnId())
+          && (isUnknown.test(localTime)
+              || (!hasDelete
+                  && table.getLineage().isSource(cell.columnId())
+                  && cell.timestamp().isAfter(localTime)))) {
+        times.add(cell.timestamp());
       }
     }
-    return (source.deleteTime() != null && isMissing.test(source.deleteTime()))
-        || (source.insertTime() != null
-            && !isWrite(local.insertTime())
-            && isMissing.test(source.insertTime()));
+    if (source.deleteTime() != null && !hasDelete) {
+      times.add(source.deleteTime());
+    }
+    if (source.insertTime() != null && isUnknown.test(local.insertTime())) {
+      times.add(source.insertTime());
+    }
+    times.removeIf(time -> !isWrite(time));
+    return times;
   }
 
   /** Returns the INSERT and the DELETE. */

@@ -50,14 +50,9 @@ public final class CollectionCuts {
     if (minApplied.exceedsHorizon(oldest)) {
       storeMinApplied(minApplied.limitTo(oldest));
     }
-    if (Horizon.readHorizon(database).exceedsHorizon(oldest)) {
-      metadata.addToCounter(GENERATION, 1);
-    }
   }
 
-  /**
-   * Returns a number that changes with the horizon, and with the applied edits that it excludes.
-   */
+  /** Returns a number that changes whenever restored clocks may be collected or replaced. */
   long readGeneration() {
     return metadata.getLong(GENERATION);
   }

@@ -44,28 +44,31 @@ import org.jspecify.annotations.Nullable;
  * source, and the reply to {@link #acceptReply}. Confined to the thread of its database.
  */
 public final class HistoryRestoration {
-  /** Marking this many batches takes one short transaction. */
-  private static final int MAX_BATCH_COUNT = 4_000;
+  /** Bounds the memory for the writes to the rows of one query. */
+  private static final int MAX_WRITE_COUNT = 100_000;
 
   private final Database database;
   private final ReplicaSchema schema;
   private final Outbox outbox;
   private final HeldBatches held;
   private final CollectionCuts cuts;
-  private final Deque<Supplier<Chunk>> unreadChunks = new ArrayDeque<>();
+  private final Deque<Batch> unreadBatches = new ArrayDeque<>();
+  private final Deque<UnreadChunk> unreadChunks = new ArrayDeque<>();
 
-  /** The rows to query, with the columns that updates write; bit 0 stands for all. */
-  private final Map<RowReference, BitSet> remainingRows = new TreeMap<>();
+  /** The rows to query in this pass. */
+  private final Map<RowReference, List<RowWrite>> remainingRows = new TreeMap<>();
 
-  private final Map<RowReference, BitSet> undecidedRows = new HashMap<>();
+  /** The writes for which a missing edit hides a timestamp. The next pass examines them again. */
+  private final Map<RowReference, List<RowWrite>> undecidedRows = new HashMap<>();
 
   /**
-   * The first reply for each undecided row. Later ones of a busy row would always have a missing
-   * write.
+   * The first reply for each row that has been undecided. Later ones of a busy row would always
+   * have a missing write. It stays valid because nothing is collected while a selected batch is
+   * held.
    */
   private final Map<RowReference, byte[]> undecidedRecords = new HashMap<>();
 
-  private final Set<ClockRestorer.Delete> heldDeletes = new HashSet<>();
+  private final Map<ClockRestorer.Delete, Batch> heldDeletes = new HashMap<>();
 
   /** The rows of the last query, and whether the table had each. */
   private final Map<RowReference, Boolean> queriedRows = new LinkedHashMap<>();
@@ -73,13 +76,15 @@ public final class HistoryRestoration {
   /** Null until the source has described itself in a reply. */
   private @Nullable Selection selection;
 
+  private boolean isPassFinished;
+
   /** What a reply has achieved. */
   public enum Outcome {
     /** Send the next query. */
     INCOMPLETE,
     /**
      * The source has edits that this site lacks, and that have replaced timestamps which it needs.
-     * Send the next query once they may have arrived.
+     * Send the next query once they may have arrived. Other batches can be ready for a replay.
      */
     AWAITING_EDITS,
     /** The batches that this source can serve are ready for a replay. Others can remain. */
@@ -92,12 +97,20 @@ public final class HistoryRestoration {
 
   /** The batches being restored, which stay valid while the other components do not change. */
   private record Selection(
-      Map<Integer, List<Batch>> batchesBySiteId,
-      Set<Hash> examinedHashes,
+      LateBatches batches,
       long generation,
       int schemaVersion,
       int sourceVersion,
       Horizon sourceHorizon) {}
+
+  private record UnreadChunk(Batch batch, Supplier<Chunk> loader) {}
+
+  /** The columns of one row that {@code batch} writes; bit 0 stands for all. */
+  private record RowWrite(Batch batch, BitSet columnIds) {
+    boolean writesColumn(int columnId) {
+      return columnIds.get(0) || columnIds.get(columnId);
+    }
+  }
 
   public HistoryRestoration(Database database, ReplicaSchema schema, Outbox outbox) {
     this.database = database;
@@ -114,6 +127,13 @@ public final class HistoryRestoration {
         && schema.findDrift().isEmpty();
   }
 
+  /** Returns the hashes of the batches for which {@link #isNeeded} is true. */
+  public Set<Hash> listAwaitingHashes() {
+    return isNeeded()
+        ? listAwaitingBatches().stream().map(Batch::hash).collect(Collectors.toSet())
+        : Set.of();
+  }
+
   public byte[] createQuery() {
     return database.callInSnapshot(
         () -> {
@@ -122,9 +142,8 @@ public final class HistoryRestoration {
           Map<Integer, Long> authorClocks = new TreeMap<>();
           if (selection != null) {
             Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
-            selection
-                .batchesBySiteId
-                .keySet()
+            selection.batches.getBatches().stream()
+                .map(batch -> batch.header().siteId())
                 .forEach(
                     siteId -> authorClocks.put(siteId, appliedClocks.getOrDefault(siteId, 0L)));
           }
@@ -145,7 +164,10 @@ public final class HistoryRestoration {
     } else if (selection == null
         || selection.sourceVersion != source.schemaVersion()
         || !selection.sourceHorizon.equals(source.horizon())) {
-      return selectBatches(source);
+      clearSelection();
+      return startPass(source);
+    } else if (isPassFinished) {
+      return startPass(source);
     }
     Selection current = selection;
     Map<RowReference, byte[]> records = new LinkedHashMap<>();
@@ -159,27 +181,53 @@ public final class HistoryRestoration {
     }
     RowClockStore store = new RowClockStore(database);
     String changeToken = store.readChangeToken();
-    RowClocks clocks = database.callInSnapshot(() -> restoreClocks(records));
+    Map<RowReference, List<RowWrite>> undecided = new HashMap<>();
+    RowClocks clocks = database.callInSnapshot(() -> restoreClocks(records, undecided));
     runInTransaction(
         () -> {
           discardStaleSelection();
           if (selection != null) {
-            (changeToken.equals(store.readChangeToken()) ? clocks : restoreClocks(records))
+            (changeToken.equals(store.readChangeToken())
+                    ? clocks
+                    : restoreClocks(records, undecided))
                 .flushBlocks();
             records.keySet().forEach(remainingRows::remove);
-            if (isExhausted() && undecidedRows.isEmpty()) {
-              recordRestoration(current, true);
+            undecided.forEach(
+                (row, writes) ->
+                    undecidedRows.computeIfAbsent(row, unused -> new ArrayList<>()).addAll(writes));
+            if (remainingRows.isEmpty() && unreadChunks.isEmpty() && unreadBatches.isEmpty()) {
+              finishPass(current.batches);
             }
           }
         });
-    if (selection == null || !isExhausted()) {
+    if (selection == null || !isPassFinished) {
       return Outcome.INCOMPLETE;
     }
-    if (!undecidedRows.isEmpty()) {
+    if (!current.batches.getBatches().isEmpty()) {
       return postponeUndecidedRows(current);
     }
     clearSelection();
     return Outcome.COMPLETE;
+  }
+
+  private void finishPass(LateBatches batches) {
+    isPassFinished = true;
+    batches
+        .removeIndependentBatches(listUndecidedBatches())
+        .forEach(batch -> held.recordRestoration(batch.hash(), true));
+    heldDeletes.values().removeIf(batch -> !batches.containsBatch(batch));
+  }
+
+  private List<Batch> listUndecidedBatches() {
+    Map<Hash, Batch> batches = new TreeMap<>();
+    undecidedRows.values().stream()
+        .flatMap(List::stream)
+        .forEach(write -> batches.put(write.batch.hash(), write.batch));
+    return List.copyOf(batches.values());
+  }
+
+  private List<Batch> listAwaitingBatches() {
+    return held.listBatchesAwaitingHistory(schema.getVersion(), Integer.MAX_VALUE);
   }
 
   /**
@@ -188,64 +236,58 @@ public final class HistoryRestoration {
   private Outcome postponeUndecidedRows(Selection current) {
     if (current.sourceVersion > current.schemaVersion
         && held.hasBatchesAfterVersion(current.schemaVersion)) {
-      current.batchesBySiteId.values().stream()
-          .flatMap(List::stream)
-          .filter(batch -> writesAnyRow(batch, undecidedRows::containsKey))
+      listUndecidedBatches()
           .forEach(
               batch ->
                   runInTransaction(
                       () -> held.setRequiredVersion(batch.hash(), current.sourceVersion)));
       clearSelection();
       return Outcome.INCOMPLETE;
-    } else if (held.listBatchesAwaitingHistory(current.schemaVersion, MAX_BATCH_COUNT).stream()
-        .anyMatch(batch -> !current.examinedHashes.contains(batch.hash()))) {
-      clearSelection(); // The missing edits can be late too, and must then apply together with
-      // these.
-      return Outcome.INCOMPLETE;
     }
-    remainingRows.putAll(undecidedRows);
-    undecidedRows.clear();
     return Outcome.AWAITING_EDITS;
   }
 
-  private Outcome selectBatches(HistorySource source) {
-    clearSelection();
-    long generation = cuts.readGeneration();
-    int schemaVersion = schema.getVersion();
-
-    List<Batch> awaiting = held.listBatchesAwaitingHistory(schemaVersion, MAX_BATCH_COUNT);
+  /**
+   * Adds the batches that have arrived since the last pass. The missing edits can be among them,
+   * and must then apply together with the earlier ones.
+   */
+  private Outcome startPass(HistorySource source) {
+    discardStaleSelection();
+    Selection current =
+        selection != null
+            ? selection
+            : new Selection(
+                new LateBatches(),
+                cuts.readGeneration(),
+                schema.getVersion(),
+                source.schemaVersion(),
+                source.horizon());
     Set<Integer> incompleteTableIds = findIncompleteTables(source.schemaVersion());
-    Map<Integer, List<Batch>> batchesBySiteId = new TreeMap<>();
     Set<Hash> excludedHashes = new HashSet<>();
-    for (Batch batch : awaiting) {
+    for (Batch batch : listAwaitingBatches()) {
+      if (current.batches.containsBatch(batch)) {
+        continue;
+      }
       if (source.horizon().excludesBatch(batch)
           || excludedHashes.contains(batch.header().predecessor())) {
         excludedHashes.add(batch.hash());
-
       } else if (!incompleteTableIds.isEmpty()
           && writesAnyRow(batch, row -> incompleteTableIds.contains(row.tableId()))) {
         runInTransaction(() -> held.setRequiredVersion(batch.hash(), source.schemaVersion()));
-
       } else {
-        batchesBySiteId
-            .computeIfAbsent(batch.header().siteId(), siteId -> new ArrayList<>())
-            .add(batch);
-        batch.forEachChunkLoader(unreadChunks::add);
+        current.batches.addBatch(batch);
+        unreadBatches.add(batch);
       }
     }
-    if (batchesBySiteId.isEmpty()) {
+    if (current.batches.getBatches().isEmpty()) {
       return excludedHashes.isEmpty() ? Outcome.COMPLETE : Outcome.SOURCE_COLLECTED;
     }
-    Selection created =
-        new Selection(
-            batchesBySiteId,
-            awaiting.stream().map(Batch::hash).collect(Collectors.toSet()),
-            generation,
-            schemaVersion,
-            source.schemaVersion(),
-            source.horizon());
-    selection = created;
-    runInTransaction(() -> recordRestoration(created, false));
+    selection = current;
+    isPassFinished = false;
+    remainingRows.putAll(undecidedRows);
+    undecidedRows.clear();
+    runInTransaction(
+        () -> unreadBatches.forEach(batch -> held.recordRestoration(batch.hash(), false)));
     return Outcome.INCOMPLETE;
   }
 
@@ -274,10 +316,12 @@ public final class HistoryRestoration {
     return isFound[0];
   }
 
-  private void addRow(Table table, RowState change) {
+  private void addRow(Batch batch, Table table, RowState change) {
     int tableId = table.getId();
-    BitSet columnIds =
-        remainingRows.computeIfAbsent(new RowReference(tableId, change.key()), row -> new BitSet());
+    BitSet columnIds = new BitSet();
+    remainingRows
+        .computeIfAbsent(new RowReference(tableId, change.key()), row -> new ArrayList<>())
+        .add(new RowWrite(batch, columnIds));
     if (change.insertTime() != null
         || change.deleteTime() != null
         || table.getLineage().hasDerivedColumns()) {
@@ -286,16 +330,35 @@ public final class HistoryRestoration {
       change.cells().forEach(cell -> columnIds.set(cell.columnId()));
     }
     if (change.deleteTime() != null) {
-      heldDeletes.add(new ClockRestorer.Delete(tableId, change.key(), change.deleteTime()));
+      heldDeletes.put(new ClockRestorer.Delete(tableId, change.key(), change.deleteTime()), batch);
     }
   }
 
+  private boolean hasUnreadChunk() {
+    while (unreadChunks.isEmpty() && !unreadBatches.isEmpty()) {
+      Batch batch = unreadBatches.remove();
+      if (held.contains(batch.hash())) { // Another process may have applied it.
+        batch.forEachChunkLoader(loader -> unreadChunks.add(new UnreadChunk(batch, loader)));
+      }
+    }
+    return !unreadChunks.isEmpty();
+  }
+
   private void appendRows(Catalog catalog, ByteWriter writer) {
-    while (remainingRows.size() < HistoryQuery.MAX_ROW_COUNT && !unreadChunks.isEmpty()) {
-      for (Section section : unreadChunks.remove().get().decodeSections()) {
+    unreadChunks.removeIf(chunk -> !held.contains(chunk.batch.hash()));
+    long[] writeCount = {remainingRows.values().stream().mapToLong(List::size).sum()};
+    while (remainingRows.size() < HistoryQuery.MAX_ROW_COUNT
+        && writeCount[0] < MAX_WRITE_COUNT
+        && hasUnreadChunk()) {
+      UnreadChunk chunk = unreadChunks.remove();
+      for (Section section : chunk.loader.get().decodeSections()) {
         Table table = catalog.getTable(section.getTableId());
         if (!table.isDropped()) {
-          section.forEachRow(row -> addRow(table, row));
+          section.forEachRow(
+              row -> {
+                addRow(chunk.batch, table, row);
+                writeCount[0]++;
+              });
         }
       }
     }
@@ -314,9 +377,11 @@ public final class HistoryRestoration {
 
   /**
    * Returns the changed clocks, unflushed. {@code records} has the source's, in ascending row
-   * order.
+   * order. It replaces the contents of {@code undecided}.
    */
-  private RowClocks restoreClocks(Map<RowReference, byte[]> records) {
+  private RowClocks restoreClocks(
+      Map<RowReference, byte[]> records, Map<RowReference, List<RowWrite>> undecided) {
+    undecided.clear();
     ClockUpdates updates = new ClockUpdates(database);
     discardStaleSelection();
     if (selection == null) {
@@ -326,8 +391,15 @@ public final class HistoryRestoration {
 
     Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
     ClockRestorer restorer =
-        new ClockRestorer(Horizon.readHorizon(database), appliedClocks, heldDeletes);
-    Predicate<Timestamp> isMissing = createMissingTest(selection, appliedClocks);
+        new ClockRestorer(Horizon.readHorizon(database), appliedClocks, heldDeletes.keySet());
+    LateBatches batches = selection.batches;
+    Predicate<Timestamp> isMissing = createMissingTest(selection);
+    // An applied write inside the horizon would still be in the row's clock.
+    long maxCollectedClock = Horizon.readHorizon(database).clock() - 1;
+    Predicate<Timestamp> isCollected =
+        time ->
+            time.clock()
+                <= Math.min(maxCollectedClock, appliedClocks.getOrDefault(time.siteId(), 0L));
 
     try (RowStateReader states = new RowStateReader(database, outbox, catalog, records.keySet())) {
       records.forEach(
@@ -344,11 +416,20 @@ public final class HistoryRestoration {
             RowState local = states.readState(table, row.key());
             boolean isDeletedSinceQuery =
                 queriedRows.getOrDefault(row, false) && !local.isVisible();
-            BitSet columnIds = Objects.requireNonNull(remainingRows.get(row));
-            if (ClockRestorer.isUndecided(
-                table, local, source, id -> columnIds.get(0) || columnIds.get(id), isMissing)) {
-              undecidedRows.computeIfAbsent(row, unused -> new BitSet()).or(columnIds);
-              undecidedRecords.put(row, record);
+            boolean hasDecidedWrite = false;
+            for (RowWrite write : Objects.requireNonNull(remainingRows.get(row))) {
+              List<Timestamp> times =
+                  ClockRestorer.listHidingWrites(table, local, source, write::writesColumn);
+              times.removeIf(isCollected);
+              if (times.stream().anyMatch(isMissing)) {
+                undecided.computeIfAbsent(row, unused -> new ArrayList<>()).add(write);
+                undecidedRecords.put(row, record);
+              } else {
+                times.forEach(time -> batches.addDependency(write.batch, time));
+                hasDecidedWrite = true;
+              }
+            }
+            if (!hasDecidedWrite) {
               return;
             }
             RowState restored =
@@ -361,50 +442,32 @@ public final class HistoryRestoration {
     return updates.finishClocks();
   }
 
-  /**
-   * Returns a test for the writes that are neither applied, nor replayed along with the selected
-   * batches.
-   */
-  private Predicate<Timestamp> createMissingTest(
-      Selection selected, Map<Integer, Long> appliedClocks) {
+  /** Returns a test for the writes that cannot be replayed along with the selected batches. */
+  private Predicate<Timestamp> createMissingTest(Selection selected) {
     Map<Integer, Long> maxClocks = held.getMaxReplayableClocks(selected.schemaVersion);
-    Set<Hash> selectedHashes =
-        selected.batchesBySiteId.values().stream()
-            .flatMap(List::stream)
-            .map(Batch::hash)
-            .collect(Collectors.toSet());
-    for (Batch batch : held.listBatchesAwaitingHistory(selected.schemaVersion, MAX_BATCH_COUNT)) {
-      if (!selectedHashes.contains(batch.hash())) {
+    for (Batch batch : listAwaitingBatches()) {
+      if (!selected.batches.containsBatch(batch)) {
         maxClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
       }
     }
-    // An applied write inside the horizon would still be in the row's clock.
-    long maxCollectedClock = Horizon.readHorizon(database).clock() - 1;
-    appliedClocks.forEach(
-        (siteId, clock) -> maxClocks.merge(siteId, Math.min(clock, maxCollectedClock), Math::max));
-    return time -> time.siteId() != 0 && time.clock() > maxClocks.getOrDefault(time.siteId(), 0L);
+    return time -> time.clock() > maxClocks.getOrDefault(time.siteId(), 0L);
   }
 
-  private void recordRestoration(Selection selected, boolean isComplete) {
-    selected.batchesBySiteId.values().stream()
-        .flatMap(List::stream)
-        .forEach(batch -> held.recordRestoration(batch.hash(), isComplete));
-  }
-
-  private boolean isExhausted() {
-    return remainingRows.isEmpty() && unreadChunks.isEmpty();
-  }
-
+  /** Collection resumes if another process has applied every selected batch. */
   private void discardStaleSelection() {
     if (selection != null
         && (selection.generation != cuts.readGeneration()
-            || selection.schemaVersion != schema.getVersion())) {
+            || selection.schemaVersion != schema.getVersion()
+            || selection.batches.getBatches().stream()
+                .map(Batch::hash)
+                .noneMatch(held::contains))) {
       clearSelection();
     }
   }
 
   private void clearSelection() {
     selection = null;
+    unreadBatches.clear();
     unreadChunks.clear();
     remainingRows.clear();
     heldDeletes.clear();
@@ -413,6 +476,11 @@ public final class HistoryRestoration {
   }
 
   private void runInTransaction(Runnable work) {
-    database.runWithoutFsync(() -> database.runInTransaction(work));
+    try {
+      database.runWithoutFsync(() -> database.runInTransaction(work));
+    } catch (RuntimeException e) {
+      clearSelection(); // It can describe changes that were rolled back.
+      throw e;
+    }
   }
 }

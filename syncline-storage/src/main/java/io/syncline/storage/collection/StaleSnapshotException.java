@@ -1,16 +1,23 @@
 package io.syncline.storage.collection;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
+import io.syncline.storage.log.Interval;
 
-/**
- * A snapshot cannot replace a site's contents yet, because the site would lose sight of its own
- * edits.
- */
+/** A snapshot cannot replace a site's contents yet, because the site would lose edits. */
 public final class StaleSnapshotException extends SynclineException {
   private static final long serialVersionUID = 1;
 
   StaleSnapshotException() {
     super(
         "the snapshot lacks edits of this site that are older than its row clocks; sync again once the depot has merged them");
+  }
+
+  /** Takes an interval that the site has applied, and that its log no longer has. */
+  public StaleSnapshotException(Interval removed) {
+    super(
+        Text.format(
+            "the depot's snapshot lacks edits that this site has (%d log entries); if the depot has lost edits in a restore, run 'syncline snapshot DIR FILE' here and 'syncline recover DIR FILE' there",
+            removed.endOffset() - removed.startOffset()));
   }
 }

@@ -29,8 +29,12 @@ public record ReplicaPosition(
         outbox.getLastSequence(),
         new SealedBatches(database).getChainHead().sequence(),
         schema.getLatestVersion(),
-        new Metadata(database).getLong(REPLACEMENT_COUNT),
+        readReplacementCount(database),
         new VersionVector(new AppliedBatches(database).getVector()));
+  }
+
+  public static long readReplacementCount(Database database) {
+    return new Metadata(database).getLong(REPLACEMENT_COUNT);
   }
 
   /** Call it before Syncline itself lowers the applied vector. */

@@ -109,6 +109,12 @@ public final class StreamLog implements AutoCloseable {
     return database.queryLong("SELECT floor_offset FROM stream WHERE stream_id = ?", streamId);
   }
 
+  /** Returns whether every entry of {@code interval} can be read. */
+  public boolean containsInterval(Interval interval) {
+    return getLogStartOffset(interval.streamId()) <= interval.startOffset()
+        && getHeadOffset(interval.streamId()) >= interval.endOffset();
+  }
+
   /** Returns the approximate size of the ranges that can be read. */
   public long countRetainedBytes() {
     return getReader().countBytes(getLogStartOffsets().listMissing(getHeads()));

@@ -81,8 +81,12 @@ final class MergeConnection implements AutoCloseable {
             Text.format(
                 "%d %d %s",
                 database.readSchemaCookie(),
-                new Metadata(database).getLong(TRANSACTION_COUNT) + addedTransactionCount,
+                readTransactionCount(database) + addedTransactionCount,
                 new RowClockStore(database).readChangeToken()));
+  }
+
+  static long readTransactionCount(Database database) {
+    return new Metadata(database).getLong(TRANSACTION_COUNT);
   }
 
   /** Returns the tables with a trigger named {@code local_*}. */

@@ -6,6 +6,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.page.PlanTooLargeException;
 import io.syncline.storage.page.file.PageWriteAbortedException;
@@ -30,10 +31,14 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
 public final class Merger implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Merger.class);
   private static final int MAX_REPLAY_BATCH_COUNT = 50_000;
 
   /** A live edit waits for one step of a replay. */
@@ -59,7 +64,8 @@ public final class Merger implements AutoCloseable {
    * @param streamOffsets the applied vector once all of them are applied or held
    * @param isReplay whether they come from the quarantine
    */
-  private record Request(List<Batch> batches, Map<Long, Long> streamOffsets, boolean isReplay) {
+  private record Request(
+      List<Batch> batches, MergeStart mergeStart, Map<Long, Long> streamOffsets, boolean isReplay) {
     /**
      * Passes consecutive parts, whose sizes {@code sizer} chooses. The last one has the offsets.
      */
@@ -70,6 +76,7 @@ public final class Merger implements AutoCloseable {
         consumer.accept(
             new Request(
                 batches.subList(start, end),
+                mergeStart,
                 end == batches.size() ? streamOffsets : Map.of(),
                 isReplay));
         start = end;
@@ -134,15 +141,17 @@ public final class Merger implements AutoCloseable {
     return new Sealer(stores, clockCheck).sealEdits(preparer);
   }
 
-  public MergeResult mergeBatches(List<Batch> batches, Map<Long, Long> streamOffsets) {
-    return mergeInOrder(new Request(sortChains(batches), streamOffsets, false));
+  public MergeResult mergeBatches(
+      List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
+    return mergeInOrder(new Request(sortChains(batches), start, streamOffsets, false));
   }
 
   public MergeResult replayBatches() {
+    MergeStart start = MergeStart.readState(stores.database);
     List<Batch> batches = stores.database.callInSnapshot(this::selectReplayBatches);
     return batches.isEmpty()
         ? new MergeResult()
-        : mergeInOrder(new Request(batches, Map.of(), true));
+        : mergeInOrder(new Request(batches, start, Map.of(), true));
   }
 
   public boolean compactRowClocks() {
@@ -155,8 +164,9 @@ public final class Merger implements AutoCloseable {
     return new SnapshotLoader(stores).joinSnapshot(snapshotFile);
   }
 
-  public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable sealEdits) {
-    return new SnapshotLoader(stores).replaceWithSnapshot(snapshotFile, sealEdits);
+  public MergeResult rebuildFromSnapshot(
+      Path snapshotFile, Runnable sealEdits, Consumer<Interval> removalCheck) {
+    return new SnapshotLoader(stores, removalCheck).replaceWithSnapshot(snapshotFile, sealEdits);
   }
 
   /** Puts each site's batches in chain order, and keeps the order in which the sites alternate. */
@@ -182,7 +192,11 @@ public final class Merger implements AutoCloseable {
 
   private MergeResult mergeInOrder(Request request) {
     MergeResult result = new MergeResult();
-    request.forEachPart(PlanMemory::countFittingBatches, part -> mergePart(part, result));
+    try {
+      request.forEachPart(PlanMemory::countFittingBatches, part -> mergePart(part, result));
+    } catch (MergeStart.OutdatedException e) {
+      LOGGER.debug("the replica was replaced or restored during a merge", e);
+    }
     return result;
   }
 
@@ -211,7 +225,9 @@ public final class Merger implements AutoCloseable {
                           .previewSelection(request.batches(), inapplicable::add));
       if (!inapplicable.isEmpty()) {
         mergeWithSql(
-            new Request(inapplicable, Map.of(), false), "the edits cannot apply yet", result);
+            new Request(inapplicable, request.mergeStart(), Map.of(), false),
+            "the edits cannot apply yet",
+            result);
       }
       try (DecodedBatches decoded = stores.createDecodedBatches()) {
 
@@ -242,8 +258,8 @@ public final class Merger implements AutoCloseable {
       Request request, Preview preview, DecodedBatches decoded, MergeResult heldResult) {
     List<Batch> batches = new ArrayList<>();
     PageMerge.Precondition precondition =
-        stores.connection.callInTransaction(
-            false,
+        callInTransaction(
+            request,
             () -> {
               MergeTransaction preparation = new MergeTransaction(stores);
               boolean isPreviewValid =
@@ -258,7 +274,7 @@ public final class Merger implements AutoCloseable {
               return PageMerge.Precondition.readState(stores);
             });
     if (batches.isEmpty()) {
-      return runTransaction(request.streamOffsets(), transaction -> {});
+      return runTransaction(request, transaction -> {});
     }
     MergeTransaction transaction = new MergeTransaction(stores);
     transaction.checkSchemaHashes(batches);
@@ -334,7 +350,7 @@ public final class Merger implements AutoCloseable {
       } else if (batches.size() == 1) {
         result.addResult(
             runTransaction(
-                request.streamOffsets(),
+                request,
                 transaction ->
                     transaction.holdFailedBatch(batches.get(0), String.valueOf(e.getMessage()))));
       } else {
@@ -351,7 +367,7 @@ public final class Merger implements AutoCloseable {
     scheduler.getWalManager().limitSize(editCount / EDITS_PER_FRAME);
     MergeResult result =
         runTransaction(
-            request.streamOffsets(),
+            request,
             transaction -> {
               transaction.applyBatches(selectBatches(request, transaction));
               recordWriter(transaction, WriterChoice.ofSqlWriter(reason));
@@ -398,16 +414,28 @@ public final class Merger implements AutoCloseable {
     return selected;
   }
 
-  private MergeResult runTransaction(
-      Map<Long, Long> streamOffsets, Consumer<MergeTransaction> work) {
-    return stores.connection.callInTransaction(
-        false,
+  private MergeResult runTransaction(Request request, Consumer<MergeTransaction> work) {
+    return callInTransaction(
+        request,
         () -> {
           MergeTransaction transaction = new MergeTransaction(stores);
           work.accept(transaction);
-          stores.applied.advanceVector(streamOffsets);
+          stores.applied.advanceVector(request.streamOffsets());
           return transaction.getResult();
         });
+  }
+
+  private <T> T callInTransaction(Request request, Supplier<T> work) {
+    long[] transactionCount = {0};
+    T value =
+        stores.connection.callInTransaction(
+            false,
+            () -> {
+              transactionCount[0] = request.mergeStart().checkState(stores.database);
+              return work.get();
+            });
+    request.mergeStart().recordCommit(transactionCount[0]);
+    return value;
   }
 
   static boolean isCausedByBatch(SynclineException error) {

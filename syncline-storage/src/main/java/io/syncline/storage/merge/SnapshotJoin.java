@@ -11,12 +11,15 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.SnapshotConflicts;
 import io.syncline.storage.integrity.ReplicaPosition;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
@@ -144,9 +147,13 @@ final class SnapshotJoin {
   /**
    * Gives the snapshot plus the site's sealed batches.
    *
+   * @param removalCheck receives each applied interval that the snapshot lacks; throws to cancel
    * @param tableReplacement makes all rows and clocks equal to the snapshot's
    */
-  void replaceTables(Runnable tableReplacement) {
+  void replaceTables(Consumer<Interval> removalCheck, Runnable tableReplacement) {
+    new VersionVector(new AppliedBatches(snapshot).getVector())
+        .listMissing(new VersionVector(stores.applied.getVector()))
+        .forEach(removalCheck);
 
     ReplicaPosition.recordReplacement(stores.database);
     stores.applied.clear();

@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
@@ -11,6 +12,7 @@ import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +35,15 @@ public final class SnapshotLoader {
   private static final long MIN_STAGED_BYTES = 4 << 20;
 
   private final MergeStores stores;
+  private final Consumer<Interval> removalCheck;
 
   SnapshotLoader(MergeStores stores) {
+    this(stores, removed -> {});
+  }
+
+  /** Takes the {@code removalCheck} of {@link SnapshotJoin#replaceTables}. */
+  SnapshotLoader(MergeStores stores, Consumer<Interval> removalCheck) {
+    this.removalCheck = removalCheck;
     this.stores = stores;
   }
 
@@ -107,7 +116,8 @@ public final class SnapshotLoader {
       try (Database snapshot = Database.openReadOnly(snapshotFile)) {
         snapshotCatalog = checkSchema(snapshot, isReplacement);
       }
-      StagedLoad load = new StagedLoad(stores, snapshotFile, snapshotCatalog, isReplacement);
+      StagedLoad load =
+          new StagedLoad(stores, snapshotFile, snapshotCatalog, isReplacement, removalCheck);
       try {
         return Optional.of(
             stores.scheduler.getWalManager().callBeforeCheckpoint(load::loadSnapshot));
@@ -157,7 +167,7 @@ public final class SnapshotLoader {
     SnapshotJoin join = new SnapshotJoin(stores, stores, snapshot, previous, result);
     if (isReplacement) {
       join.examineConflicts(stores.database, catalog.getLiveTables());
-      join.replaceTables(() -> copier.replaceTables(catalog, snapshot, result));
+      join.replaceTables(removalCheck, () -> copier.replaceTables(catalog, snapshot, result));
       return Optional.of(result);
     }
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {

@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.page.ReplacementTransaction;
 import io.syncline.storage.page.file.PageCommit;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class StagedLoad {
   private final Path snapshotFile;
   private final Catalog snapshotCatalog;
   private final boolean isReplacement;
+  private final Consumer<Interval> removalCheck;
   private final Catalog catalog;
   private final MergeResult result = new MergeResult();
   private final Set<String> liveChangedTables = new TreeSet<>();
@@ -48,11 +51,17 @@ final class StagedLoad {
   private long reconciledSequence;
   private UnsealedRows.@Nullable Mark restoredMark;
 
-  StagedLoad(MergeStores live, Path snapshotFile, Catalog snapshotCatalog, boolean isReplacement) {
+  StagedLoad(
+      MergeStores live,
+      Path snapshotFile,
+      Catalog snapshotCatalog,
+      boolean isReplacement,
+      Consumer<Interval> removalCheck) {
     this.live = live;
     this.snapshotFile = snapshotFile;
     this.snapshotCatalog = snapshotCatalog;
     this.isReplacement = isReplacement;
+    this.removalCheck = removalCheck;
     catalog = live.schema.getCatalog();
   }
 
@@ -161,7 +170,7 @@ final class StagedLoad {
   private void joinContents(SnapshotJoin join, StagedReplica staged, List<Table> copiedTables) {
     join.examineConflicts(live.database, copiedTables);
     if (isReplacement) {
-      join.replaceTables(() -> staged.omitCollectedClocks(copiedTables));
+      join.replaceTables(removalCheck, () -> staged.omitCollectedClocks(copiedTables));
       copiedTables.forEach(table -> result.addReplacedTable(table.getName()));
     } else {
       join.joinTables(snapshotCatalog.getLiveTables(), copiedTables);

@@ -110,7 +110,9 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     if (!round.isWatching()) {
       historyFetcher.setPullRestarter(this::tryRestartPull);
     }
-    reporter = new StatusReporter(services, link, agreement.clockSteps(), this::isDepotIsolated);
+    reporter =
+        new StatusReporter(
+            services, link, agreement.clockSteps(), this::isDepotIsolated, this::addHistoryProblem);
     speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
     distrustedDepotCount = services.getControl().getView().countDistrustedDepots();
@@ -357,13 +359,15 @@ final class ClientSession implements Link.Listener, PushSender.Target {
               .getApplier()
               .awaitApplied(agreement.peerVector())
               .thenCompose(unused -> historyFetcher.applyLateBatches()),
-          problem -> {
-            if (pullProblem == null && !round.isWatching()) {
-              pullProblem = problem.orElse(null);
-            }
-            finishPull();
-          });
+          unused -> finishPull());
     }
+  }
+
+  /** Unlike a {@link #pullProblem}, it leaves a live connection open. */
+  private Status addHistoryProblem(Status status) {
+    return status.getProblem().isEmpty()
+        ? status.toBuilder().setProblem(historyFetcher.getProblem().orElse("")).build()
+        : status;
   }
 
   private void loadSnapshot() {
@@ -428,7 +432,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
       throw pushFailure;
     }
     roundEnd.complete(
-        pullProblem == null && pushFailure != null
+        pullProblem == null && historyFetcher.getProblem().isEmpty() && pushFailure != null
             ? status.toBuilder().clearProblem().build()
             : status);
     if (!round.isWatching() || pullProblem != null) {

@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.CorruptRangeException;
 import io.syncline.storage.log.RangeConflictException;
 import io.syncline.sync.control.PeerVersion;
@@ -289,6 +290,7 @@ final class Failover<T> implements DepotDialer.Listener {
             || failure instanceof TransportException
             || failure instanceof ProtocolException
             || failure instanceof MalformedDataException
+            || failure instanceof StaleSnapshotException
             || failure instanceof RangeConflictException;
   }
 

@@ -1,13 +1,8 @@
 package io.syncline.sync.client;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.batch.Batch;
-import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
-import io.syncline.storage.batch.UnverifiedBatches;
-import io.syncline.storage.log.BatchCursor;
-import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
@@ -109,7 +104,7 @@ final class ReplicaRebuild {
             unused ->
                 services
                     .getReplica()
-                    .execute(replica -> reportUnverifiedBatches(replica, file, view)))
+                    .execute(replica -> reportRemovedEdits(replica, file, agreement)))
         .thenCompose(unused -> services.getReplica().submit(this::createBackup))
         .thenCompose(
             backupFile ->
@@ -137,35 +132,13 @@ final class ReplicaRebuild {
     }
   }
 
-  /** Queues for the fleet's quarantine what the rebuild removes. Own batches are pushed again. */
-  private void reportUnverifiedBatches(Replica replica, Path snapshotFile, FleetView view) {
-    UnverifiedBatches unverified = new UnverifiedBatches(replica.getDatabase());
-    var sender =
-        new UnverifiedBatches.Sender(replica.getSiteId(), replica.getSchema(), services.getClock());
+  private void reportRemovedEdits(
+      Replica replica, Path snapshotFile, OutboundHandshake.Agreement agreement) {
+    replica.sealEdits(agreement.clockSteps()::checkNoStep);
     try (StreamLog log = services.getSite().openLog();
         Database snapshot = Database.openReadOnly(snapshotFile)) {
-      BatchCursor cursor =
-          log.getReader()
-              .openBatchCursor(
-                  log.getLogStartOffsets().listMissing(log.getHeads()).stream()
-                      .filter(
-                          interval -> view.isDistrusted(StreamIds.getDepotId(interval.streamId())))
-                      .toList());
-      for (LoggedBatch logged = cursor.readNextBatch();
-          logged != null;
-          logged = cursor.readNextBatch()) {
-        try {
-          Batch batch = Batch.decode(logged.encoded());
-          if (batch.header().siteId() != replica.getSiteId()
-              && !new UnverifiedBatches(snapshot).isApplied(batch)) {
-            unverified.reportBatch(batch, sender);
-          }
-        } catch (MalformedDataException e) {
-          LOGGER.warn(
-              "a revoked depot sent a batch that no honest site can have sealed: {}",
-              e.getMessage());
-        }
-      }
+      new RemovedEdits(replica, snapshot, services.getClock())
+          .reportEdits(log, services.getControl().getView());
     }
   }
 

@@ -42,6 +42,7 @@ final class StatusReporter {
   private final Link link;
   private final ClockStepDetector clockSteps;
   private final BooleanSupplier isDepotIsolated;
+  private final UnaryOperator<Status> completion;
   private final StatusSchedule schedule;
   private final Deque<CompletableFuture<ReportReply>> pendingReplies = new ArrayDeque<>();
   private long durationMillis;
@@ -51,12 +52,14 @@ final class StatusReporter {
       NodeServices services,
       Link link,
       ClockStepDetector clockSteps,
-      BooleanSupplier isDepotIsolated) {
+      BooleanSupplier isDepotIsolated,
+      UnaryOperator<Status> completion) {
+    this.completion = completion;
     this.isDepotIsolated = isDepotIsolated;
     this.services = services;
     this.link = link;
     this.clockSteps = clockSteps;
-    schedule = new StatusSchedule(services, UnaryOperator.identity());
+    schedule = new StatusSchedule(services, completion);
   }
 
   /** Completes with the reported status once the depot has confirmed it. */
@@ -64,6 +67,7 @@ final class StatusReporter {
     durationMillis = roundMillis;
     return services
         .readStatus()
+        .thenApply(completion)
         .thenCompose(
             status -> {
               schedule.recordReport(status);

@@ -1,6 +1,7 @@
 package io.syncline.sync.integrity;
 
 import com.google.protobuf.ByteString;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.HistoryRestoration;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -42,8 +44,13 @@ public final class HistoryFetcher {
       CompletableFuture.completedFuture(Optional.empty());
   private @Nullable ComparisonConnection connection;
   private Optional<String> loggedProblem = Optional.empty();
-  private BooleanSupplier pullRestarter = () -> false;
+  private @Nullable BooleanSupplier pullRestarter;
   private @Nullable HistoryRestoration unfinishedRestoration;
+
+  /** The batches that awaited clocks when the run began. Further ones can arrive without end. */
+  private Set<Hash> initialHashes = Set.of();
+
+  private Optional<String> problem = Optional.empty();
   private int skippedHeartbeatCount;
   private boolean isClosed;
 
@@ -65,20 +72,23 @@ public final class HistoryFetcher {
   /** Continues the work of the round's previous session, so that one further pull suffices. */
   public void continueFrom(HistoryFetcher previous) {
     unfinishedRestoration = previous.unfinishedRestoration;
+    initialHashes = previous.initialHashes;
   }
 
-  /** Completes with empty once no batch awaits clocks, and otherwise with the cause. */
+  /**
+   * Completes with empty once the batches that await clocks now have them, and otherwise with the
+   * cause.
+   */
   public CompletableFuture<Optional<String>> applyLateBatches() {
     if (run.isDone()) {
-      run =
-          isFetchNeeded()
-              .thenCompose(
-                  isNeeded ->
-                      isNeeded
-                          ? fetchFromSources(listSources(), new ArrayList<>())
-                          : CompletableFuture.completedFuture(Optional.empty()));
+      run = listAwaitingHashes().thenCompose(this::startRun).thenApply(this::finishRun);
     }
     return run;
+  }
+
+  /** Returns the result of the last {@link #applyLateBatches} that has completed. */
+  public Optional<String> getProblem() {
+    return problem;
   }
 
   /** Call once per heartbeat while the site stays connected. */
@@ -100,8 +110,28 @@ public final class HistoryFetcher {
     }
   }
 
-  private CompletableFuture<Boolean> isFetchNeeded() {
-    return services.getReplica().submit(replica -> createRestoration(replica).isNeeded());
+  private CompletableFuture<Optional<String>> startRun(Set<Hash> hashes) {
+    if (hashes.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    initialHashes = initialHashes.isEmpty() ? hashes : initialHashes;
+    return fetchFromSources(listSources(), new ArrayList<>());
+  }
+
+  private Optional<String> finishRun(Optional<String> result) {
+    if (!isClosed) {
+      initialHashes = Set.of();
+    }
+    problem = result;
+    return result;
+  }
+
+  private CompletableFuture<Set<Hash>> listAwaitingHashes() {
+    return services.getReplica().submit(replica -> createRestoration(replica).listAwaitingHashes());
+  }
+
+  private boolean containsInitialBatch(Set<Hash> hashes) {
+    return !Collections.disjoint(hashes, initialHashes);
   }
 
   private static HistoryRestoration createRestoration(Replica replica) {
@@ -155,12 +185,15 @@ public final class HistoryFetcher {
             created -> {
               unfinishedRestoration = Objects.requireNonNullElse(unfinishedRestoration, created);
               return runQueries(source, unfinishedRestoration, MAX_RETRY_COUNT);
-            })
-        .thenCompose(unused -> awaitReplay())
-        .thenCompose(unused -> isFetchNeeded())
-        .thenCompose(
-            isNeeded ->
-                isNeeded ? restoreBatches(source) : CompletableFuture.completedFuture(true));
+            });
+  }
+
+  /** On a live connection, the next heartbeat takes the batches that have arrived meanwhile. */
+  private CompletableFuture<Boolean> restoreRemainingBatches(
+      ComparisonConnection source, Set<Hash> hashes) {
+    return containsInitialBatch(hashes) || (pullRestarter != null && !hashes.isEmpty())
+        ? restoreBatches(source)
+        : CompletableFuture.completedFuture(true);
   }
 
   private CompletableFuture<Boolean> runQueries(
@@ -185,30 +218,43 @@ public final class HistoryFetcher {
         .thenCompose(
             outcome ->
                 switch (outcome) {
-                  case COMPLETE -> CompletableFuture.completedFuture(true);
+                  case COMPLETE ->
+                      awaitReplay().thenCompose(hashes -> restoreRemainingBatches(source, hashes));
                   case INCOMPLETE -> runQueries(source, restoration, retryCount);
                   case NOT_SYNCHRONIZED ->
                       awaitRetry(retryCount)
                           .thenCompose(unused -> runQueries(source, restoration, retryCount - 1));
                   case AWAITING_EDITS ->
-                      awaitEdits(retryCount)
-                          .thenCompose(unused -> runQueries(source, restoration, retryCount - 1));
+                      awaitReplay()
+                          .thenCompose(
+                              hashes -> awaitEdits(source, restoration, retryCount, hashes));
                   case SOURCE_COLLECTED ->
                       throw new PostponedException(
                           "it has collected them too; if it is headquarters, restore its backup, or run 'syncline quarantine DIR --release' there to let these edits win");
                 });
   }
 
-  private CompletableFuture<Boolean> awaitEdits(int retryCount) {
-    if (pullRestarter.getAsBoolean()) {
+  private CompletableFuture<Boolean> awaitEdits(
+      ComparisonConnection source,
+      HistoryRestoration restoration,
+      int retryCount,
+      Set<Hash> awaitingHashes) {
+    if (pullRestarter != null && pullRestarter.getAsBoolean()) {
       isClosed = true;
       throw new PostponedException("it has further edits");
     }
-    return awaitRetry(retryCount);
+    return containsInitialBatch(awaitingHashes)
+        ? awaitRetry(retryCount)
+            .thenCompose(unused -> runQueries(source, restoration, retryCount - 1))
+        : CompletableFuture.completedFuture(true);
   }
 
-  private CompletableFuture<Boolean> awaitReplay() {
-    return services.getApplier().awaitApplied(new VersionVector());
+  /** Completes with the hashes of the batches that still await clocks. */
+  private CompletableFuture<Set<Hash>> awaitReplay() {
+    return services
+        .getApplier()
+        .awaitApplied(new VersionVector())
+        .thenCompose(unused -> listAwaitingHashes());
   }
 
   private CompletableFuture<Boolean> awaitRetry(int retryCount) {

@@ -13,6 +13,7 @@ import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.merge.MergeStart;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.site.Site;
@@ -80,26 +81,31 @@ final class MergeLoop implements AutoCloseable {
     if (!replica.getSchema().findDrift().isEmpty()) {
       return createStep(replica, new MergeResult(), 0, List.of());
     }
-    List<Interval> unapplied = listUnapplied(replica);
+    MergeStart start = MergeStart.readState(replica.getDatabase());
+    List<Interval> unapplied = listUnapplied(start.getVector());
     boolean isMergeDue = canMerge && !unapplied.isEmpty();
     boolean triesReplay = isReplayTurn || !isMergeDue;
     MergeResult replayed = triesReplay ? replica.replayBatches() : new MergeResult();
     isReplayTurn = isMergeDue && !replayed.hasProgress();
     return isReplayTurn
-        ? mergeLog(replica, unapplied, triesReplay)
+        ? mergeLog(replica, start, unapplied, triesReplay)
         : createStep(replica, replayed, 0, replayed.hasProgress() ? null : unapplied);
   }
 
-  private Step mergeLog(Replica replica, List<Interval> unapplied, boolean isReplayDone) {
+  private Step mergeLog(
+      Replica replica, MergeStart start, List<Interval> unapplied, boolean isReplayDone) {
     List<Interval> remaining = isReplayDone ? unapplied : null;
     try (BatchSelection selection = new BatchSelection(site.getDirectory())) {
       selectBatches(selection, unapplied, replica.getMaxMergeEditCount());
-      return mergeSelection(replica, selection, remaining);
+      return mergeSelection(replica, start, selection, remaining);
     }
   }
 
   private Step mergeSelection(
-      Replica replica, BatchSelection selection, @Nullable List<Interval> remaining) {
+      Replica replica,
+      MergeStart start,
+      BatchSelection selection,
+      @Nullable List<Interval> remaining) {
     FileWarnings.checkForOtherCopy(
         replica.getDatabase(),
         replica.getSiteId(),
@@ -108,7 +114,8 @@ final class MergeLoop implements AutoCloseable {
     if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
       return createStep(replica, new MergeResult(), 0, remaining != null ? List.of() : null);
     }
-    MergeResult merged = replica.mergeBatches(selection.getBatches(), selection.getEndOffsets());
+    MergeResult merged =
+        replica.mergeBatches(selection.getBatches(), start, selection.getEndOffsets());
     return createStep(replica, merged, selection.getByteCount(), remaining);
   }
 
@@ -130,9 +137,8 @@ final class MergeLoop implements AutoCloseable {
     }
   }
 
-  private List<Interval> listUnapplied(Replica replica) {
-    List<Interval> unapplied =
-        new VersionVector(replica.getAppliedVector()).listMissing(getLog().getBatchHeads());
+  private List<Interval> listUnapplied(VersionVector applied) {
+    List<Interval> unapplied = applied.listMissing(getLog().getBatchHeads());
     blockedStreams.values().removeIf(batch -> unapplied.stream().noneMatch(batch::isNextIn));
     unapplied.removeIf(interval -> blockedStreams.containsKey(interval.streamId()));
     return unapplied;

@@ -1,0 +1,118 @@
+package io.syncline.sim.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Headquarters;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A device has the only copy of edits from an isolated depot, which dies and is revoked. */
+class RemovedEditsTest extends SimulatedFleetTestBase {
+  private SimulatedSite headquarters;
+  private SimulatedSite depot;
+  private SimulatedSite device;
+  private SimulatedSite author;
+
+  @BeforeEach
+  void addSites() {
+    headquarters = fleet.createHeadquarters(JOB_SCHEMA);
+    commitSql(headquarters, "INSERT INTO job VALUES ('a', 'new'), ('b', 'new'), ('c', 'new')");
+    depot = fleet.addSite("north", Role.DEPOT);
+    device = addDevice("device");
+    author = addDevice("author");
+    settleFleet();
+    fleet.getNetwork().blockLink(depot.getName(), headquarters.getName());
+  }
+
+  @Test
+  void listsAnOwnEditThatARestoredDeviceHasRegained() {
+    Path image = directory.resolve("image");
+    device.writeImage(image);
+    commitSql(device, "DELETE FROM job WHERE id > 'a'");
+    syncDevice(device, depot);
+    fleet.stopSite(device);
+    device.restoreImage(image);
+    fleet.startSite(device);
+    syncDevice(device, depot);
+    revokeDepot();
+
+    rebuildDevice();
+
+    assertThat(releaseEdits()).isEqualTo(2);
+    assertThat(readJobs(device)).containsExactly("a=new");
+  }
+
+  @Test
+  void listsEveryKindOfEditWithoutTheLog() {
+    commitSql(
+        depot,
+        """
+        UPDATE job SET state = 'updated' WHERE id = 'a'; DELETE FROM job WHERE id > 'a';
+        INSERT INTO job VALUES ('c', 'replaced'), ('d', 'inserted')""");
+    syncDevice(device, depot);
+    commitSql(device, "UPDATE job SET state = 'own' WHERE id = 'd'");
+    deleteDeviceLog();
+    revokeDepot();
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
+
+    rebuildDevice();
+
+    assertThat(releaseEdits()).isEqualTo(4);
+    assertThat(readJobs(device)).containsExactly("a=updated", "c=replaced", "d=own");
+  }
+
+  @Test
+  void listsAReconstructedEditUntilItsAuthorSendsIt() {
+    commitSql(author, "UPDATE job SET state = 'done' WHERE id = 'a'");
+    syncDevice(author, depot);
+    syncDevice(device, depot);
+    deleteDeviceLog();
+    revokeDepot();
+
+    rebuildDevice();
+
+    assertThat(headquarters.getReplica().getStatus().quarantinedEditCount()).isOne();
+    settleFleet();
+    assertThat(releaseEdits()).isZero();
+    assertThat(readJobs(device)).contains("a=done");
+  }
+
+  private void deleteDeviceLog() {
+    fleet.stopSite(device);
+    DatabaseFiles.deleteDatabase(device.getDirectory().resolve("log.db"));
+    fleet.startSite(device);
+  }
+
+  private void revokeDepot() {
+    fleet.stopSite(depot);
+    fleet.removeSite(depot);
+    fleet.getScheduler().runFor(30_000);
+    fleet.awaitResult(
+        headquarters.callSite(
+            (environment, site) -> new Headquarters(environment, site).revokeSite("north")));
+  }
+
+  private void rebuildDevice() {
+    assertThat(syncDevice(device, headquarters).pullProblem()).isNull();
+    assertThat(readJobs(device)).containsExactly("a=new", "b=new", "c=new");
+    fleet.getScheduler().runFor(5_000);
+  }
+
+  private long releaseEdits() {
+    Replica replica = headquarters.getReplica();
+    long editCount =
+        new UnverifiedBatches(replica.getDatabase())
+            .releaseBatches(
+                siteId -> true,
+                new UnverifiedBatches.Sender(
+                    replica.getSiteId(), replica.getSchema(), headquarters.getHost()));
+    settleFleet();
+    return editCount;
+  }
+}

@@ -1,0 +1,54 @@
+package io.syncline.storage.merge;
+
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.integrity.ReplicaPosition;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.sqlite.Database;
+
+/**
+ * The state of a replica for which the batches of one merge were selected, outside the write lock.
+ * Another process can replace or restore the contents before or between the merge's transactions.
+ * Raising the applied vector would then skip the entries that the replica no longer has.
+ */
+public final class MergeStart {
+  private final VersionVector vector;
+  private final long replacementCount;
+  private long transactionCount;
+
+  /** Rolls back a transaction of a merge whose batches must be selected again. */
+  static final class OutdatedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private MergeStart(Database database) {
+    vector = readVector(database);
+    replacementCount = ReplicaPosition.readReplacementCount(database);
+  }
+
+  public static MergeStart readState(Database database) {
+    return database.callInSnapshot(() -> new MergeStart(database));
+  }
+
+  public VersionVector getVector() {
+    return vector;
+  }
+
+  /** Call it first in each transaction. Returns the argument for {@link #recordCommit}. */
+  long checkState(Database database) {
+    long count = MergeConnection.readTransactionCount(database);
+    if (count <= transactionCount
+        || replacementCount != ReplicaPosition.readReplacementCount(database)
+        || !readVector(database).covers(vector)) {
+      throw new OutdatedException();
+    }
+    return count;
+  }
+
+  void recordCommit(long committedTransactionCount) {
+    transactionCount = committedTransactionCount;
+  }
+
+  private static VersionVector readVector(Database database) {
+    return new VersionVector(new AppliedBatches(database).getVector());
+  }
+}
