@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.syncline.core.batch.Batch;
 import io.syncline.sync.control.ControlProto.ControlFrame;
+import io.syncline.sync.control.PeerVersion;
 import io.syncline.sync.depot.FleetStatus;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.wire.Message;
@@ -47,12 +48,13 @@ class RecordedProtocolTest extends FixtureTestBase {
       }
     }
 
-    if (parseControlFrame(laptopFrames.get(0)).getSummary().getRelease().isEmpty()) {
+    var summary = parseControlFrame(laptopFrames.get(0)).getSummary();
+    if (summary.getMaxProtocolVersion() < PeerVersion.CURRENT_PROTOCOL_VERSION) {
       assertThat(awaitMessage(Message::hasRefusal).getRefusal().getDescription())
           .contains("upgrade Syncline on laptop", "its own edits were delivered");
       assertThat(FleetStatus.readSites(fleet.getSite("hq")))
           .extracting(site -> site.lastSync().release())
-          .contains("0.1.0");
+          .contains(summary.getRelease().isEmpty() ? "0.1.0" : summary.getRelease());
     } else {
       assertThat(awaitMessage(Message::hasReportReply).getReportReply().hasReplicated()).isTrue();
     }
