@@ -15,3 +15,8 @@ validated only its own table.
 **Tests.** `HiddenValuesTest` forces the interleaving. `repro/sizes/migrate_races_server.py`,
 `repro/sizes/migrate_race_blocks_migrations.py` and `repro/faults/migration_overwrites_row_clocks.py` race real
 processes.
+
+**Damaged sites.** A headquarters that 0.2.0 had stopped this way stayed stopped: discarding one table's corrupt blocks
+deleted blocks of other tables, and shared blocks have valid checksums. `ClockValidation` now checks the structure of all
+runs together, also after a failed migration, and that headquarters migrated within seconds of its start
+(`RowClockStoreTest`). Records that a compaction has already copied into another table's run cannot be detected.

@@ -14,3 +14,12 @@ index of other columns is gone; a trigger with `UPDATE OF` other columns still p
 
 **Tests.** `MigrationTriggerTest`, `repro/storage/migration_copy_skips_triggers.py`. `OnlineMigrationFuzzTest` now
 generates local triggers and checks what they saw.
+
+**Measurement.** A laptop backfills a new column of 400,000 rows (50 MB) while a client repeats `BEGIN IMMEDIATE`. Its
+longest wait in three alternating runs, on 32 cores at a load average of 70:
+
+| Local trigger of a full-text index of another column | 0.2.0 | After the fix |
+|---|---|---|
+| None | 104 to 235 ms | 79 to 180 ms |
+| `AFTER UPDATE OF notes` | 104 to 180 ms | 57 to 80 ms |
+| `AFTER UPDATE`, which now reindexes every row, as in SQLite | 105 to 186 ms | 2.7 to 3.5 s |

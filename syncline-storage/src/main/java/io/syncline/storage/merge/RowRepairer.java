@@ -69,12 +69,12 @@ public final class RowRepairer {
         });
   }
 
-  /** Deletes the row clocks that fail their checksum. A comparison then restores them. */
-  public void discardCorruptClocks(Table table) {
+  /** Deletes the corrupt row clocks. A comparison then restores them. */
+  public void discardCorruptClocks() {
     stores.connection.callInTransaction(
         false,
         () -> {
-          new RowClockStore(database).discardCorruptBlocks(table);
+          new RowClockStore(database).discardCorruptBlocks(stores.schema.getCatalog());
           return true;
         });
   }

@@ -2,6 +2,7 @@ package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -155,6 +156,9 @@ final class ClockBlock {
 
     void appendEntry(byte[] key, int keyLength, byte[] record, int recordStart, int recordLength) {
       int sharedLength = Arrays.mismatch(key, 0, keyLength, lastKey, 0, lastKeyLength);
+      if (sharedLength < 0) {
+        throw new MalformedDataException("a run of row clocks repeats a key");
+      }
       entries.writeVarint(sharedLength);
       entries.writeVarint(keyLength - sharedLength);
       entries.writeBytes(key, sharedLength, keyLength - sharedLength);

@@ -109,13 +109,35 @@ public final class RowClockStore {
     }
   }
 
-  /** Rewrites the clocks of {@code table}. Rows in corrupt blocks get an older clock, or none. */
-  public void discardCorruptBlocks(Table table) {
-    replaceRuns(
-        table.getId(),
-        (runs, writer) ->
-            new ClockScanner(runs.getRuns(), RowKey.MINIMUM, runs::readBlockOrEmpty)
-                .copyClocks(writer, ClockBlock.Reader::copyEntry));
+  /** Returns the tables that have a corrupt block. It reads all clocks, and needs a snapshot. */
+  public List<Table> findCorruptTables(Catalog catalog) {
+    return new ClockValidation(database, catalog).getCorruptTables();
+  }
+
+  /** Rewrites the clocks of those tables. Rows in corrupt blocks get an older clock, or none. */
+  public void discardCorruptBlocks(Catalog catalog) {
+    ClockValidation validation = new ClockValidation(database, catalog);
+    List<Long> oldBlockIds =
+        database.queryList("SELECT block_id FROM _syncline_clock_block", row -> row.getLong(0));
+    RowClocks clocks = new RowClocks(database);
+    for (Table table : validation.getCorruptTables()) {
+      TableRuns runs = clocks.getRuns(table.getId(), database);
+      ClockRunWriter writer = clocks.createFlushingWriter(runs);
+      new ClockScanner(
+              runs.getRuns(),
+              RowKey.MINIMUM,
+              blockId -> validation.isCorrupt(blockId) ? ClockBlock.EMPTY : runs.readBlock(blockId))
+          .copyClocks(writer, ClockBlock.Reader::copyEntry);
+      runs.getRuns().clear();
+      runs.addRun(writer);
+    }
+    clocks.flushBlocks();
+    // A corrupt run cannot list its blocks.
+    oldBlockIds.stream()
+        .filter(blockId -> !validation.belongsToIntactTable(blockId))
+        .forEach(
+            blockId ->
+                database.execute("DELETE FROM _syncline_clock_block WHERE block_id = ?", blockId));
   }
 
   /** Returns whether {@link #runCompactionStep} has work. It needs no write lock. */

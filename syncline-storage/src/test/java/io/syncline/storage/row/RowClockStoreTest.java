@@ -127,9 +127,27 @@ class RowClockStoreTest {
     assertThatThrownBy(() -> listClocks(new RowClocks(database), RowKey.MINIMUM))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("blockId=3");
-    store.discardCorruptBlocks(TABLE);
+    store.discardCorruptBlocks(CATALOG);
     assertThat(listClocks(new RowClocks(database), RowKey.MINIMUM))
         .hasSizeBetween(expected.size() - 200, expected.size() - 1)
+        .allMatch(clock -> clock.equals(expected.get(clock.key())));
+  }
+
+  @Test
+  void discardsBlocksThatTwoRunsShareOrThatHaveOtherKeys() {
+    RowClocks clocks = new RowClocks(database);
+    writeClocks(clocks.openCursor(TABLE), 2_000);
+    clocks.flushBlocks();
+    database.executeScript(
+        """
+        INSERT INTO _syncline_clock_run SELECT table_id, 2, 3, 0, 2000, after_key FROM _syncline_clock_run;
+        REPLACE INTO _syncline_clock_block SELECT 5, block FROM _syncline_clock_block WHERE block_id = 7""");
+
+    assertThat(store.findCorruptTables(CATALOG)).containsExactly(TABLE);
+    store.discardCorruptBlocks(CATALOG);
+    assertThat(store.findCorruptTables(CATALOG)).isEmpty();
+    assertThat(listClocks(new RowClocks(database), RowKey.MINIMUM))
+        .hasSizeBetween(expected.size() - 200, expected.size() - 2)
         .allMatch(clock -> clock.equals(expected.get(clock.key())));
   }
 
@@ -140,6 +158,7 @@ class RowClockStoreTest {
   }
 
   private void checkClocks(RowClocks clocks) {
+    assertThat(store.findCorruptTables(CATALOG)).isEmpty();
     for (RowKey afterKey : List.of(RowKey.MINIMUM, createKey())) {
       assertThat(listClocks(clocks, afterKey))
           .isEqualTo(List.copyOf(expected.tailMap(afterKey, false).values()));

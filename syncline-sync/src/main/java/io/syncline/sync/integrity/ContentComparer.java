@@ -50,6 +50,7 @@ public final class ContentComparer {
   private @Nullable PeriodicTask poll;
   private @Nullable String loggedProblem;
   private int skippedPollCount;
+  private int checkedClocksVersion;
   private boolean isClosed;
 
   /** Calls {@code listener} after each transaction that has replaced rows. */
@@ -181,6 +182,7 @@ public final class ContentComparer {
     CompletableFuture<ComparisonResult> result =
         lastRun
             .handle((unused, failure) -> true)
+            .thenCompose(unused -> checkClocksAfterFailedMigration())
             .thenCompose(
                 unused ->
                     services
@@ -200,6 +202,27 @@ public final class ContentComparer {
             .whenComplete(this::logOutcome);
     lastRun = result;
     return result;
+  }
+
+  /** Corrupt row clocks can be the cause. Each process checks once per schema version. */
+  private CompletableFuture<Boolean> checkClocksAfterFailedMigration() {
+    return services
+        .getReplica()
+        .submit(
+            replica -> {
+              acquireSchedule(replica);
+              return replica.getSchema().getMigrationFailure().isPresent()
+                  ? replica.getSchema().getVersion()
+                  : 0;
+            })
+        .thenCompose(
+            version -> {
+              if (version <= checkedClocksVersion) {
+                return CompletableFuture.completedFuture(false);
+              }
+              checkedClocksVersion = version;
+              return new StructureCheck(services, reader).discardCorruptClocks(schedule);
+            });
   }
 
   private CompletableFuture<ComparisonResult> startRun(

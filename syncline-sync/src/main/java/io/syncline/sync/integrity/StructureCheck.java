@@ -1,11 +1,10 @@
 package io.syncline.sync.integrity;
 
-import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.storage.integrity.TableCheck;
-import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.protocol.NodeServices;
@@ -47,29 +46,28 @@ final class StructureCheck {
                         .execute(replica -> rebuildIndexes(replica, tableName.get())));
   }
 
-  /** Deletes the row clocks that fail their checksum, and completes with whether there were any. */
+  /** Deletes the corrupt row clocks, and completes with whether there were any. */
   CompletableFuture<Boolean> discardCorruptClocks(ComparisonSchedule schedule) {
     return reader
-        .submit(
-            replica ->
-                replica.getSchema().getCatalog().getLiveTables().stream()
-                    .filter(table -> hasCorruptClock(replica.getDatabase(), table))
-                    .toList())
+        .submit(StructureCheck::findTablesWithCorruptClocks)
         .thenCompose(
             tables ->
                 services
                     .getReplica()
                     .submit(
                         replica -> {
+                          if (tables.isEmpty()) {
+                            return false;
+                          }
                           for (Table table : tables) {
                             LOGGER.warn(
                                 "table {} has corrupt row clocks; a comparison restores them",
                                 table.getName());
-                            schedule.requestFullPass();
-                            replica.getRepairer().discardCorruptClocks(table);
-                            replica.getQuarantine().retryFailedBatches();
                           }
-                          return !tables.isEmpty();
+                          schedule.requestFullPass();
+                          replica.getRepairer().discardCorruptClocks();
+                          replica.getQuarantine().retryFailedBatches();
+                          return true;
                         }));
   }
 
@@ -103,15 +101,9 @@ final class StructureCheck {
     }
   }
 
-  private static boolean hasCorruptClock(Database database, Table table) {
-    try {
-      return database.callInSnapshot(
-          () -> {
-            new RowClocks(database).forEachClock(table, clock -> {});
-            return false;
-          });
-    } catch (MalformedDataException e) {
-      return true;
-    }
+  private static List<Table> findTablesWithCorruptClocks(Replica replica) {
+    Database database = replica.getDatabase();
+    return database.callInSnapshot(
+        () -> new RowClockStore(database).findCorruptTables(replica.getSchema().getCatalog()));
   }
 }
