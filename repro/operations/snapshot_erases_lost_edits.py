@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, HEADQUARTERS, check_equal, run_scenario
+from fleet import Fleet, HEADQUARTERS, check_equal, run_scenario, wait_until
 from support import JOB_SQL, advance_clocks
 
 PHOTO_SQL = "CREATE TABLE photo(id INTEGER PRIMARY KEY, content BLOB); INSERT INTO photo VALUES (1, NULL);"
@@ -46,6 +46,19 @@ def sync_with_restored_depot(fleet: Fleet, is_control: bool) -> None:
         fleet.query_rows("laptop", "SELECT id FROM job"),
         [(1,), (2,), (3,)],
         f"jobs after sync (exit {result.returncode}: {result.stdout} {result.stderr})",
+    )
+    check_equal((result.returncode, "syncline recover" in result.stderr), (1, True), f"report ({result.stderr})")
+
+    fleet.run_command("snapshot", "laptop", fleet.root / "laptop.snapshot")
+    fleet.run_command("recover", HEADQUARTERS, fleet.root / "laptop.snapshot")
+    wait_until(
+        lambda: all(
+            fleet.run_command("sync", site, expected_code=None).returncode == 0
+            and fleet.query_rows(site, "SELECT id FROM job") == [(1,), (2,), (3,)]
+            for site in ("laptop", "other")
+        ),
+        "both laptops sync and have the recovered job",
+        180,
     )
 
 

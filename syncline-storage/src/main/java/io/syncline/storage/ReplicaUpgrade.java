@@ -4,6 +4,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.SkippedEntries;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.outbox.Outbox;
@@ -66,6 +67,7 @@ final class ReplicaUpgrade {
   private static void extendVersion2(Database database, Clock clock) {
     ReplicaFormat.recordFormat(database);
     HeldBatches.extendTable(database);
+    SkippedEntries.markIfSuspected(database);
     ResidualBlocks.extendTable(database);
     StateViews.createViews(database);
     Differences.createView(database);

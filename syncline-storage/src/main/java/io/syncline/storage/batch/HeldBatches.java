@@ -61,6 +61,10 @@ public final class HeldBatches {
           + PendingUpdates.LISTED_SQL
           + "GROUP BY site_id";
 
+  /** Selects the batches whose predecessor is neither applied nor held. */
+  static final String MISSING_PREDECESSORS_SQL =
+      " FROM _syncline_held WHERE is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held)";
+
   private static final String SELECT = "SELECT header, hash FROM _syncline_held ";
 
   private final Database database;

@@ -57,7 +57,9 @@ public final class Quarantine {
 
   public List<MissingPredecessor> listMissingPredecessors() {
     return database.queryList(
-        "SELECT DISTINCT site_id, predecessor FROM _syncline_held WHERE is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held) ORDER BY 1, 2",
+        "SELECT DISTINCT site_id, predecessor"
+            + HeldBatches.MISSING_PREDECESSORS_SQL
+            + " ORDER BY 1, 2",
         row -> new MissingPredecessor(row.getInt(0), row.getHash(1)));
   }
 

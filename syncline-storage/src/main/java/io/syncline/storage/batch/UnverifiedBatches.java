@@ -112,7 +112,7 @@ public final class UnverifiedBatches {
         : applied.isChainApplied(header.siteId(), batch.toChainHead());
   }
 
-  private static boolean isReconstructed(Batch batch) {
+  public static boolean isReconstructed(Batch batch) {
     return batch.header().getPredecessorHead().equals(RECONSTRUCTED_HEAD);
   }
 

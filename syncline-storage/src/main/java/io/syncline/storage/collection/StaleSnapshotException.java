@@ -13,6 +13,13 @@ public final class StaleSnapshotException extends SynclineException {
         "the snapshot lacks edits of this site that are older than its row clocks; sync again once the depot has merged them");
   }
 
+  public StaleSnapshotException(int snapshotVersion, int siteVersion) {
+    super(
+        Text.format(
+            "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; sync again with a depot that has migrated",
+            snapshotVersion, siteVersion));
+  }
+
   /** Takes an interval that the site has applied, and that its log no longer has. */
   public StaleSnapshotException(Interval removed) {
     super(

@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -194,13 +195,14 @@ public final class SnapshotLoader {
       throw new SynclineException(
           "the schema was changed outside a migration: " + stores.schema.findDrift().get(0));
     }
-    if (version < minVersion || version > stores.schema.getVersion()) {
+    if (version < minVersion) {
+      throw new StaleSnapshotException(version, minVersion);
+    }
+    if (version > stores.schema.getVersion()) {
       throw new SynclineException(
           Text.format(
-              "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; %s",
-              version,
-              stores.schema.getVersion(),
-              version < minVersion ? "sync again" : "unpin the site or fix its failed migration"));
+              "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; unpin the site or fix its failed migration",
+              version, stores.schema.getVersion()));
     }
     if (version > 0
         && snapshotSchema.getSchemaHash(version) != stores.schema.getSchemaHash(version)) {

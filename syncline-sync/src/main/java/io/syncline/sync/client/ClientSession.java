@@ -216,7 +216,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
         pushSender.isAwaitingReceipt()
             || reporter.isAwaitingReply()
             || (pullState == PullState.RECEIVING && !link.hasPendingInput() && !parts.isPaused());
-    waitingHeartbeatCount = isWaiting ? waitingHeartbeatCount + 1 : 0;
+    waitingHeartbeatCount = isWaiting && !link.isReceivingFrame() ? waitingHeartbeatCount + 1 : 0;
     if (waitingHeartbeatCount
         > MAX_WAITING_HEARTBEAT_COUNT
             + pushSender.getTotalByteCount() / MIN_CHECKED_BYTES_PER_HEARTBEAT) {
@@ -358,8 +358,15 @@ final class ClientSession implements Link.Listener, PushSender.Target {
           services
               .getApplier()
               .awaitApplied(agreement.peerVector())
-              .thenCompose(unused -> historyFetcher.applyLateBatches()),
-          unused -> finishPull());
+              .thenCompose(unused -> historyFetcher.applyLateBatches())
+              .thenCompose(unused -> round.recoverSkippedEntries(link, this::checkSealAllowed)),
+          isSnapshotLoaded -> {
+            if (isSnapshotLoaded) {
+              roundEnd.completeExceptionally(new Failover.ReconnectException());
+            } else {
+              finishPull();
+            }
+          });
     }
   }
 

@@ -2,6 +2,7 @@ package io.syncline.sync.client;
 
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.StreamIds;
+import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.security.SiteIdentity;
@@ -28,11 +29,16 @@ final class DepotLoss {
       OutboundHandshake.Agreement agreement,
       Set<Long> unavailableStreamIds) {
     SiteIdentity depot = agreement.link().getPeer();
-    boolean wasHeldByAll = services.getControl().getView().getDepots().size() <= REPLICATION_FACTOR;
+    FleetView view = services.getControl().getView();
+    boolean wasHeldByAll = view.getDepots().size() <= REPLICATION_FACTOR;
     long entryCount =
         agreement.peerVector().listMissing(agreement.sentVector()).stream()
             .filter(gap -> unavailableStreamIds.contains(gap.streamId()))
-            .filter(gap -> wasHeldByAll || StreamIds.getDepotId(gap.streamId()) == depot.siteId())
+            .filter(
+                gap ->
+                    wasHeldByAll
+                        || StreamIds.getDepotId(gap.streamId()) == depot.siteId()
+                        || view.isRevoked(StreamIds.getDepotId(gap.streamId())))
             .mapToLong(gap -> gap.endOffset() - gap.startOffset())
             .sum();
     if (entryCount == 0 || agreement.welcome().getIsIsolated()) {

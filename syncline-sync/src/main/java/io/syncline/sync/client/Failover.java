@@ -46,6 +46,9 @@ final class Failover<T> implements DepotDialer.Listener {
   /** A depot whose clock is not verified may be the wrong one, so this many are asked. */
   private static final int MAX_SKEW_COUNT = 3;
 
+  /** Each depot whose snapshot is unusable has cost a download, so only this many are asked. */
+  static final int MAX_STALE_DEPOT_COUNT = 3;
+
   private static final int MAX_BUSY_HEARTBEAT_COUNT = 600;
 
   private final NodeServices services;
@@ -61,6 +64,7 @@ final class Failover<T> implements DepotDialer.Listener {
   private int failedPassCount;
   private int heartbeatCount;
   private int skewCount;
+  private int staleCount;
   private int dialingHeartbeatCount;
   private long passStartProgress;
   private long busyDelayMillis;
@@ -290,7 +294,7 @@ final class Failover<T> implements DepotDialer.Listener {
             || failure instanceof TransportException
             || failure instanceof ProtocolException
             || failure instanceof MalformedDataException
-            || failure instanceof StaleSnapshotException
+            || (failure instanceof StaleSnapshotException && ++staleCount < MAX_STALE_DEPOT_COUNT)
             || failure instanceof RangeConflictException;
   }
 

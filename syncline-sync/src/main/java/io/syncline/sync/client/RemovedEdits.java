@@ -92,6 +92,10 @@ final class RemovedEdits {
   private void reportUnloggedWrites() {
     replica.getSealedBatches().listBatches(0, Integer.MAX_VALUE).forEach(this::recordBatch);
     new HeldBatches(snapshot).listBatches().forEach(this::recordBatch);
+    // An interrupted rebuild has reported these, and then deleted them from the log.
+    unverified.listBatches().stream()
+        .filter(batch -> !UnverifiedBatches.isReconstructed(batch))
+        .forEach(this::recordBatch);
     Map<Integer, Long> snapshotClocks = new AppliedBatches(snapshot).getMaxClocks();
     try (Database previous = Database.openReadOnly(replica.getDatabase().getFile())) {
       BatchReconstruction reconstruction =

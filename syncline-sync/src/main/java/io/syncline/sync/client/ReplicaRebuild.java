@@ -3,6 +3,7 @@ package io.syncline.sync.client;
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
@@ -26,6 +27,7 @@ import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.VectorCodec;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -45,6 +47,7 @@ final class ReplicaRebuild {
 
   private final NodeServices services;
   private Set<Integer> contactedDepotIds = Set.of();
+  private final Set<Integer> staleDepotIds = new HashSet<>();
   private boolean isAttempted;
   private @Nullable String problem;
 
@@ -65,13 +68,20 @@ final class ReplicaRebuild {
     return problem;
   }
 
+  /** Returns whether the snapshot of another depot may end {@link #getProblem}. */
+  boolean needsOtherDepot() {
+    return problem != null && !isAttempted;
+  }
+
   /**
    * A direct contact is enough, because a forked stream, a forged snapshot and a false receipt do
    * not show in the vector. Without one, only entries that no reachable depot has need a rebuild.
    */
   boolean isDue(OutboundHandshake.Agreement agreement) {
     FleetView view = services.getControl().getView();
-    if (isAttempted || services.getSite().getIdentity().role().isDepot()) {
+    if (isAttempted
+        || staleDepotIds.contains(agreement.link().getPeer().siteId())
+        || services.getSite().getIdentity().role().isDepot()) {
       return false;
     }
     return contactedDepotIds.stream().anyMatch(view::isDistrusted)
@@ -112,7 +122,7 @@ final class ReplicaRebuild {
                     .whenComplete((result, failure) -> finishBackup(backupFile, failure == null)))
         .thenAccept(result -> listener.onMerge(result, services.getApplier().getApplied()))
         .thenCompose(unused -> services.getControl().removeContactedDepotIds(distrustedIds))
-        .handle((unused, failure) -> recordOutcome(failure))
+        .handle((unused, failure) -> recordOutcome(failure, connection.getPeer().siteId()))
         .thenAccept(unused -> {});
   }
 
@@ -208,7 +218,8 @@ final class ReplicaRebuild {
     }
   }
 
-  private boolean recordOutcome(@Nullable Throwable failure) {
+  private boolean recordOutcome(@Nullable Throwable failure, int depotId) {
+    problem = null;
     if (failure != null) {
       RuntimeException cause = Futures.unwrapFailure(failure);
       if (cause instanceof TransportException || !(cause instanceof SynclineException)) {
@@ -217,6 +228,11 @@ final class ReplicaRebuild {
       problem =
           "this site may show edits that a revoked depot forged, and cannot rebuild its replica: "
               + cause.getMessage();
+      if (cause instanceof StaleSnapshotException) {
+        staleDepotIds.add(depotId);
+        isAttempted = staleDepotIds.size() == Failover.MAX_STALE_DEPOT_COUNT;
+        return true;
+      }
     }
     isAttempted = true;
     return true;

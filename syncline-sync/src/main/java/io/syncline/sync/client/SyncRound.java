@@ -1,6 +1,8 @@
 package io.syncline.sync.client;
 
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.SkippedEntries;
+import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.join.SnapshotCatchUp;
@@ -12,6 +14,7 @@ import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.PeerText;
 import io.syncline.sync.wire.Link;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +50,14 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private boolean isSnapshotRequested;
 
   /** What a Hello needs. A whole status would also inspect the schema and count the outbox. */
-  private record SchemaState(int version, int latestVersion, int maxVersion) {
+  private record SchemaState(
+      int version, int latestVersion, int maxVersion, boolean mayHaveSkippedEntries) {
     static SchemaState read(Replica replica) {
       return new SchemaState(
           replica.getSchema().getVersion(),
           replica.getSchema().getLatestVersion(),
-          replica.getSchema().getPin().orElse(Integer.MAX_VALUE));
+          replica.getSchema().getPin().orElse(Integer.MAX_VALUE),
+          SkippedEntries.isMarked(replica.getDatabase()));
     }
   }
 
@@ -144,7 +149,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   /** A watching device looks for a better depot while it stays connected. */
   @Override
   public boolean isProvisional(SyncResult outcome) {
-    return outcome.isIsolated() && !isWatching;
+    return (outcome.isIsolated() || rebuild.needsOtherDepot()) && !isWatching;
   }
 
   @Override
@@ -173,14 +178,23 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     }
     return catchUp
         .loadSnapshot(link, this::reportDownload, clockCheck)
-        .thenApply(
-            result -> {
-              snapshotCount++;
-              isSnapshotLoaded |= result.isPresent();
-              result.ifPresent(
-                  merged -> listener.onMerge(merged, services.getApplier().getApplied()));
-              return true;
-            });
+        .thenApply(this::recordSnapshot);
+  }
+
+  /** Call it after a complete pull. Completes with whether it has loaded a snapshot. */
+  CompletableFuture<Boolean> recoverSkippedEntries(Link link, Runnable clockCheck) {
+    return Objects.requireNonNull(initialSchema).mayHaveSkippedEntries()
+        ? catchUp
+            .recoverSkippedEntries(link, this::reportDownload, clockCheck)
+            .thenApply(result -> result.isPresent() && recordSnapshot(result))
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private boolean recordSnapshot(Optional<MergeResult> result) {
+    snapshotCount++;
+    isSnapshotLoaded |= result.isPresent();
+    result.ifPresent(merged -> listener.onMerge(merged, services.getApplier().getApplied()));
+    return true;
   }
 
   void reportDownload(long doneCount, long totalCount) {

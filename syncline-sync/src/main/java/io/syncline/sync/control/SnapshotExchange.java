@@ -54,6 +54,10 @@ public final class SnapshotExchange {
     return download.startDownload(manifestRequest);
   }
 
+  public boolean isConnected() {
+    return failure == null;
+  }
+
   /** Fails the running download with {@code cause}, unless all its chunks have arrived. */
   public void cancelDownload(RuntimeException cause) {
     if (download != null) {

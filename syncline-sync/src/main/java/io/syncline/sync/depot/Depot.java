@@ -100,6 +100,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
             services.getEnvironment(),
             site.getSnapshotDirectory(),
             new SnapshotBuilder(this, services, fullReader)::writeSnapshot);
+    snapshotServer.setVersionSource(services.getApplier()::getSchemaVersion);
     statsPublisher = createThrottle(this::publishStats);
     stats = statistics.createStats(this);
   }
@@ -119,6 +120,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     periodicTasks.add(
         new PeriodicTask(
             eventLoop, services.getSettings().localPollMillis(), localWriter::pushNewEdits));
+    gapRecovery.readSkippedEntries();
     gossip.start();
     applyControlRecords();
   }

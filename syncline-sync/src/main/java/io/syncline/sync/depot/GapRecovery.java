@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.storage.batch.SkippedEntries;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
@@ -28,6 +29,7 @@ final class GapRecovery {
   private final Supplier<CompletableFuture<Runnable>> sealPreparation;
   private final Runnable truncationListener;
   private boolean isWorking;
+  private boolean mayHaveSkippedEntries;
   private boolean isLogBehindReplica = true;
   private int delayHeartbeatCount;
   private int attemptCount;
@@ -81,9 +83,35 @@ final class GapRecovery {
     } else if (!gaps.isEmpty()) {
       expectGaps();
       runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
+    } else if (mayHaveSkippedEntries && gossip.isCaughtUp() && !gossip.getSessions().isEmpty()) {
+      runTask(recoverSkippedEntries());
     } else {
       problem = null;
     }
+  }
+
+  /** Call it once, when the depot starts. */
+  void readSkippedEntries() {
+    Futures.handleOutcome(
+        services.getReplica().submit(replica -> SkippedEntries.isMarked(replica.getDatabase())),
+        isMarked -> mayHaveSkippedEntries = isMarked,
+        failure -> LOGGER.debug("cannot check for skipped entries", failure));
+  }
+
+  private CompletableFuture<Boolean> recoverSkippedEntries() {
+    List<GossipSession> sessions = List.copyOf(gossip.getSessions());
+    Link link = sessions.get(attemptCount++ % sessions.size()).getLink();
+    return sealPreparation
+        .get()
+        .thenCompose(
+            clockCheck ->
+                new SnapshotCatchUp(services)
+                    .recoverSkippedEntries(link, TransferProgress.NONE, clockCheck))
+        .thenCompose(
+            unused -> {
+              mayHaveSkippedEntries = false;
+              return services.getApplier().awaitApplied(new VersionVector());
+            });
   }
 
   /**

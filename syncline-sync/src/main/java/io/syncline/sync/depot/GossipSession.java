@@ -153,7 +153,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
 
   @Override
   public void onHeartbeat() {
-    idleHeartbeatCount++;
+    idleHeartbeatCount = link.isReceivingFrame() ? 0 : idleHeartbeatCount + 1;
   }
 
   @Override

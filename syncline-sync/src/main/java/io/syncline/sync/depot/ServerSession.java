@@ -170,6 +170,9 @@ final class ServerSession implements Link.Listener {
     if (isWatching && isIsolationReported != depot.getGossip().isIsolated()) {
       isIsolationReported = !isIsolationReported;
       link.send(Message.newBuilder().setIsIsolated(isIsolationReported));
+    } else if (acceptsPushes && link.isReceivingFrame()) {
+      // Any message restarts the device's timeout, and only this end sees a slow push advance.
+      link.send(Message.newBuilder().setIsIsolated(isIsolationReported));
     }
     if (!isInRound && reminderHeartbeatCount > 0 && --reminderHeartbeatCount == 0) {
       requestUpgrade();

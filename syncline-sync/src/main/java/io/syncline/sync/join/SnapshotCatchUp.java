@@ -3,8 +3,10 @@ package io.syncline.sync.join;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.NonBlockingJoin;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.SkippedEntries;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.SnapshotRanges;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.ReplacementNeededException;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -114,6 +116,34 @@ public final class SnapshotCatchUp {
     return downloadAndLoad(link, progress, clockCheck, 0);
   }
 
+  /**
+   * Loads a new snapshot if the site has {@link SkippedEntries}, and the latest schema version.
+   * Call it after a complete pull. The arguments are those of {@link #loadSnapshot}.
+   */
+  public CompletableFuture<Optional<MergeResult>> recoverSkippedEntries(
+      Link link, TransferProgress progress, Runnable clockCheck) {
+    return services
+        .getReplica()
+        .submit(
+            replica ->
+                SkippedEntries.confirmMark(replica.getDatabase())
+                    && replica.getSchema().getVersion() == replica.getSchema().getLatestVersion())
+        .thenCompose(
+            isNeeded -> {
+              if (!isNeeded) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              isFirstSnapshot = false; // Changed rows are selected by the applied vector.
+              return downloadAndLoad(link, progress, clockCheck, MAX_STALE_COUNT)
+                  .thenCompose(
+                      result ->
+                          services
+                              .getReplica()
+                              .execute(replica -> SkippedEntries.clearMark(replica.getDatabase()))
+                              .thenApply(unused -> result));
+            });
+  }
+
   private CompletableFuture<Optional<MergeResult>> downloadAndLoad(
       Link link, TransferProgress progress, Runnable clockCheck, int staleCount) {
     Path file = services.getSite().getSnapshotDownloadFile();
@@ -139,6 +169,12 @@ public final class SnapshotCatchUp {
                 return awaitDepotMerge()
                     .thenCompose(
                         unused -> downloadAndLoad(link, progress, clockCheck, staleCount + 1));
+              } else if (canDecline()
+                  && exchange.isConnected()
+                  && cause instanceof SynclineException) {
+                LOGGER.info("cannot download a snapshot: {}", cause.getMessage());
+                isFirstSnapshot = false;
+                return CompletableFuture.completedFuture(Optional.empty());
               }
               return CompletableFuture.failedFuture(failure);
             });
@@ -222,7 +258,29 @@ public final class SnapshotCatchUp {
           ? NonBlockingJoin.tryMergeSnapshot(replica, file, services.getClock())
           : Optional.of(replica.mergeSnapshot(file));
     } catch (ReplacementNeededException e) {
-      return Optional.of(replica.rebuildFromSnapshot(file, clockCheck));
+      return replaceContents(replica, file, canDecline, clockCheck);
+    }
+  }
+
+  /** This site can have the only copy of an entry, so it removes only what its log merges again. */
+  private Optional<MergeResult> replaceContents(
+      Replica replica, Path file, boolean canDecline, Runnable clockCheck) {
+    try (StreamLog log = services.getSite().openLog()) {
+      return Optional.of(
+          replica.rebuildFromSnapshot(
+              file,
+              clockCheck,
+              removed -> {
+                if (!log.containsInterval(removed)) {
+                  throw new StaleSnapshotException(removed);
+                }
+              }));
+    } catch (StaleSnapshotException e) {
+      if (!canDecline) {
+        throw e;
+      }
+      LOGGER.info("cannot catch up from a snapshot: {}", e.getMessage());
+      return Optional.empty();
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,8 @@ public final class SnapshotServer implements AutoCloseable {
         throw new SynclineException("the depot serves only whole snapshots");
       };
   private Timer expiryTimer = () -> {};
+  private IntSupplier versionSource = () -> 0;
+  private int builtSchemaVersion;
   private long mergedEditCount;
   private long builtEditCount;
   private long buildEndNanos;
@@ -101,6 +104,11 @@ public final class SnapshotServer implements AutoCloseable {
   /** Lets sites request changed rows, which are selected by the log that {@code opener} opens. */
   public void serveChangedRows(Supplier<StreamLog> opener) {
     logOpener = opener;
+  }
+
+  /** Ends the reuse of a snapshot when the schema version that {@code source} returns changes. */
+  public void setVersionSource(IntSupplier source) {
+    versionSource = source;
   }
 
   /** Makes the next request build a new snapshot. Running uploads go on. */
@@ -151,6 +159,7 @@ public final class SnapshotServer implements AutoCloseable {
             ? CATCH_UP_REUSE_FACTOR
             : REUSE_FACTOR;
     if (cachedSnapshot != null
+        && (request.getIsResuming() || builtSchemaVersion == versionSource.getAsInt())
         && (request.getIsResuming()
             || snapshots.size() >= MAX_SNAPSHOT_COUNT
             || getNowNanos() - buildEndNanos < reusedBuildNanos * reuseFactor)) {
@@ -185,6 +194,7 @@ public final class SnapshotServer implements AutoCloseable {
     long startNanos = getNowNanos();
     int initialInvalidationCount = invalidationCount;
     builtEditCount = mergedEditCount;
+    builtSchemaVersion = versionSource.getAsInt();
     return buildWorker
         .submitAction(this::createDirectory)
         .thenCompose(unused -> snapshotWriter.apply(path))

@@ -53,6 +53,8 @@ public final class Link implements ConnectionHandler {
   private boolean isSuspended;
   private boolean canLinger;
   private boolean isLingering;
+  private boolean hasNewFrame;
+  private boolean isReceivingFrame;
 
   private long pendingByteCount;
   private long unsentControlByteCount;
@@ -196,6 +198,9 @@ public final class Link implements ConnectionHandler {
     long receivedByteCount = isOpen ? getConnection().getReceivedByteCount() : 0;
     countIdleHeartbeats();
     boolean isSilent = receivedByteCount == lastReceivedByteCount && !isReadPaused();
+    isReceivingFrame =
+        !hasNewFrame && receivedByteCount - lastReceivedByteCount > MAX_HEARTBEAT_BYTES;
+    hasNewFrame = false;
     lastReceivedByteCount = receivedByteCount;
     silentHeartbeatCount = isSilent ? silentHeartbeatCount + 1 : 0;
     if (silentHeartbeatCount >= maxSilentHeartbeatCount) {
@@ -208,6 +213,11 @@ public final class Link implements ConnectionHandler {
     if (!isClosed) {
       runCallback(listener::onHeartbeat);
     }
+  }
+
+  /** Returns whether bytes arrived between the last two heartbeats, but completed no frame. */
+  public boolean isReceivingFrame() {
+    return isReceivingFrame;
   }
 
   /** Returns whether no byte arrived between the last two heartbeats. */
@@ -315,6 +325,7 @@ public final class Link implements ConnectionHandler {
   public void onFrame(byte[] frame) {
     if (!isClosed) {
       counters.receivedByteCount += frame.length;
+      hasNewFrame = true;
       lastFrameNanos = clock.getMonotonicNanos();
       runCallback(() -> receiveMessage(parseMessage(frame)));
     }

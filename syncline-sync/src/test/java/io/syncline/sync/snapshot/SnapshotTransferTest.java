@@ -8,6 +8,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.Worker;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,24 @@ class SnapshotTransferTest extends ControlFleetTestBase {
     headquarters.runOnLoop(server::invalidateSnapshot);
     waitUntil(
         "the served file is deleted", () -> root.resolve("served").toFile().list().length == 0);
+  }
+
+  @Test
+  void doesNotReuseASlowBuildAfterAMigration() {
+    serveSnapshots(
+        file -> {
+          if (buildCount.get() == 0) {
+            LockSupport.parkNanos(1_100_000_000); // Only a build of a second or more is reused.
+          }
+          writeContent(file);
+        });
+    downloadAndCountBytes();
+    DatabaseFiles.deleteDatabase(target);
+
+    headquarters.runOnLoop(() -> server.setVersionSource(() -> 2));
+    downloadAndCountBytes();
+
+    assertThat(buildCount).hasValue(2);
   }
 
   @Test

@@ -1,0 +1,13 @@
+# The loss of a destroyed depot's edits was not reported
+
+**Found by.** An independent, model-run test of replication.
+
+**Symptom.** In a fleet of over three depots, the laptop with the only copy synced with exit code 0.
+
+**Cause.** `DepotLoss` assumed that another depot's entries can still arrive from that depot.
+
+**Fix.** The streams of a revoked depot count as lost.
+
+**Cost.** None.
+
+**Tests.** `repro/replication/dead_depot_loss_unreported.py`.
