@@ -66,7 +66,9 @@ class InspectionTest {
 
     var result = fleet.runCommand("history", HEADQUARTERS, "job", "007", "--json");
 
-    assertThat(result.standardOutput()).contains("\"is_complete\":false", "\"write_count\":0");
+    assertThat(result.standardOutput()).contains("\"is_complete\":false", "\"write_count\":3");
+    // The INSERT of the migration is not in the log, and is never truncated.
+    assertThat(result.standardOutput()).contains("\"new\"").doesNotContain("\"update\"");
     assertThat(result.standardError()).contains("past the retention");
   }
 
