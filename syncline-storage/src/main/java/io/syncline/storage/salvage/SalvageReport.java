@@ -40,6 +40,7 @@ final class SalvageReport {
       if (e.getCause() instanceof IOException
           || (e instanceof StorageException storage
               && !storage.isCorrupt()
+              && !storage.isShortRead()
               && !storage.isStatementError())) {
         throw e;
       }

@@ -5,6 +5,7 @@ import io.syncline.core.util.Text;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 
 /** A failed SQLite call. */
 public final class StorageException extends SynclineException {
@@ -36,6 +37,12 @@ public final class StorageException extends SynclineException {
   public boolean isCorrupt() {
     return primaryCode == SQLiteErrorCode.SQLITE_CORRUPT.code
         || primaryCode == SQLiteErrorCode.SQLITE_NOTADB.code;
+  }
+
+  /** Returns whether the file ended within a page that SQLite read. */
+  public boolean isShortRead() {
+    return getCause() instanceof SQLiteException cause
+        && cause.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_SHORT_READ;
   }
 
   public boolean isDiskFull() {
