@@ -20,6 +20,8 @@ class CatchUpChoiceTest extends SimulatedFleetTestBase {
       WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < %d)
       INSERT INTO job SELECT '%s' || i, hex(randomblob(%d)) FROM n""";
 
+  private static final int CHANGE_FRAME_KIBIBYTES = 256;
+
   private SimulatedSite headquarters;
   private SimulatedSite device;
   private long receivedByteCount;
@@ -80,16 +82,24 @@ class CatchUpChoiceTest extends SimulatedFleetTestBase {
     commitSql(headquarters, Text.format(INSERT_JOBS, 5_000, "backlog", 40));
     fleet.getNetwork().limitBandwidth(device.getName(), 200_000);
     receivedByteCount = 0;
+    // A varying number of chunks of the cancelled snapshot precede the changed rows.
+    long[] changeFrameCount = {0};
+    fleet
+        .getNetwork()
+        .addObserver(
+            (source, destination, frame) ->
+                changeFrameCount[0] += frame.length >> 10 == CHANGE_FRAME_KIBIBYTES ? 1 : 0);
 
     CompletableFuture<SyncResult> round = device.sync();
     fleet.waitUntil("the changed rows are written", this::hasChangeFile);
     assertThat(readJobs(headquarters)).contains("urgent=unsent");
-    fleet.waitUntil("most changed rows have arrived", () -> receivedByteCount > 5_000_000);
+    fleet.waitUntil("most changed rows have arrived", () -> changeFrameCount[0] >= 8);
     device.getDatabase().execute("UPDATE job SET state = 'saved' WHERE id = 'base3'");
     fleet.getNetwork().resetConnections(device.getName());
 
     assertThat(fleet.awaitResult(round).isSnapshotLoaded()).isTrue();
     assertThat(receivedByteCount).isLessThan(10_000_000);
+    assertThat(changeFrameCount[0]).as("full frames for 2.9 MB").isBetween(11L, 12L);
     assertThat(readJobs(device)).contains("base1=late", "base2=seen", "base3=saved");
     settleFleet();
   }

@@ -5,6 +5,7 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.join.SnapshotCatchUp;
+import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OwnEntryResolver;
 import io.syncline.sync.protocol.StorageWorker;
@@ -14,6 +15,7 @@ import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.PeriodicTask;
 import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a device's rounds one at a time, and restarts a watching connection when it ends. */
-final class DeviceScheduler implements SealThrottle.Writer {
+final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeviceScheduler.class);
   private static final int MAX_RECONNECT_HEARTBEATS = 15;
 
@@ -68,6 +70,19 @@ final class DeviceScheduler implements SealThrottle.Writer {
     sealThrottle = new SealThrottle(eventLoop, services.getClock(), this);
     services.getApplier().setListener(this::reportStep);
     services.getControl().addListener(this::applyControlChange);
+    services.getLog().setListener(this);
+  }
+
+  /** Only a new handshake makes the depot send the discarded entries again. */
+  @Override
+  public void onRewind() {
+    ClientSession session = getSession();
+    if (isLive && session != null) {
+      session
+          .getLink()
+          .closeWithFailure(
+              Link.createUnreachableError("log.db lost entries, which are fetched again"));
+    }
   }
 
   CompletableFuture<SyncResult> requestRound(List<Address> depots) {
@@ -334,6 +349,11 @@ final class DeviceScheduler implements SealThrottle.Writer {
         () -> listAddresses(Objects.requireNonNullElse(watchedDepots, List.of())));
     if (watchedDepots != null && round == null) {
       services.getApplier().requestStep(); // Replays offline, for example after an unpin.
+      // Another process can have stored the new address of a depot.
+      Futures.handleOutcome(
+          services.getControl().refreshView(),
+          view -> {},
+          failure -> LOGGER.debug("cannot read the control records", failure));
     }
   }
 
