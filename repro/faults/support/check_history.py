@@ -12,6 +12,9 @@ import re
 import sys
 from pathlib import Path
 
+from typed_load import TYPED_TABLES, build_row_id, decode_value, is_typed_row
+
+NOTIFICATION_TIMEOUT_S = 20
 NEVER = float("-inf")
 BASE_TIME = -1e12
 
@@ -22,6 +25,7 @@ class RowModel:
     def __init__(self) -> None:
         self.bounds = collections.defaultdict(lambda: (NEVER, NEVER, None))
         self.replaced = set()
+        self.value_times = {}  # (column, encoded value) of a typed row: the upper bound of its latest write.
 
     def add_write(self, target: str, edit: dict) -> None:
         low, high, value = self.bounds[target]
@@ -38,6 +42,9 @@ class Checker:
         self.versions = self.plan["versions"]
         self.events = self.load_records(root / "events.jsonl")
         self.histories = {path.stem: self.load_records(path) for path in sorted((root / "history").iterdir())}
+        self.events += [
+            record for records in self.histories.values() for record in records if record["kind"] == "round"
+        ]
         self.violations, self.counts = collections.defaultdict(dict), collections.Counter()
         self.transactions, self.edits, self.row_edits = {}, {}, collections.defaultdict(list)
         self.derived, self.defaults = {}, {}
@@ -99,6 +106,8 @@ class Checker:
                 if record["kind"] == "read":
                     last_read = record
                 elif record["kind"] == "prepare":
+                    for rule, text in record["anomalies"]:
+                        self.add_violation(rule, text, record["time"], text)
                     if self.transactions.get(key, {}).get("is_confirmed"):
                         self.add_violation(
                             "READ_YOUR_WRITES", key, record["time"], f"{site} lost confirmed transaction {key}"
@@ -132,7 +141,17 @@ class Checker:
             for index, edit in enumerate(transaction["edits"]):
                 edit.update(low=low + index * 1e-6, high=high + index * 1e-6, transaction=transaction)
                 self.edits[edit["value"]] = edit
+                if edit["kind"] == "update":
+                    edit["seen_insert"] = next(
+                        (
+                            other
+                            for other in reversed(self.row_edits[edit["row"]])
+                            if other["kind"] == "insert" and has_seen(transaction, other["transaction"])
+                        ),
+                        None,
+                    )
                 self.row_edits[edit["row"]].append(edit)
+                self.counts["typed_edits"] += "cells" in edit
                 self.counts["edits"] += self.plan["group_rows"] if edit["row"].startswith("bulk") else 1
                 if edit["is_assigned"]:
                     other = assigned_rows.setdefault(edit["row"], edit["value"])
@@ -141,7 +160,7 @@ class Checker:
                     ):
                         is_copy = other != edit["value"] and other[:2] == edit["value"][:2]
                         self.add_violation(
-                            "KNOWN_K4" if is_copy else "ASSIGNED_KEY",
+                            "ASSIGNED_KEY:cap9" if is_copy else "ASSIGNED_KEY",
                             edit["row"],
                             low,
                             f"{edit['row']}: {other}, {edit['value']}",
@@ -182,10 +201,19 @@ class Checker:
                 for output, (source, number) in self.derived.items():
                     if source == identity and transaction["version"] < number:
                         model.add_write("input:" + output, edit)
+            if edit.get("seen_insert"):
+                model.add_write("seen_insert", edit["seen_insert"])
+            for cell in edit.get("cells", {}).items():
+                model.value_times[cell] = max(edit["high"], model.value_times.get(cell, NEVER))
             model.replaced |= get_replaced_values(edit)
 
     def check_cell(self, model: RowModel, row_id: str, identity: str, value: str | None, read: dict) -> str | None:
         delete_low, delete_high, delete_value = model.bounds["delete"]
+        if is_typed_row(row_id):
+            latest_low, _, latest_value = model.bounds[identity]
+            if model.value_times.get((identity, value), NEVER) < max(latest_low, delete_low):
+                return f"expected {self.edits[latest_value]['cells'][identity]!r} of {latest_value}"
+            return None
         newer = [
             model.bounds[target][2]
             for target in (identity, "input:" + identity)
@@ -230,7 +258,7 @@ class Checker:
 
     def check_row(self, model: RowModel, row_id: str, row: dict | None, read: dict) -> str | None:
         insert_low, insert_high, insert_value = model.bounds["insert"]
-        if not row_id.startswith("assigned"):
+        if not row_id.startswith("assigned") and not is_typed_row(row_id):
             insert_low, insert_high = max(insert_low, BASE_TIME), max(insert_high, BASE_TIME)
         delete_low, delete_high, delete_value = model.bounds["delete"]
         if row is None:
@@ -309,7 +337,7 @@ class Checker:
                     parent = parents.get(name)
                     if parent and transaction["seen"].get(parent, [0, 0])[1] > ledger.get(parent, [0, 0])[1]:
                         self.add_violation(
-                            "KNOWN_K19",
+                            "TRANSACTION_ORDER:sync12",
                             (site, name),
                             time,
                             f"{site} shows {name}:{sequence} before {parent}:{transaction['seen'][parent][1]}",
@@ -328,6 +356,15 @@ class Checker:
                         )
                     else:
                         problems.pop(row_id, None)
+                        bounds = models[row_id].bounds
+                        if rows.get(row_id) is None and bounds["seen_insert"][0] > bounds["delete"][1]:
+                            self.add_violation(
+                                "PARTIAL_TRANSACTION:sync13",
+                                (site, row_id),
+                                time,
+                                f"{site} shows a transaction without its UPDATE of {row_id}, "
+                                f"which awaits INSERT {bounds['seen_insert'][2]}",
+                            )
                 touched = set()
             else:
                 touched |= set(read["changes"])
@@ -378,6 +415,20 @@ class Checker:
                 if after["ledger"].get(name, [0, 0])[1] < maximum
             }
             self.counts["round_checks"] += 1
+            if (
+                after["pending"]
+                and event["code"] == 0
+                and not any(
+                    record["kind"] in ("prepare", "commit", "start") and event["start"] < record["time"] < after["time"]
+                    for record in self.histories[site]
+                )
+            ):
+                self.add_violation(
+                    "UNSENT_AFTER_ROUND",
+                    (site, event["time"]),
+                    event["time"],
+                    f"{site}: pending_edit_count={after['pending']} after a complete round at {depot}",
+                )
             if missing and not after["held"] and event["code"] == 0:
                 self.add_violation(
                     "INCOMPLETE_ROUND",
@@ -400,15 +451,26 @@ class Checker:
         has_loaded_snapshot = final.get("has_loaded_snapshot") or any(
             event["result"].get("is_snapshot_loaded") for event in self.find_events("round", site)
         )
-        unlisted_rule = "KNOWN_K26" if has_loaded_snapshot and self.plan["history_seconds"] else "CONFLICT_UNLISTED"
+        unlisted_rule = (
+            "CONFLICT_UNLISTED:conf7" if has_loaded_snapshot and self.plan["history_seconds"] else "CONFLICT_UNLISTED"
+        )
+        self.check_typed_conflicts(site, final, rows, unlisted_rule, min_offset_s)
+        listed_rows |= {tuple(row_id.split("/")) for row_id, column, *_ in final["typed_conflicts"] if column is None}
         for row_id, edits in self.row_edits.items():
+            delete = find_lost_delete(
+                [edit for edit in edits if site in edit["transaction"].get("arrival_versions", {})]
+            )
+            if delete and delete["transaction"]["site"] == site and delete["transaction"]["offset_s"] >= min_offset_s:
+                self.counts["expected_lost_deletes"] += 1
+                if tuple(row_id.split("/")) not in listed_rows:
+                    self.add_violation(
+                        "DELETE_UNLISTED", delete["value"], delete["low"], f"{site} {row_id} DELETE {delete['value']}"
+                    )
+            if is_typed_row(row_id):
+                continue
             replaced = set().union(*map(get_replaced_values, edits))
             for index, edit in enumerate(edits):
-                if (
-                    edit["transaction"]["site"] != site
-                    or edit["kind"] != "update"
-                    or edit["transaction"].get("offset_s", 0) < min_offset_s
-                ):
+                if edit["transaction"]["site"] != site or edit["transaction"].get("offset_s", 0) < min_offset_s:
                     continue
                 transaction = edit["transaction"]
                 is_known_loss = all(
@@ -431,7 +493,7 @@ class Checker:
                         and (identity, edit["value"]) not in replaced
                     ):
                         self.counts["expected_conflicts"] += 1
-                        if edit["value"] not in listed and tuple(row_id.split("/")) not in listed_rows:
+                        if edit["value"] not in listed:
                             self.add_violation(
                                 unlisted_rule,
                                 edit["value"],
@@ -448,12 +510,135 @@ class Checker:
                         "CONFLICT_SPURIOUS", edit["value"], edit["low"], f"{site} {row_id} {edit['value']}"
                     )
 
+    def check_typed_conflicts(self, site: str, final: dict, rows: dict, unlisted_rule: str, min_offset_s: int) -> None:
+        listed = {(row_id, column, value) for row_id, column, value, _ in final["typed_conflicts"]}
+        written = set()
+        for row_id, edits in self.row_edits.items():
+            if not is_typed_row(row_id):
+                continue
+            replaced = {
+                cell
+                for edit in edits
+                for cell in (edit["previous"] or {}).items()
+                if edit["kind"] == "delete" or cell[0] in edit["cells"]
+            }
+            for index, edit in enumerate(edits):
+                transaction = edit["transaction"]
+                if transaction["site"] != site:
+                    continue
+                for column, value in edit["cells"].items():
+                    written.add((row_id, column, value))
+                    is_own = any(
+                        other["transaction"]["site"] == site
+                        and (other["kind"] == "delete" or column in other["cells"])
+                        and other["transaction"]["edit_time"] < transaction.get("first_arrival_time", float("inf"))
+                        for other in edits[index + 1 :]
+                    )
+                    if (
+                        column in TYPED_TABLES[row_id.split("/")[0]][0]
+                        or is_own
+                        or (column, value) in replaced
+                        or rows.get(row_id, {}).get(column) == value
+                        or transaction["offset_s"] < min_offset_s
+                    ):
+                        continue
+                    self.counts["expected_conflicts"] += 1
+                    if (row_id, column, value) not in listed:
+                        self.add_violation(
+                            unlisted_rule,
+                            edit["value"],
+                            edit["low"],
+                            f"{site} {row_id} {column} of {edit['value']} = {value!r}",
+                        )
+        for row_id, column, value in listed - written:
+            if column is not None and not column.startswith("unused"):
+                self.add_violation(
+                    "CONFLICT_VALUE",
+                    (site, row_id, column),
+                    final["time"],
+                    f"{site} lists a value that it never wrote: {row_id} {column} = {value!r}",
+                )
+
+    def check_notifications(self, site: str) -> None:
+        """Check that onChange names each typed row that the application's own process merged."""
+        records = self.histories[site]
+        notification_times = collections.defaultdict(list)
+        for record in records:
+            for entry in record.get("notifications", []):
+                if (table := entry["table"]) in TYPED_TABLES:
+                    row_ids = [build_row_id(table, list(map(decode_value, key))) for key in entry.get("keys", [])]
+                    for target in row_ids if "keys" in entry else [table]:
+                        notification_times[target].append(record["time"])
+        exit_times = [
+            previous["time"] for previous, record in zip(records, records[1:]) if record["kind"] == "start"
+        ] + [records[-1]["time"]]
+        commands, last_read, own_rows = self.find_events("command_exit", site), None, set()
+        for record in records:
+            if record["kind"] == "start":
+                last_read = None
+            elif record["kind"] == "prepare":
+                own_rows = {edit["row"] for edit in record["edits"]}
+            elif record["kind"] == "read":
+                deadline = record["time"] + NOTIFICATION_TIMEOUT_S
+                if (
+                    last_read
+                    and not any(record["time"] <= time < deadline for time in exit_times)
+                    and not any(
+                        event["start"] < record["time"] and last_read["start"] < event["time"] for event in commands
+                    )
+                ):
+                    for row_id in filter(is_typed_row, record["changes"].keys() - own_rows):
+                        self.counts["expected_notifications"] += 1
+                        times = notification_times[row_id] + notification_times[row_id.split("/")[0]]
+                        if not any(last_read["start"] < time < deadline for time in times):
+                            self.add_violation(
+                                "NOTIFICATION",
+                                (site, record["time"]),
+                                record["time"],
+                                f"{site}: no onChange for {row_id}",
+                            )
+                last_read, own_rows = record, set()
+
+    def check_revocation(self, site: str, revocation_time: float) -> None:
+        """Check that no transaction made after `revocation_time` passes between `site` and the fleet."""
+        has_disk_loss = any(
+            event["time"] > revocation_time and event["site"][0] != "l" for event in self.find_events("disk_loss")
+        )
+        rule = "REVOKED_ACCESS:admin4" if has_disk_loss else "REVOKED_ACCESS"
+        for event in self.find_events("round", site):
+            self.counts["revoked_rounds"] += event["start"] > revocation_time
+            if event["start"] > revocation_time and event["code"] in (0, 5):
+                self.add_violation(
+                    rule, event["time"], event["time"], f"{site}: exit {event['code']} at {event['depot']}"
+                )
+        for key, transaction in self.transactions.items():
+            if transaction["edit_time"] > revocation_time:
+                for reader in transaction.get("arrival_versions", {}):
+                    if (reader == site) != (transaction["site"] == site):
+                        self.add_violation(rule, reader, transaction["edit_time"], f"{reader} shows {key}")
+
+    def is_delivery_required(self, transaction: dict) -> bool:
+        """A revoked device's transaction must spread only if a depot has accepted it."""
+        site = transaction["site"]
+        if not transaction["is_confirmed"] or site != self.plan["revoke_device"]:
+            return transaction["is_confirmed"]
+        if any(event["site"][0] != "l" for event in self.find_events("disk_loss")):
+            return False
+        reset_time = min(
+            [event["time"] for event in self.find_events("incarnation", site) if event["time"] > transaction["time"]],
+            default=float("inf"),
+        )
+        return "first_arrival_time" in transaction or any(
+            event["code"] == 0 and transaction["commit_time"] < event["start"] < reset_time
+            for event in self.find_events("round", site)
+        )
+
     def check_dropped_values(self, site: str, final: dict) -> None:
         listed = {get_base_value(value) for value in final["dropped_values"]}
         for edit in self.edits.values():
             version = edit["transaction"].get("arrival_versions", {}).get(site, 0)
             table_id = edit["row"].split("/")[0]
-            if version <= edit["transaction"]["version"] or table_id == "bulk":
+            if version <= edit["transaction"]["version"] or table_id == "bulk" or table_id in TYPED_TABLES:
                 continue
             for identity in set(edit["columns"]) - self.get_identities(version):
                 is_overwritten = any(
@@ -477,6 +662,11 @@ class Checker:
         final_sites = self.get_final_sites()
         results = {site: self.check_reads(site) for site in self.histories}
         self.check_rounds()
+        for site in self.histories.keys() & self.plan["embedded"].split(","):
+            if site[0] == "l":  # A depot's server merges in another process.
+                self.check_notifications(site)
+        for event in self.find_events("device_revoked"):
+            self.check_revocation(event["site"], event["time"])
         copied_sites = {
             event["site"][:2]
             for event in self.find_events("reset") + self.find_events("incarnation")
@@ -487,7 +677,7 @@ class Checker:
             missing = sorted(
                 key
                 for key, transaction in self.transactions.items()
-                if transaction["is_confirmed"] and key[1] > visible.get(key[0], 0)
+                if key[1] > visible.get(key[0], 0) and self.is_delivery_required(transaction)
             )
             if missing:
                 self.add_violation(
@@ -508,13 +698,14 @@ class Checker:
         for event in self.find_events("violation"):
             self.add_violation(event["rule"], event["time"], event["time"], event["text"])
         self.counts["faults"] = len(self.find_events("fault"))
+        self.counts["changed_row_downloads"] = len(self.find_events("changed_rows"))
         self.counts["migrations"] = len(self.find_events("migration"))
         for rule, entries in sorted(self.violations.items()):
             for first, last, text in sorted(entries.values())[:8]:
                 print(f"{rule} at {first - self.plan['start']:.1f}..{last - self.plan['start']:.1f} s: {text[:700]}")
         summary = {rule: len(entries) for rule, entries in self.violations.items()}
         print(f"RESULT seed={self.plan['seed']} violations={summary} counts={dict(sorted(self.counts.items()))}")
-        return int(any(not rule.startswith("KNOWN") for rule in summary))
+        return int(bool(summary))
 
     def print_row(self, row_id: str) -> None:
         self.load_transactions()
@@ -524,10 +715,31 @@ class Checker:
                 f"{transaction['edit_time'] - self.plan['start']:.3f} v{transaction['version']} skew_s={transaction['skew_s']}",
                 edit["value"],
                 edit["kind"],
-                edit["columns"],
+                edit.get("cells", edit["columns"]),
                 "over",
                 edit["previous"],
             )
+
+
+def has_seen(transaction: dict, other: dict) -> bool:
+    return other is transaction or other["sequence"] <= transaction["seen"].get(other["author"], [0, 0])[1]
+
+
+def find_lost_delete(edits: list[dict]) -> dict | None:
+    """Return the row's last DELETE if every later INSERT replaced the row without having seen that DELETE."""
+    inserts = []
+    for edit in reversed(edits):
+        if edit["kind"] == "insert":
+            inserts.append(edit)
+        elif edit["kind"] == "delete":
+            is_lost = inserts and all(
+                insert["previous"]
+                and insert["low"] > edit["high"]
+                and not has_seen(insert["transaction"], edit["transaction"])
+                for insert in inserts
+            )
+            return edit if is_lost else None
+    return None
 
 
 def get_base_value(value: object) -> str | None:

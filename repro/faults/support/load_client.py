@@ -1,20 +1,25 @@
 """One application: commits transactions on a site's data.db, and records each of them and each read as a JSON line.
 
-Usage: load_client.py RUN_DIRECTORY SITE AUTHOR. It ends when standard input closes. It writes only while the file
-RUN_DIRECTORY/writing exists and RUN_DIRECTORY/SITE.idle does not. The statements of all clients run under one file lock,
-with 2 ms between them, so the order of their wall times is known exactly. Commits run outside that lock.
+Usage: load_client.py RUN_DIRECTORY SITE AUTHOR [REQUEST_DESCRIPTOR REPLY_DESCRIPTOR]
+
+With the descriptors of a JdbcBridge.java process it uses the JDBC driver. It ends when standard input closes. It writes
+only while the file RUN_DIRECTORY/writing exists and RUN_DIRECTORY/SITE.idle does not. The statements of all clients run
+under one file lock, with 2 ms between them, so the order of their wall times is known exactly. Commits run outside it.
 """
 
 import fcntl
 import json
 import random
+import re
 import select
 import sqlite3
 import sys
 import time
 from pathlib import Path
 
+from jdbc_connection import JdbcConnection
 from schema_plan import GROUP_COUNT, GROUP_STRIDE, ITEM_COUNT, TAG_COUNT
+from typed_load import check_violation_query, execute_typed_statement, is_typed_row, read_typed_rows
 
 ROOT, SITE, AUTHOR = Path(sys.argv[1]), sys.argv[2], sys.argv[3]
 PLAN = json.loads((ROOT / "plan.json").read_text())
@@ -85,6 +90,14 @@ def read_state(connection: sqlite3.Connection, is_full: bool, start_time: float)
         ).fetchall()
         if differences:
             anomalies.append(["LOCAL_TRIGGER", str(differences[:4])])
+    typed_rows = read_typed_rows(connection)
+    rows |= typed_rows
+    has_violation_query = (
+        not PLAN["upgrade"]
+        or connection.execute("SELECT 1 FROM sqlite_schema WHERE name = 'syncline_violation_query'").fetchone()
+    )
+    if has_violation_query and (is_full or generator.random() < 0.2):
+        anomalies += check_violation_query(connection, typed_rows)
     changes = {key: row for key, row in rows.items() if previous_rows.get(key) != row}
     changes |= {key: None for key in previous_rows if key not in rows}
     previous_rows = rows
@@ -159,7 +172,7 @@ def commit_transaction(connection: sqlite3.Connection) -> None:
     sequence += 1
     table_ids = generator.choices(["item", "tag", "assigned"], [5, 2, 2], k=generator.randint(1, 4))
     table_ids += ["bulk"] * (generator.random() < PLAN["bulk_rate"] and (SITE[0] == "l" or PLAN["payload_bytes"] < 100))
-    edits, presence = [], {}
+    edits, presence, anomalies = [], {}, []
     fcntl.flock(order_file, fcntl.LOCK_EX)
     try:
         edit_time = time.monotonic()
@@ -181,9 +194,19 @@ def commit_transaction(connection: sqlite3.Connection) -> None:
             )
             presence[edit["row"]] = edit["kind"] != "delete"
             edits.append(edit | dict(previous=previous_rows.get(edit["row"])))
+        typed_rows = {row_id: row for row_id, row in previous_rows.items() if is_typed_row(row_id)}
+        for index in range(generator.randint(0, PLAN["typed_statements"])):
+            typed_rows, new_edits, new_anomalies = execute_typed_statement(
+                connection, generator, typed_rows, f"{AUTHOR}:{sequence}:t{index}"
+            )
+            edits += new_edits
+            anomalies += new_anomalies
         select.select([], [], [], 0.002)
     finally:
         fcntl.flock(order_file, fcntl.LOCK_UN)
+    if generator.random() < 0.03:
+        connection.execute("ROLLBACK")
+        return
     append_record(
         "prepare",
         author=AUTHOR,
@@ -193,23 +216,46 @@ def commit_transaction(connection: sqlite3.Connection) -> None:
         skew_s=skew_s,
         offset_s=offset_s,
         edits=edits,
+        anomalies=anomalies,
     )
     connection.execute("COMMIT")
     append_record("commit", author=AUTHOR, sequence=sequence)
+
+
+def run_embedded_sync(bridge: JdbcConnection) -> None:
+    """Call the embedding API between two transactions, and record its rounds and notifications."""
+    operation = generator.choices([None, "start_sync", "stop_sync", "sync_once", "inspect_site"], [83, 3, 2, 7, 5])[0]
+    if (ROOT / f"{SITE}.offline").exists():
+        operation = "stop_sync"
+    start_time = time.monotonic()
+    reply = bridge.send_request(operation) if operation else {}
+    if operation == "sync_once":
+        fields = dict(re.findall(r"(\w+)=([^,\]]*)", reply.get("result", "")))
+        code = 1 if "failure" in reply else 5 if fields["isIsolated"] == "true" else 0
+        depot = "" if code == 1 else fields["depotName"].replace("headquarters", "hq")
+        reply["is_snapshot_loaded"] = fields.get("isSnapshotLoaded") == "true"
+        append_record("round", site=SITE, start=start_time, code=code, depot=depot, result=reply, skew_s=None)
+    if notifications := bridge.send_request("take_notifications")["notifications"]:
+        append_record("notifications", notifications=notifications)
 
 
 def run_client() -> None:
     history_file.write("\n")  # Ends a line that SIGKILL truncated.
     append_record("start", author=AUTHOR)
     keeps_connection, connection, is_last = generator.random() < 0.6, None, False
+    bridge = JdbcConnection(*map(int, sys.argv[4:])) if sys.argv[4:] else None
     while not is_last:
         is_last = bool(select.select([sys.stdin], [], [], generator.expovariate(1 / PLAN["client_interval"]))[0])
         try:
+            if SITE in PLAN["embedded"].split(","):
+                run_embedded_sync(bridge)
+            connection = connection or bridge
             if connection is None:
                 connection = sqlite3.connect(
                     f"file:{ROOT}/{SITE}/data.db?mode=rw", uri=True, timeout=90, isolation_level=None
                 )
                 connection.execute("PRAGMA synchronous = FULL")
+                connection.execute("PRAGMA foreign_keys = ON")
             if (
                 not is_last
                 and generator.random() < 0.6

@@ -25,6 +25,7 @@ from pathlib import Path
 
 from check_history import Checker
 from schema_plan import STEP_KINDS, build_base_sql, build_versions
+from typed_load import TYPED_TABLES, encode_value, parse_row_key
 
 DEPOT_FAULTS = {
     "kill",
@@ -45,6 +46,9 @@ DEPOT_FAULTS = {
     "recover",
     "full_disk",
     "kill_migrate",
+    "access",
+    "maintenance",
+    "live_restore",
 }
 DEVICE_FAULTS = {
     "kill",
@@ -65,6 +69,9 @@ DEVICE_FAULTS = {
     "power",
     "recover",
     "full_disk",
+    "access",
+    "maintenance",
+    "live_restore",
 }
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("seed", type=int)
@@ -77,6 +84,7 @@ parser.add_argument("--fault-interval", type=float, default=2)
 parser.add_argument("--offline-seconds", type=float, default=50)
 parser.add_argument("--skews", default="7200,7200,400,-7200,31536000")
 parser.add_argument("--migrations", type=int, default=8)
+parser.add_argument("--files-per-migrate", type=int, default=1)
 parser.add_argument("--steps", default=",".join(STEP_KINDS))
 parser.add_argument("--client-interval", type=float, default=0.4)
 parser.add_argument("--bulk-rate", type=float, default=0.01)
@@ -99,13 +107,28 @@ parser.add_argument(
 parser.add_argument("--writer", choices=["page", "sql"])
 parser.add_argument("--revoke-depot", choices=["stolen", "destroyed"])
 parser.add_argument(
+    "--revoke-device", metavar="SITE", help="revoke this device, such as l1; it goes on writing and syncing"
+)
+parser.add_argument("--jdbc", default="hq,l0", help="sites whose application uses the JDBC driver")
+parser.add_argument(
+    "--embedded", default="l3", help="sites whose application also runs the sync, through the embedding API"
+)
+parser.add_argument("--typed-statements", type=int, default=3, help="maximum per transaction; see typed_load.py")
+parser.add_argument(
+    "--slow-devices", default="", help="devices that receive at --link-mbit, and so catch up from changed rows"
+)
+parser.add_argument("--link-mbit", type=float, default=6)
+parser.add_argument(
     "--upgrade", action="store_true", help="start on $SYNCLINE_PREVIOUS, and upgrade each site under load"
 )
 parser.add_argument("--keep", action="store_true", help="keep the run directory also if no rule fails")
 OPTIONS = parser.parse_args()
+if OPTIONS.upgrade:  # The new driver would convert the files of a site that still runs the previous release.
+    OPTIONS.jdbc = OPTIONS.embedded = ""
 FAULTS = [name for name in f"{OPTIONS.faults},{OPTIONS.add_faults}".split(",") if name]
 LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 ROOT = Path(tempfile.mkdtemp(prefix=f"load-{OPTIONS.seed}-"))
+CLASS_PATH = f"{LAUNCHER.parent}/build/runtime/lib/*:{ROOT}/classes"
 START_TIME = time.monotonic()
 DRAIN_TIMEOUT_S = 120
 VERSIONS = build_versions(OPTIONS.seed, OPTIONS.migrations, OPTIONS.steps.split(","))
@@ -116,6 +139,17 @@ MIRROR_SQL = """
       DELETE FROM local_mirror WHERE id = new.id; INSERT INTO local_mirror VALUES (new.id, new.a, new.b); END;
     CREATE TRIGGER local_update AFTER UPDATE ON tag BEGIN UPDATE local_mirror SET a = new.a, b = new.b WHERE id = old.id; END;
     CREATE TRIGGER local_delete AFTER DELETE ON tag BEGIN DELETE FROM local_mirror WHERE id = old.id; END;"""
+MAINTENANCE_STATEMENTS = [
+    "VACUUM",
+    "VACUUM",
+    "PRAGMA wal_checkpoint(TRUNCATE)",
+    "PRAGMA wal_checkpoint(RESTART)",
+    "REINDEX",
+    "CREATE INDEX IF NOT EXISTS local_tag_b ON tag(b)",
+    "DROP INDEX IF EXISTS local_tag_b",
+    "CREATE TABLE IF NOT EXISTS local_cache AS SELECT randomblob(500000)",
+    "DROP TABLE IF EXISTS local_cache",
+]
 sites, depots, devices, processes, load_threads = [], [], [], [], []
 load_stopped, headquarters_lock, disk_loss_lock = threading.Event(), threading.RLock(), threading.Lock()
 event_file, event_lock = open(ROOT / "events.jsonl", "a", buffering=1), threading.Lock()
@@ -171,7 +205,7 @@ class Site:
             random.Random(f"{OPTIONS.seed}{name}"),
         )
         self.process = self.client = self.backup = self.backup_author = None
-        self.commands = []
+        self.commands, self.bridge, self.is_embedded = [], None, name in OPTIONS.embedded.split(",")
         self.launcher = (
             os.environ["SYNCLINE_PREVIOUS"]
             if OPTIONS.upgrade and not (ROOT / "writing").exists() and not load_stopped.is_set()
@@ -237,6 +271,7 @@ class Site:
                 stderr=log_file,
                 stdout=stdout or log_file,
             )
+        process.start_time = time.monotonic()
         processes.append(process)
         self.commands.append(process)
         return process
@@ -250,6 +285,9 @@ class Site:
             time.sleep(1)
             send_signal(process, signal.SIGKILL)
             output = process.communicate()[0]
+        record_event(
+            "command_exit", site=self.name, command=process.args[1], start=process.start_time, code=process.returncode
+        )
         return process.returncode, output
 
     def run_command(self, command, *arguments, is_required=False):
@@ -312,6 +350,20 @@ class Site:
             check=True,
         )
 
+    def run_shell_command(self, command):
+        """Run `command` in the sqlite3 shell. It may fail only for a lock."""
+        result = subprocess.run(
+            ["sqlite3", "-cmd", ".timeout 5000", self.directory / "data.db", command],
+            env=self.environment,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+        )
+        record_event("shell_command", site=self.name, command=command, code=result.returncode)
+        if result.returncode and "locked" not in result.stderr and "busy" not in result.stderr:
+            add_violation("CLIENT_ERROR", f"{self.name}: {command}: {result.stderr}")
+        return result.returncode
+
     def get_ledger(self):
         return dict(self.query_rows("SELECT author, count(*) FROM ledger GROUP BY 1"))
 
@@ -322,11 +374,37 @@ class Site:
                 + MIRROR_SQL * (self.name[:2] in ("l2", "l3"))
             )
         with open(ROOT / f"{self.name}.log", "a") as log_file:
+            descriptors = []
+            if self.is_embedded or self.name in OPTIONS.jdbc.split(","):
+                java_options = [
+                    *self.environment["JAVA_OPTS"].split(),
+                    "-Xmx512m",
+                    "-XX:TieredStopAtLevel=1",
+                    "-XX:-UsePerfData",
+                    "-Xlog:disable",
+                ]
+                self.bridge = subprocess.Popen(
+                    ["java", *java_options, "-cp", CLASS_PATH, "JdbcBridge", self.directory],
+                    env=self.environment,
+                    stdin=subprocess.PIPE,
+                    stdout=subprocess.PIPE,
+                    stderr=log_file,
+                )
+                processes.append(self.bridge)
+                descriptors = [self.bridge.stdin.fileno(), self.bridge.stdout.fileno()]
             self.client = subprocess.Popen(
-                [sys.executable, Path(__file__).with_name("load_client.py"), ROOT, self.name, self.author],
+                [
+                    sys.executable,
+                    Path(__file__).with_name("load_client.py"),
+                    ROOT,
+                    self.name,
+                    self.author,
+                    *map(str, descriptors),
+                ],
                 env=self.environment,
                 stdin=subprocess.PIPE,
                 stderr=log_file,
+                pass_fds=descriptors,
             )
         processes.append(self.client)
 
@@ -334,6 +412,20 @@ class Site:
         self.client.stdin.close()
         if self.client.wait() > 0:
             add_violation("HARNESS_ERROR", f"{self.name}: client exit code {self.client.returncode}")
+        if self.bridge:
+            self.bridge.stdin.close()
+            try:
+                self.bridge.wait(60)
+            except subprocess.TimeoutExpired:
+                add_violation("COMMAND_TIMEOUT", f"{self.name}: the JDBC application did not exit within 60 s")
+                send_signal(self.bridge, signal.SIGKILL)
+                self.bridge.wait()
+            self.bridge.stdout.close()
+
+    def kill_client(self):
+        send_signal(self.client, signal.SIGKILL)
+        send_signal(self.bridge, signal.SIGKILL)
+        self.stop_client()
 
     def begin_incarnation(self):
         """Record that the directory lost state. Later transactions get a new author name in the ledger."""
@@ -375,7 +467,7 @@ def find_connection_owner(port):
                 if f":{port:04X} " in line and (fields := line.split())[1].endswith(f":{port:04X}")
             }
     for site in list(sites):
-        for process in [process for process in site.commands if process.returncode is None]:
+        for process in [process for process in [*site.commands, site.bridge] if process and process.returncode is None]:
             for descriptor in glob.glob(f"/proc/{process.pid}/fd/*"):
                 with contextlib.suppress(OSError):
                     if os.readlink(descriptor) in targets:
@@ -398,6 +490,11 @@ def forward_connection(depot, client, client_port):
                         writer.shutdown(socket.SHUT_WR)
                         return
                     writer.sendall(data)
+                    if receiver.name[:2] in OPTIONS.slow_devices.split(",") and (ROOT / "writing").exists():
+                        time.sleep(len(data) * 8e-6 / OPTIONS.link_mbit)
+                        for path in set(receiver.directory.glob("snapshots/*.internal")) - changed_row_files:
+                            changed_row_files.add(path)
+                            record_event("changed_rows", site=receiver.name)
         for endpoint in (reader, writer):
             with contextlib.suppress(OSError):
                 endpoint.shutdown(socket.SHUT_RDWR)
@@ -436,7 +533,8 @@ def start_device(site):
     site.start_client()
     sites.append(site)
     devices.append(site)
-    load_threads.append(start_thread(run_sync_loop, site))
+    if not site.is_embedded:
+        load_threads.append(start_thread(run_sync_loop, site))
 
 
 def join_site(site, is_enrolled=False):
@@ -526,11 +624,27 @@ def inject_disk_loss(site, kind, generator):
         load_stopped.wait(5 * site.is_depot)
 
 
+def inject_live_restore(site):
+    """Restore data.db with SQLite's backup API while Syncline runs. The first call makes the copy."""
+    copy_file = ROOT / f"{site.name}.copy.db"
+    if not copy_file.exists():
+        if site.run_shell_command(f".backup {copy_file}"):
+            remove_database(copy_file)
+        return
+    with disk_loss_lock:
+        site.stop_client()
+        if wait_for_replication(site):
+            with headquarters_lock if site.name == "hq" else contextlib.nullcontext():
+                record_event("disk_loss", site=site.name, variant="live_restore")
+                site.run_shell_command(f".restore {copy_file}")
+            site.begin_incarnation()
+        site.start_client()
+
+
 def inject_power_loss(site, generator):
     """Kill the site's processes, and return most database files to their contents at their last fsync."""
     with headquarters_lock if site.name == "hq" else contextlib.nullcontext(), site.lock:
-        send_signal(site.client, signal.SIGKILL)
-        site.stop_client()
+        site.kill_client()
         time.sleep(generator.choice([0, 1, 3]))  # Without the client's fsyncs, more merges are unsynced.
         site.stop_processes()
         for path in [*site.directory.glob("*.db"), *site.directory.glob("*.db-wal")]:
@@ -561,7 +675,7 @@ def run_concurrent_command(site, generator):
     choices = [
         ["status", "--json"],
         ["quarantine", "--replay"],
-        ["violations", "--check"],
+        ["violations"],
         ["repair"],
         ["backup", ROOT / f"{site.name}.scratch"],
         ["snapshot", ROOT / f"{site.name}.scratch"],
@@ -584,6 +698,38 @@ def run_concurrent_command(site, generator):
         add_violation("COMMAND_FAILURE", f"{site.name}: {arguments[0]}: exit code {code}: {output[:200]}")
 
 
+def check_access_control(site, generator):
+    """Run a command that P8 forbids."""
+    table = generator.choice(["ledger", "parent"])
+    attempts = [(site, ["sql", f"ALTER TABLE {table} ADD forbidden"]), (site, ["sql", "DELETE FROM _syncline_outbox"])]
+    if site.name != "hq":
+        attempts += [
+            (site, ["migrate", ROOT / "migrations", "--yes"]),
+            (site, ["revoke", "l0"]),
+            (
+                site,
+                [
+                    "enroll",
+                    "--name",
+                    "forbidden",
+                    "--role",
+                    "device",
+                    "--depot",
+                    depots[0].address,
+                    "--output",
+                    ROOT / "forbidden.credentials",
+                ],
+            ),
+        ]
+    if site.is_depot:
+        attempts += [(Site("foreign"), ["sync", "--depot", site.address])] * 3
+    actor, arguments = generator.choice(attempts)
+    code, output = actor.run_command(*arguments)
+    record_event("access", site=actor.name, command=arguments[0], code=code)
+    if code in (0, 5):
+        add_violation("ACCESS", f"{actor.name}: {arguments}: exit code {code}: {output[:200]}")
+
+
 def inject_fault(site, kind, generator):
     duration_s = generator.uniform(1, 14)
     if (
@@ -598,9 +744,14 @@ def inject_fault(site, kind, generator):
     if kind in ("kill", "terminate", "offline"):
         with headquarters_lock if site.name == "hq" else contextlib.nullcontext(), site.lock:
             site.is_offline = True
+            (ROOT / f"{site.name}.offline").touch()
+            if site.is_embedded and kind == "kill":
+                site.kill_client()
+                site.start_client()
             site.stop_processes(signal.SIGTERM if kind == "terminate" else signal.SIGKILL)
         load_stopped.wait(generator.uniform(0.2, 1) * OPTIONS.offline_seconds if kind == "offline" else duration_s / 4)
         site.is_offline = False
+        (ROOT / f"{site.name}.offline").unlink()
         if site.is_depot:
             site.start_server()
     elif kind == "lose_log":  # With one depot, each device that is behind then needs a snapshot.
@@ -611,7 +762,7 @@ def inject_fault(site, kind, generator):
         load_stopped.wait(15)
     elif kind == "recover":
         snapshot_file, source = ROOT / f"{site.name}.snapshot", generator.choice(
-            [other for other in sites if other is not site]
+            [other for other in sites if other is not site and other.name != OPTIONS.revoke_device]
         )
         with source.lock:
             process = source.start_command("snapshot", snapshot_file, stdout=subprocess.PIPE)
@@ -636,6 +787,7 @@ def inject_fault(site, kind, generator):
         inject_power_loss(site, generator)
     elif kind == "pause":
         paused = [process for process in site.commands if process.poll() is None]
+        paused += [site.bridge] * site.is_embedded
         for process in paused:
             send_signal(process, signal.SIGSTOP)
         if "second_sync" in FAULTS and not site.is_depot:
@@ -649,11 +801,18 @@ def inject_fault(site, kind, generator):
     elif kind == "reset":
         site.reset_count += 1
     elif kind == "kill_client":
-        send_signal(site.client, signal.SIGKILL)
-        site.stop_client()
+        site.kill_client()
         site.start_client()
     elif kind == "command":
         run_concurrent_command(site, generator)
+    elif kind == "maintenance":
+        for _ in range(6):
+            site.run_shell_command(generator.choice(MAINTENANCE_STATEMENTS))
+            load_stopped.wait(generator.random())
+    elif kind == "live_restore":
+        inject_live_restore(site)
+    elif kind == "access":
+        check_access_control(site, generator)
     elif kind == "second_sync":
         for thread in [start_thread(site.run_round, generator.choice(get_live_depots())) for _ in range(2)]:
             thread.join()
@@ -718,6 +877,10 @@ def schedule_faults():
             for site in candidates
             if (site.has_clock_faults or not kind.startswith("clock"))
             and not (kind in ("empty_depot", "pin_depot") and site.name == "hq")
+            and not (
+                site.name == OPTIONS.revoke_device
+                and kind in ("clone", "file_device", "live_restore", "command", "recover")
+            )
             and not (OPTIONS.spare_depots and site.is_depot and kind in ("kill", "terminate"))
         ]
         if candidates and (site := generator.choice(candidates)).fault_lock.acquire(blocking=False):
@@ -742,6 +905,8 @@ def publish_migrations():
         if load_stopped.wait(OPTIONS.seconds * 0.7 / len(VERSIONS)):
             return
         (ROOT / f"migrations/V{number}__change.sql").write_text(VERSIONS[number]["sql"])
+        if (number - 1) % OPTIONS.files_per_migrate:
+            continue
         while True:
             with headquarters_lock:
                 if depots[0].run_command("migrate", ROOT / "migrations", "--yes")[0] == 0:
@@ -772,7 +937,32 @@ def revoke_depot():
         )
 
 
+def revoke_device():
+    """Revoke the device, and record the time from which every depot has the revocation."""
+    load_stopped.wait(OPTIONS.seconds * 0.45)
+    site = next(device for device in devices if device.name == OPTIONS.revoke_device)
+    with disk_loss_lock:  # A disk loss could destroy the only copy of the revocation.
+        site.is_revoked = True
+        with headquarters_lock:
+            depots[0].run_command("revoke", site.name, is_required=True)
+        for depot in get_live_depots():
+            while True:
+                with depot.lock:
+                    code, output = depot.run_command("fleet", "--json")
+                if code == 0 and any(
+                    entry["name"] == site.name and entry["is_revoked"] for entry in json.loads(output)["sites"]
+                ):
+                    break
+                if load_stopped.wait(2):
+                    return
+        record_event("device_revoked", site=site.name)
+
+
 def start_fleet():
+    subprocess.run(
+        ["javac", "-proc:none", "-cp", CLASS_PATH, "-d", ROOT / "classes", Path(__file__).with_name("JdbcBridge.java")],
+        check=True,
+    )
     for name in ("history", "migrations", "durable"):
         (ROOT / name).mkdir()
     for name in ("shift_clock", "record_fsync"):
@@ -791,6 +981,10 @@ def start_fleet():
     depots.extend(Site("hq" if index == 0 else f"d{index}", True) for index in range(OPTIONS.depots))
     sites.extend(depots)
     depots[0].run_command("init", "--from", ROOT / "base.db", is_required=True)
+    if "access" in FAULTS:  # Another fleet with the same schema.
+        foreign_site = Site("foreign")
+        foreign_site.run_command("init", "--from", ROOT / "base.db", is_required=True)
+        foreign_site.execute_script("UPDATE tag SET a = 'foreign';")
     for depot in depots:
         if depot.name != "hq":
             join_site(depot)
@@ -825,7 +1019,8 @@ def drain_fleet():
         with ThreadPoolExecutor(4) as executor:
             codes = list(
                 executor.map(
-                    lambda site: 0 if site.process and site.process.poll() is None else site.run_round(), devices
+                    lambda site: 0 if site.process and site.process.poll() is None else site.run_round(),
+                    [device for device in devices if not device.is_revoked],
                 )
             )
         time.sleep(2)
@@ -860,20 +1055,29 @@ def drain_fleet():
                 dropped_values = sorted(
                     {str(value) for entry in json.loads(output)["dropped_values"] for value in entry["values"].values()}
                 )
+        typed_conflicts = [
+            [parse_row_key(table, key), column, encode_value(value), kind]
+            for table, key, column, value, kind in site.query_rows(
+                "SELECT table_name, row_key, column_name, lost_value, kind FROM syncline_conflicts"
+            )
+            if table in TYPED_TABLES
+        ]
         record_event(
             "final",
             site=site.name,
+            typed_conflicts=typed_conflicts,
             version=states[site.name][2],
             dropped_values=dropped_values,
             has_loaded_snapshot="snapshot" in (ROOT / f"{site.name}.log").read_text(),
             conflicts=site.query_rows(
                 "SELECT table_name, iif(table_name LIKE 'bulk%', row_key / 1000000, row_key), column_name, lost_value, kind, min(lost_time) "
-                "FROM syncline_conflicts WHERE typeof(lost_value) <> 'blob' GROUP BY 1, 2, 3, 4, 5"
+                f"FROM syncline_conflicts WHERE table_name NOT IN {tuple(TYPED_TABLES)} "
+                "AND typeof(lost_value) <> 'blob' GROUP BY 1, 2, 3, 4, 5"
             ),
         )
 
 
-replaced_sites = []
+replaced_sites, changed_row_files = [], set()
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 print(ROOT, *sys.argv[1:], flush=True)
 try:
@@ -886,6 +1090,8 @@ try:
         load_threads.append(start_thread(advance_fleet_time))
     if OPTIONS.revoke_depot:
         load_threads.append(start_thread(revoke_depot))
+    if OPTIONS.revoke_device:
+        load_threads.append(start_thread(revoke_device))
     time.sleep(OPTIONS.seconds)
     (ROOT / "writing").unlink()
     load_stopped.set()

@@ -3,6 +3,8 @@
 import copy
 import random
 
+from typed_load import TYPED_SCHEMA_SQL, generate_typed_migration
+
 ITEM_COUNT = 240
 TAG_COUNT = 80
 GROUP_COUNT = 8
@@ -39,6 +41,7 @@ def build_base_sql(group_row_count: int) -> str:
         CREATE TABLE assigned(id INTEGER PRIMARY KEY, a TEXT, b TEXT, c TEXT);
         CREATE TABLE bulk(id INTEGER PRIMARY KEY, a TEXT, b TEXT, c TEXT, payload BLOB);
         CREATE INDEX tag_a ON tag(a);
+        {TYPED_SCHEMA_SQL}
         {build_series(ITEM_COUNT)} INSERT INTO item SELECT i, 'base', 'base', 'base', 'base' FROM s;
         {build_series(TAG_COUNT)} INSERT INTO tag SELECT 'k' || i, 'base', 'base' FROM s;
         {build_series(GROUP_COUNT * group_row_count)} INSERT INTO bulk
@@ -157,6 +160,7 @@ def build_versions(seed: int, migration_count: int, step_kinds: list[str]) -> li
                 table["indexed"] = columns[column]
             else:
                 statements.append(f"INSERT OR IGNORE INTO marker SELECT {number}, count(*) FROM marker")
+        statements += generate_typed_migration(random.Random(f"{seed}typed{number}"), number)
         version["sql"] = "".join(statement + ";\n" for statement in statements)
         versions.append(version)
     return versions
