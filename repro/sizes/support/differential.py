@@ -87,7 +87,7 @@ def open_throttled_proxy(target_address: str, bytes_per_second: int) -> Iterator
 class History:
     def __init__(self, fleet: Fleet, seed: int, size: Size, options: argparse.Namespace) -> None:
         self.fleet, self.size, self.options = fleet, size, options
-        self.generator = MigrationGenerator(seed, options.avoid_known_bugs, options.table_count)
+        self.generator = MigrationGenerator(seed, options.table_count)
         self.schedule = random.Random(f"schedule {seed}")
         self.random = random.Random(f"edits {seed}")
         self.value_counter = itertools.count(100_000_007, 3)
@@ -264,11 +264,7 @@ class History:
         for index in range(1, migration_count + 1):
             previous_tables = copy.deepcopy(generator.tables)
             self.save_edits("online", previous_tables, self.schedule.choice([10, size.online_edit_count]), index - 1)
-            if self.options.stop_server:
-                fleet.kill_server("hq")
             sql = self.publish_migration(index)
-            if self.options.stop_server:
-                fleet.start_server("hq")
             self.sync_while_saving("online", previous_tables, index - 1)
             for _ in range(20):  # A round can end before headquarters' server has applied the migration.
                 if fleet.query_rows("online", "PRAGMA user_version") == [(index,)]:
@@ -413,12 +409,6 @@ def main() -> None:
     parser.add_argument("--definitions-only", action="store_true", help="generate no transforms or rebuilds")
     parser.add_argument("--worker-count", type=int, default=2)
     parser.add_argument("--timeout-s", type=float, default=3600, help="no history starts after this many seconds")
-    parser.add_argument(
-        "--avoid-known-bugs", action="store_true", help="generate no exact copy into an appended column"
-    )
-    parser.add_argument(
-        "--stop-server", action="store_true", help="kill serve before each migrate; avoids migrate_races_server.py"
-    )
     parser.add_argument("--keep", action="store_true", help="keep the directories of failed histories")
     options = parser.parse_args()
     options.deadline = time.time() + options.timeout_s

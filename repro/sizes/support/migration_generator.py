@@ -130,9 +130,8 @@ class Table:
 
 
 class MigrationGenerator:
-    def __init__(self, seed: int, avoids_known_bugs: bool, table_count: int = 3) -> None:
+    def __init__(self, seed: int, table_count: int = 3) -> None:
         self.random = random.Random(seed)
-        self.avoids_known_bugs = avoids_known_bugs
         self.name_count = 0
         self.tables = [self.create_table("job"), self.create_table("visit"), self.create_table("price")]
         self.tables += [self.create_table(self.create_name("t")) for _ in range(table_count - 3)]
@@ -212,10 +211,8 @@ class MigrationGenerator:
     def guard_null(expression: str, target: Column) -> str:
         return f"coalesce({expression}, {DEFAULTS[target.type][1]})" if target.is_not_null else expression
 
-    def create_copy_expression(self, source: Column, target: Column, is_appended: bool) -> str:
-        # storage/migration_backfill_lost.py covers an exact copy into an appended column.
-        expression = f"coalesce({source.name}, NULL)" if is_appended and self.avoids_known_bugs else source.name
-        return expression if source.is_not_null else self.guard_null(expression, target)
+    def create_copy_expression(self, source: Column, target: Column) -> str:
+        return source.name if source.is_not_null else self.guard_null(source.name, target)
 
     def create_condition(self, table: Table) -> str:
         if self.random.random() < 0.65:
@@ -286,7 +283,7 @@ class MigrationGenerator:
         source = self.choose_column(table)
         column = self.create_column(source.type)
         return self.add_column(table, column) + [
-            f"UPDATE {table.name} SET {column.name} = {self.create_copy_expression(source, column, True)}"
+            f"UPDATE {table.name} SET {column.name} = {self.create_copy_expression(source, column)}"
         ]
 
     def copy_to_existing_column(self, table: Table) -> list[str]:
@@ -294,11 +291,11 @@ class MigrationGenerator:
         target = self.random.choice(
             [column for column in table.list_writable_columns() if column.type == source.type and column is not source]
         )
-        assignments = [f"{target.name} = {self.create_copy_expression(source, target, False)}"]
+        assignments = [f"{target.name} = {self.create_copy_expression(source, target)}"]
         if self.random.random() < 0.6:
             value = self.random.choice(
                 [
-                    self.create_copy_expression(target, source, False),
+                    self.create_copy_expression(target, source),
                     self.guard_null("NULL", source),
                     DEFAULTS[source.type][0],
                 ]
@@ -374,7 +371,7 @@ class MigrationGenerator:
                     self.random.choice([len(table.columns), self.random.randrange(len(table.columns))]), added
                 )
                 if change == "copy":
-                    expressions[added.name] = self.create_copy_expression(source, added, True)
+                    expressions[added.name] = self.create_copy_expression(source, added)
                 elif self.random.random() < 0.5:
                     expressions[added.name] = self.create_expression(previous, added)
             elif change == "drop":

@@ -8,8 +8,6 @@ import io.syncline.cli.cluster.Polling;
 import io.syncline.cli.process.SynclineLauncher;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,7 +40,7 @@ class QuickStartTest {
     assumeTrue(startBlock("command -v sqlite3", "probe").waitFor() == 0, "sqlite3 is missing");
     String page =
         Files.readString(Path.of("../docs/quick-start.md"))
-            .replace(":7400", ":" + findFreePort())
+            .replace(":7400", ":" + ReservedPorts.reservePort())
             .replace(":7401", ":0");
     List<MatchResult> blocks = CODE_BLOCK.matcher(page).results().toList();
     assertThat(blocks).hasSizeGreaterThan(5);
@@ -86,11 +84,5 @@ class QuickStartTest {
 
   private String readOutput(String outputName) {
     return contentOf(directory.resolve(outputName + ".out").toFile());
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 }

@@ -32,7 +32,7 @@ final class TestFleet implements AutoCloseable {
     this.cluster = new LocalCluster(root, SynclineLauncher.SHORT_RUN_OPTIONS);
     runCommand("init", HEADQUARTERS);
     publishMigration(schema);
-    cluster.startDepot(HEADQUARTERS);
+    cluster.startDepot(HEADQUARTERS, ReservedPorts.reservePort());
   }
 
   LocalCluster getCluster() {
@@ -61,7 +61,7 @@ final class TestFleet implements AutoCloseable {
 
   void addDepot(String name) {
     runCommand("join", name, enrollSite(name, "depot"));
-    cluster.startDepot(name);
+    cluster.startDepot(name, ReservedPorts.reservePort());
   }
 
   void syncDevices(String... names) {

@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.ConvertedKeyRepair;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.SkippedEntries;
@@ -77,6 +78,7 @@ final class ReplicaUpgrade {
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();
     }
+    new ConvertedKeyRepair(database, schema.getCatalog()).resealBatches(clock.getEpochMillis());
   }
 
   private static boolean isCurrent(Database database) {

@@ -97,10 +97,15 @@ public final class LocalCluster {
    * Starts {@code serve} unless it runs, on its previous port if any, and waits until it listens.
    */
   public void startDepot(String name) {
+    startDepot(name, 0);
+  }
+
+  /** Like {@link #startDepot(String)}; a depot without a previous port gets {@code firstPort}. */
+  public void startDepot(String name, int firstPort) {
     if (isRunning(name)) {
       return;
     }
-    String address = findNode(name).map(ClusterNode::address).orElse("127.0.0.1:0");
+    String address = findNode(name).map(ClusterNode::address).orElse("127.0.0.1:" + firstPort);
     NodeProcess process = startProcess(name, address, "serve", "--listen=" + address);
     Polling.waitUntil(
         START_TIMEOUT,

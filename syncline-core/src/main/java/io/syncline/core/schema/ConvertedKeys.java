@@ -61,7 +61,7 @@ public final class ConvertedKeys {
         && isNumber(key.get(index));
   }
 
-  private static boolean isNumber(Value value) {
+  public static boolean isNumber(Value value) {
     return value instanceof Value.IntegerValue || value instanceof Value.RealValue;
   }
 

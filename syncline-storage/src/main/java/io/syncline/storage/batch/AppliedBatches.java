@@ -155,6 +155,13 @@ public final class AppliedBatches {
     }
   }
 
+  /** Removes the record of an own batch that no other site has received. */
+  void forgetBatch(Batch batch) {
+    AppliedChain chain = readChain(batch.header().siteId());
+    chain.removeEntry(batch.hash());
+    writeChain(batch.header().siteId(), chain);
+  }
+
   /** Returns whether the record is new. */
   public boolean recordSkipped(int siteId, Hash hash) {
     return database.execute("INSERT OR IGNORE INTO _syncline_skipped VALUES (?, ?)", siteId, hash)

@@ -133,6 +133,10 @@ final class AppliedChain {
     };
   }
 
+  void removeEntry(Hash hash) {
+    entries.remove(hash);
+  }
+
   void addEntry(ChainHead entry) {
     entries.put(entry.hash(), entry);
     retainEntries(MAX_ENTRY_COUNT);

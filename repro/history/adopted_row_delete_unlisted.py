@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""P9, CONFLICT-1: a DELETE that loses to an offline laptop's REPLACE of an adopted row is listed."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, check_equal, run_scenario
+
+
+def replace_adopted_row(fleet: Fleet, is_control: bool) -> None:
+    fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT); INSERT INTO job VALUES (1, 'new');")
+    fleet.add_devices("a", "b")
+    # The trigger: the deleted row was last saved with REPLACE.
+    fleet.execute_sql("a", "UPDATE job SET state = 'open'" if is_control else "REPLACE INTO job VALUES (1, 'open')")
+    fleet.sync_device("a")
+    fleet.execute_sql("a", "DELETE FROM job WHERE id = 1")
+    fleet.execute_sql("b", "REPLACE INTO job VALUES (1, 'done')")
+    fleet.sync_all()
+    fleet.check_all_devices("SELECT * FROM job", [(1, "done")])
+    check_equal(
+        fleet.query_rows("a", "SELECT table_name, row_key, column_name FROM syncline_conflicts"),
+        [("job", 1, None)],
+        "a's conflicts",
+    )
+
+
+run_scenario(replace_adopted_row)
