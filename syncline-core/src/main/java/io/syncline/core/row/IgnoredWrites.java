@@ -42,7 +42,10 @@ public final class IgnoredWrites {
    * yet has no effect on it. The hidden cells of {@code row} have values.
    */
   public boolean isIgnored(RowState row, Cell write) {
-    if (!lineage.isSource(write.columnId()) || write.timestamp().clock() == 0 || !row.isVisible()) {
+    if (!lineage.isSource(write.columnId())
+        || write.value() == null
+        || write.timestamp().clock() == 0
+        || !row.isVisible()) {
       return false;
     }
     List<Column> successors =

@@ -17,6 +17,7 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,22 +47,40 @@ public final class MissedEdits {
       }
     }
     for (int version = history.getVersion(); version > oldestVersion; version--) {
-      checkBatches(batches, history.findMigration(version).orElseThrow());
+      Migration migration = history.findMigration(version).orElseThrow();
+      checkBatches(batches, migration, header -> followsDryRun(header, migration));
     }
   }
 
-  private void checkBatches(List<Batch> batches, Migration migration) {
+  /**
+   * Returns whether this site already has the last edit of the author of the new batch {@code
+   * header} that {@code migration} included. The batch is then late whatever its clocks, which can
+   * be lower if it comes from a restored or cloned copy of its author.
+   */
+  private boolean followsDryRun(BatchHeader header, Migration migration) {
+    Long appliedClock = migration.getResidualEffects().appliedClocks().get(header.siteId());
+    return appliedClock != null
+        && header.siteId() != Migration.RESIDUAL_SITE_ID
+        && header.minClock() <= appliedClock
+        && new AppliedBatches(database).getMaxClocks().getOrDefault(header.siteId(), 0L)
+            >= appliedClock;
+  }
+
+  private void checkBatches(
+      List<Batch> batches, Migration migration, Predicate<BatchHeader> isWhollyLate) {
     ResidualEffects effects = migration.getResidualEffects();
     for (Batch batch : effects.tables().isEmpty() ? List.<Batch>of() : batches) {
       BatchHeader header = batch.header();
-      if (isListedAuthor(header.siteId())
-          && header.schemaVersion() < migration.getVersion()
-          && effects.isLate(header.siteId(), header.maxClock())) {
+      if (!isListedAuthor(header.siteId()) || header.schemaVersion() >= migration.getVersion()) {
+        continue;
+      }
+      ResidualEffects included = isWhollyLate.test(header) ? ResidualEffects.NONE : effects;
+      if (included.isLate(header.siteId(), header.maxClock())) {
         batch.forEachRow(
             (tableId, row) ->
                 effects.tables().stream()
                     .filter(use -> use.tableId() == tableId)
-                    .forEach(use -> checkRow(migration, use, row)));
+                    .forEach(use -> checkRow(migration, included, use, row)));
       }
     }
   }
@@ -98,7 +117,11 @@ public final class MissedEdits {
               table,
               row -> {
                 if (hasLateWrite(migration, row)) {
-                  checkRow(migration, use, row.isVisible() ? rows.loadValues(row.key(), row) : row);
+                  checkRow(
+                      migration,
+                      migration.getResidualEffects(),
+                      use,
+                      row.isVisible() ? rows.loadValues(row.key(), row) : row);
                 }
               });
     }
@@ -108,13 +131,16 @@ public final class MissedEdits {
     return Stream.concat(
             Stream.of(row.insertTime(), row.deleteTime()),
             row.cells().stream().map(Cell::timestamp))
-        .anyMatch(time -> keepIfLate(migration, time) != null);
+        .anyMatch(time -> keepIfLate(migration.getResidualEffects(), time) != null);
   }
 
   /** Checks the batches that this site sealed before it applies {@code migration}. */
   public void checkSealedBatches(Migration migration) {
     if (!migration.getResidualEffects().tables().isEmpty()) {
-      checkBatches(new SealedBatches(database).listBatches(0, Integer.MAX_VALUE), migration);
+      checkBatches(
+          new SealedBatches(database).listBatches(0, Integer.MAX_VALUE),
+          migration,
+          header -> false);
     }
   }
 
@@ -144,15 +170,16 @@ public final class MissedEdits {
         clock.getEpochMillis());
   }
 
-  private void checkRow(Migration migration, TableUse use, RowState row) {
+  /** Lists the writes of {@code row} that are late for {@code included}. */
+  private void checkRow(Migration migration, ResidualEffects included, TableUse use, RowState row) {
     Table table = migration.getCatalog().getTable(use.tableId());
-    Timestamp insertTime = keepIfLate(migration, row.insertTime());
-    Timestamp deleteTime = keepIfLate(migration, row.deleteTime());
+    Timestamp insertTime = keepIfLate(included, row.insertTime());
+    Timestamp deleteTime = keepIfLate(included, row.deleteTime());
     boolean isWholeRowMissed =
         insertTime != null || use.hasUnlistedKeys() || use.keys().contains(row.key());
     List<Cell> cells =
         row.cells().stream()
-            .filter(cell -> keepIfLate(migration, cell.timestamp()) != null)
+            .filter(cell -> keepIfLate(included, cell.timestamp()) != null)
             .filter(cell -> isWholeRowMissed || isUsed(table, use, cell.columnId()))
             .toList();
     store.storeMissedEdits(
@@ -162,10 +189,9 @@ public final class MissedEdits {
         clock.getEpochMillis());
   }
 
-  private static @Nullable Timestamp keepIfLate(Migration migration, @Nullable Timestamp time) {
-    return time != null && migration.getResidualEffects().isLate(time.siteId(), time.clock())
-        ? time
-        : null;
+  private static @Nullable Timestamp keepIfLate(
+      ResidualEffects included, @Nullable Timestamp time) {
+    return time != null && included.isLate(time.siteId(), time.clock()) ? time : null;
   }
 
   private static boolean isUsed(Table table, TableUse use, int columnId) {

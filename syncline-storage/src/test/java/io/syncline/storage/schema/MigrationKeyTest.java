@@ -91,6 +91,18 @@ class MigrationKeyTest {
     assertRows("SELECT number FROM job WHERE id > " + deletedKey, "3");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "AUTOINCREMENT"})
+  void refilledTableGetsKeysOfPlainSqlite(String keyword) {
+    fleet.migrate("CREATE TABLE state(id INTEGER PRIMARY KEY " + keyword + ", name TEXT)");
+    fleet.editRows(fleet.headquarters, "INSERT INTO state VALUES (1, 'open'), (2, 'done')");
+    fleet.migrate(
+        "DELETE FROM state; INSERT INTO state(name) VALUES ('Open'), ('Done');".repeat(2));
+    assertRows(
+        "SELECT * FROM state",
+        TestSite.queryRows(fleet.plain, "SELECT * FROM state").toArray(String[]::new));
+  }
+
   private void assertRows(String query, String... expectedRows) {
     for (Replica site : fleet.replicas) {
       assertThat(TestSite.queryRows(site.getDatabase(), query)).containsExactly(expectedRows);

@@ -51,6 +51,14 @@ class MigrationWorkflowTest extends TwoSiteTest {
   }
 
   @Test
+  void refusesCarriageReturnInStringLiteral() throws IOException {
+    writeFile(
+        "V1__initial.sql",
+        "CREATE TABLE note(body TEXT PRIMARY KEY);\r\nINSERT INTO note VALUES ('a\r\nb')");
+    assertThatThrownBy(this::planFiles).hasMessageContainingAll("line 2", "carriage return");
+  }
+
+  @Test
   void keepsResidualEditsOfEveryFile() throws IOException {
     writeFile("V1__initial.sql", JOB + "INSERT INTO job VALUES ('j1', 'first')");
     writeFile("V2__copy.sql", "INSERT INTO job SELECT 'j2', fax FROM job");

@@ -3,6 +3,7 @@ package io.syncline.storage.schema.definition;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,11 +68,26 @@ public final class Diagnostics {
 
   /** Records how the statement at {@code line} runs. Consecutive equal effects share one entry. */
   public void addLineEffect(int line, String effect) {
-    int lastIndex = lineEffects.size() - 1;
-    boolean isRepeated = lastIndex >= 0 && lineEffects.get(lastIndex).effect().equals(effect);
-    lineEffects.add(
-        new LineEffect(
-            isRepeated ? lineEffects.remove(lastIndex).firstLine() : line, line, effect));
+    lineEffects.add(new LineEffect(line, line, effect));
+  }
+
+  /** Corrects an effect at {@code line} that later statements have changed. */
+  public void replaceLineEffect(int line, String effect, String newEffect) {
+    Collections.replaceAll(
+        lineEffects, new LineEffect(line, line, effect), new LineEffect(line, line, newEffect));
+  }
+
+  private List<LineEffect> mergeLineEffects() {
+    List<LineEffect> merged = new ArrayList<>();
+    for (LineEffect next : lineEffects) {
+      int lastIndex = merged.size() - 1;
+      boolean isRepeated = lastIndex >= 0 && merged.get(lastIndex).effect().equals(next.effect());
+      merged.add(
+          isRepeated
+              ? new LineEffect(merged.remove(lastIndex).firstLine(), next.lastLine(), next.effect())
+              : next);
+    }
+    return merged;
   }
 
   public List<String> getWarnings() {
@@ -87,7 +103,8 @@ public final class Diagnostics {
   }
 
   public List<String> getChanges() {
-    return Stream.concat(changes.stream(), lineEffects.stream().map(LineEffect::describeEffect))
+    return Stream.concat(
+            changes.stream(), mergeLineEffects().stream().map(LineEffect::describeEffect))
         .toList();
   }
 

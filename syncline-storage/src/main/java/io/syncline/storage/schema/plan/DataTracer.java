@@ -58,7 +58,9 @@ final class DataTracer {
     boolean isTransform =
         !entry.isOutline()
             && (UpdateStatement.parse(statement).map(this::traceUpdate).orElse(false)
-                || CopyStatement.parse(statement).map(this::traceCopy).orElse(false));
+                || CopyStatement.parse(statement)
+                    .map(copy -> traceCopy(copy, entry.line()))
+                    .orElse(false));
     if (!isTransform) {
       footprint.addStatement(statement);
     }
@@ -150,7 +152,7 @@ final class DataTracer {
     return true;
   }
 
-  private boolean traceCopy(CopyStatement copy) {
+  private boolean traceCopy(CopyStatement copy, int line) {
     TableLineage target = draft.findLineage(copy.targetName());
     TableLineage source = draft.findLineage(copy.sourceName());
     Table origin = source == null ? null : source.getOrigin();
@@ -175,7 +177,7 @@ final class DataTracer {
         target.setState(column.name(), traceValue(source, expressions, results.get(index), column));
       }
     }
-    target.setOrigin(origin);
+    target.setOrigin(origin, line);
     target.markWritten();
     traceSelection(copy, source, target);
     return true;

@@ -20,9 +20,11 @@ final class LocalStatements {
   private final List<MigrationScript.Entry> leadingEntries = new ArrayList<>();
   private final List<MigrationScript.Entry> trailingEntries = new ArrayList<>();
   private final TransformTriggers transformTriggers;
+  private final LocalDataFlow dataFlow;
   private boolean isLeading = true;
 
-  LocalStatements(DraftObjects draft, Diagnostics diagnostics) {
+  LocalStatements(DraftObjects draft, LocalDataFlow dataFlow, Diagnostics diagnostics) {
+    this.dataFlow = dataFlow;
     this.draft = draft;
     this.diagnostics = diagnostics;
     transformTriggers = new TransformTriggers(draft);
@@ -49,8 +51,10 @@ final class LocalStatements {
         ? definesLocalTable(statement)
         : writesLocalTable(statement)) {
       (isLeading ? leadingEntries : trailingEntries).add(entry);
+      dataFlow.traceLocalStatement(statement, !isLeading);
     } else {
       isLeading = false;
+      dataFlow.traceReplicatedStatement(statement);
       transformTriggers.traceStatement(statement, trailingEntries);
       return false;
     }

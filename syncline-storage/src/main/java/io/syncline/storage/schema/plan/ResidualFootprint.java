@@ -63,11 +63,13 @@ final class ResidualFootprint {
 
   /** Adds {@code table} with those of its columns that {@code tokens} name. */
   void addReads(TableLineage table, List<Token> tokens) {
-    addColumns(
-        table,
-        readsAllColumns(tokens)
-            ? listColumns(table)
-            : table.getDefinition().findInputColumns(tokens));
+    addColumns(table, findReadColumns(table, tokens));
+  }
+
+  static Collection<String> findReadColumns(TableLineage table, List<Token> tokens) {
+    return readsAllColumns(tokens)
+        ? listColumns(table)
+        : table.getDefinition().findInputColumns(tokens);
   }
 
   void addAllColumns(TableLineage table) {

@@ -21,6 +21,8 @@ import java.util.Objects;
  * of each table and column.
  */
 public final class SchemaDraft implements AutoCloseable {
+  private static final String TRANSFORM_EFFECT = "runs on every site; late edits go through it";
+
   private final Database database;
   private final Catalog previous;
   private final Diagnostics diagnostics;
@@ -29,6 +31,7 @@ public final class SchemaDraft implements AutoCloseable {
   private final ResidualFootprint footprint;
   private final DataTracer dataTracer;
   private final DefinitionTracer definitionTracer;
+  private final LocalDataFlow localDataFlow;
   private final LocalStatements localStatements;
   private final ScriptSession session;
   private boolean dependsOnRows;
@@ -54,7 +57,8 @@ public final class SchemaDraft implements AutoCloseable {
     dataTracer = new DataTracer(objects, evaluator, footprint);
     session = new ScriptSession(database, settings.canRebuildTable());
     definitionTracer = new DefinitionTracer(objects, session, dataTracer, diagnostics);
-    localStatements = new LocalStatements(objects, diagnostics);
+    localDataFlow = new LocalDataFlow(objects, previous, diagnostics);
+    localStatements = new LocalStatements(objects, localDataFlow, diagnostics);
   }
 
   /** Runs one statement and records its obstacles. Returns false if it could not run. */
@@ -91,6 +95,7 @@ public final class SchemaDraft implements AutoCloseable {
       diagnostics.addObstacle("BEGIN has no COMMIT, so the file may be truncated", "add COMMIT");
     }
     session.finishScript();
+    localDataFlow.checkTrailingReads();
     SchemaObject.readTemporaryObjects(database).stream()
         .filter(SchemaObject::isTable)
         .map(table -> objects.findLineage(table.name()))
@@ -166,9 +171,7 @@ public final class SchemaDraft implements AutoCloseable {
       boolean isTransform = dataTracer.traceStatement(entry, session.isEnforcingForeignKeys());
       recordEffect(
           entry,
-          isTransform
-              ? "runs on every site; late edits go through it"
-              : "runs once at headquarters; no late edit can miss it");
+          isTransform ? TRANSFORM_EFFECT : "runs once at headquarters; no late edit can miss it");
     }
   }
 
@@ -189,10 +192,13 @@ public final class SchemaDraft implements AutoCloseable {
       dependsOnRows = true;
       table.markWritten();
       footprint.addAllColumns(table);
+      String missedEdits = describeMissedEdits(footprint.drainTableNames());
+      diagnostics.replaceLineEffect(
+          table.getCopyLine(), TRANSFORM_EFFECT, "runs once at headquarters; " + missedEdits);
       diagnostics.addNote(
           Text.format(
               "%s is a second copy or has another key, so headquarters fills it once; %s.",
-              table.getName(), describeMissedEdits(footprint.drainTableNames())));
+              table.getName(), missedEdits));
     }
   }
 

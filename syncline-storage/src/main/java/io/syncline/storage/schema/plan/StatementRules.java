@@ -47,7 +47,9 @@ final class StatementRules {
           Text.format(
               "only one of %s and %s belongs to one site, so the rename would start or stop replication",
               name, newName),
-          Text.format("create %s and fill it with INSERT ... SELECT", newName));
+          Text.format(
+              "create %s and fill it with INSERT ... SELECT%s",
+              newName, draft.isLocal(name) ? " from the application on each site" : ""));
     }
     if (statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE && !draft.isLocal(name)) {
       return refuseStatement(

@@ -24,6 +24,7 @@ final class TableLineage {
   private TableDefinition definition;
   private @Nullable Table origin;
   private String location = "";
+  private int copyLine;
   private boolean isWritten;
   private boolean hasResidualRows;
   private boolean hasDeletedRows;
@@ -75,8 +76,15 @@ final class TableLineage {
     return origin;
   }
 
-  void setOrigin(Table table) {
+  /** Records that the statement at {@code line} fills this table with the rows of {@code table}. */
+  void setOrigin(Table table, int line) {
     origin = table;
+    copyLine = line;
+  }
+
+  /** Returns the line of the statement that copied the origin's rows, or 0. */
+  int getCopyLine() {
+    return copyLine;
   }
 
   /** Returns whether this is the origin itself, perhaps altered, and not a copy of it. */

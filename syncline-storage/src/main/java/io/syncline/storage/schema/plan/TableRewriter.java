@@ -25,6 +25,9 @@ public final class TableRewriter {
   /** Starts the name of a CHECK that stands for NOT NULL, so that its error has SQLite's words. */
   static final String NOT_NULL_CHECK_PREFIX = "NOT NULL constraint failed: ";
 
+  /** The comment distinguishes it from an AUTOINCREMENT that the table's author declared. */
+  private static final String IMPLICIT_AUTOINCREMENT = " /* implicit */ AUTOINCREMENT";
+
   private final TableDefinition definition;
   private final List<Token> tokens;
   private final List<Replacement> replacements = new ArrayList<>();
@@ -85,10 +88,25 @@ public final class TableRewriter {
     return rewriter.applyReplacements();
   }
 
+  /**
+   * Returns the stored CREATE TABLE {@code sql} with AUTOINCREMENT only if its author declared it.
+   */
+  public static String removeImplicitAutoincrement(String sql) {
+    return SqlStatement.parse(sql).getTokens().stream()
+        .filter(token -> token.matches("AUTOINCREMENT"))
+        .map(token -> token.getEnd() - IMPLICIT_AUTOINCREMENT.length())
+        .filter(start -> sql.startsWith(IMPLICIT_AUTOINCREMENT, start))
+        .findFirst()
+        .map(
+            start ->
+                sql.substring(0, start) + sql.substring(start + IMPLICIT_AUTOINCREMENT.length()))
+        .orElse(sql);
+  }
+
   private void requireAutoincrement() {
     Constraint key = definition.getConstraints(Constraint.Kind.PRIMARY_KEY).get(0);
     if (key.tokens().stream().noneMatch(token -> token.matches("AUTOINCREMENT"))) {
-      insertAfter(key.operand().isEmpty() ? key.tokens() : key.operand(), " AUTOINCREMENT");
+      insertAfter(key.operand().isEmpty() ? key.tokens() : key.operand(), IMPLICIT_AUTOINCREMENT);
     }
   }
 

@@ -1,6 +1,11 @@
 package io.syncline.storage.schema.publish;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.core.sql.SqlScript;
+import io.syncline.core.sql.SqlSyntaxException;
+import io.syncline.core.sql.Token;
 import io.syncline.core.util.Text;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,6 +52,39 @@ public record MigrationFile(int version, String name, Path path) {
 
   /** Returns the text with LF line endings, so that a checkout's line endings do not matter. */
   public String readSql() {
+    return normalizeLineEndings(readText());
+  }
+
+  /** Like {@link #readSql}, but fails if that changes a string literal. */
+  String readUnpublishedSql() {
+    String text = readText();
+    if (text.indexOf('\r') >= 0) {
+      try {
+        SqlScript.scanStatements(
+            text.replaceAll("\r\n?", "\r\n"), this::checkLiteral, unused -> {});
+      } catch (SqlSyntaxException e) { // The planner reports it.
+      }
+    }
+    return normalizeLineEndings(text);
+  }
+
+  private void checkLiteral(Token token) {
+    if (token.type() == Token.Type.STRING && token.text().indexOf('\r') >= 0) {
+      throw new SchemaRefusedException(
+          "migration " + path.getFileName(),
+          List.of(
+              new Obstacle(
+                  "line " + token.line(),
+                  "a string literal has a carriage return, so its value depends on the file's line endings",
+                  "save the file with LF line endings, and write a carriage return as char(13)")));
+    }
+  }
+
+  private static String normalizeLineEndings(String text) {
+    return text.replaceAll("\r\n?", "\n");
+  }
+
+  private String readText() {
     try {
       if (Files.size(path) > MAX_FILE_BYTES) {
         throw new SynclineException(
@@ -57,8 +95,7 @@ public record MigrationFile(int version, String name, Path path) {
       byte[] bytes = Files.readAllBytes(path);
       boolean hasUtf16Mark = bytes.length > 0 && (bytes[0] & 0xFE) == 0xFE;
       Charset charset = hasUtf16Mark ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8;
-      String text = charset.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return text.replaceAll("\r\n?", "\n");
+      return charset.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException e) {
       throw new SynclineException(path + " is not valid UTF-8; save it as UTF-8", e);
     } catch (IOException e) {

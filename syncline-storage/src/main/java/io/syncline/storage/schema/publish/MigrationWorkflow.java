@@ -86,7 +86,7 @@ public final class MigrationWorkflow {
           Text.format("version %d is missing", expectedVersion),
           "add it, or renumber the file");
     }
-    return planner.planMigration(file.name(), file.readSql());
+    return planner.planMigration(file.name(), file.readUnpublishedSql());
   }
 
   private static void checkUnedited(MigrationFile file, Migration published, int latestVersion) {

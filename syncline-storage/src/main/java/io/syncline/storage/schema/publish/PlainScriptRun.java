@@ -2,10 +2,12 @@ package io.syncline.storage.schema.publish;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.storage.capture.KeyLayout;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.SchemaObject;
@@ -13,6 +15,7 @@ import io.syncline.storage.schema.plan.DeclaredSchema;
 import io.syncline.storage.schema.plan.MigrationPlan;
 import io.syncline.storage.schema.plan.MigrationScript;
 import io.syncline.storage.schema.plan.ScriptSession;
+import io.syncline.storage.schema.plan.TableRewriter;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.FixedTimeFunctions;
@@ -63,6 +66,7 @@ final class PlainScriptRun {
         .filter(object -> object.isLocal() || SqlText.isReservedName(object.name()))
         .forEach(object -> object.drop(database));
     InPlaceRewrite.createSequenceTable(database);
+    SchemaTable.editRows(database, () -> catalog.getLiveTables().forEach(this::restoreDeclaredKey));
     Set<Integer> usedTableIds = new HashSet<>(script.usedColumnIds().keySet());
     script.writtenTables().forEach(table -> usedTableIds.add(table.getId()));
     DeclaredSchema.restoreUniqueIndexes(
@@ -70,6 +74,22 @@ final class PlainScriptRun {
         catalog.getLiveTables().stream()
             .filter(table -> usedTableIds.contains(table.getId()))
             .toList());
+  }
+
+  /** Keeps a counter in the range of assigned keys, which {@link KeyRunAllocator} continues. */
+  private void restoreDeclaredKey(Table table) {
+    String sql = SchemaObject.find(database, "table", table.getName()).orElseThrow().sql();
+    String declaredSql = TableRewriter.removeImplicitAutoincrement(sql);
+    if (!declaredSql.equals(sql)) {
+      database.execute(
+          "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+          declaredSql,
+          table.getName());
+      database.execute(
+          "DELETE FROM sqlite_sequence WHERE name = ? AND seq < ?",
+          table.getName(),
+          KeyLayout.MIN_ASSIGNED_KEY);
+    }
   }
 
   private void runStatements(MigrationScript script) {
