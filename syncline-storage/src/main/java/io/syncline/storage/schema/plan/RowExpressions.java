@@ -14,10 +14,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a statement's expressions on one table into functions of that table's row. */
 final class RowExpressions {
+  /** The functions whose result depends on whether an argument is the result of a JSON function. */
+  private static final Pattern SUBTYPE_READER =
+      Pattern.compile("subtype|jsonb?_(array|array_insert|insert|object|quote|replace|set)");
+
   private final ExpressionEvaluator evaluator;
   private final TableLineage table;
   private final String alias;
@@ -33,7 +38,26 @@ final class RowExpressions {
 
   /** Returns empty unless {@code expression} is a deterministic function of the row. */
   Optional<ValueLineage.Expression> translate(List<Token> expression) {
-    return evaluator.makeDeterministic(expression).flatMap(this::resolveColumns);
+    return evaluator
+        .makeDeterministic(expression)
+        .filter(tokens -> !readsSubtypeOfColumn(tokens))
+        .flatMap(this::resolveColumns);
+  }
+
+  /** SQLite passes on the JSON subtype of a VIRTUAL column, which a derivation's source lacks. */
+  private boolean readsSubtypeOfColumn(List<Token> expression) {
+    return Expressions.findCalls(expression).stream()
+        .filter(call -> SUBTYPE_READER.matcher(call.name()).matches())
+        .flatMap(call -> table.getDefinition().findInputColumns(call.arguments()).stream())
+        .flatMap(name -> table.getDefinition().findColumn(name).stream())
+        .flatMap(column -> column.findConstraint(Constraint.Kind.GENERATED).stream())
+        .map(Constraint::tokens)
+        .filter(tokens -> !tokens.get(tokens.size() - 1).matches("STORED"))
+        .anyMatch(
+            tokens ->
+                tokens.stream().anyMatch(token -> token.matches("->"))
+                    || Expressions.findCalls(tokens).stream()
+                        .anyMatch(call -> call.name().startsWith("json")));
   }
 
   /** Translates the value that an INSERT which omits {@code columnName} gives it. */
