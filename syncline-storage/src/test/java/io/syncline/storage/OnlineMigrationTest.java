@@ -4,9 +4,11 @@ import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.core.row.RowState;
 import io.syncline.core.util.Text;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -184,6 +186,23 @@ class OnlineMigrationTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Test
+  void repeatsHiddenValuesAfterSecondInstanceSealsDuringCopy() {
+    try (Replica secondInstance = Replica.open(online.getDatabase().getFile(), fixture)) {
+      migrateBoth(
+          "UPDATE job SET note = note || hours",
+          copyNames -> {
+            if (saveCount++ == 0) {
+              assertThat(secondInstance.sealEdits()).isNotEmpty();
+            }
+          });
+    }
+    List<RowState> clocks = new ArrayList<>();
+    new RowClocks(online.getDatabase())
+        .forEachClock(online.getSchema().getCatalog().getTable(1), clocks::add);
+    assertThat(clocks).hasSize(2000).allMatch(clock -> clock.findCell(3).value() != null);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
@@ -24,6 +25,9 @@ final class ReplicaDriver implements AutoCloseable {
 
   ReplicaDriver(Replica replica, SiteClock clock) {
     this.replica = replica;
+    if (replica.getSiteId() % 3 == 0) {
+      replica.setWriterMode(WriterMode.PAGE); // Merges and migrates as if its tables were large.
+    }
     this.clock = clock;
     applicationConnection = Database.open(getFile(), clock);
   }

@@ -64,6 +64,10 @@ final class TransformGenerator {
   }
 
   void generateUpdates() {
+    if (random.nextBoolean(20) && tryGenerateCopy()) {
+      assignIds();
+      return;
+    }
     for (int remaining = random.chooseElement(List.of(1, 1, 1, 2, 2, 3));
         remaining > 0;
         remaining--) {
@@ -104,6 +108,36 @@ final class TransformGenerator {
       valueColumns.remove(dropped);
     }
     assignIds();
+  }
+
+  /** Copies a column exactly into an added or another one, or swaps the two. */
+  private boolean tryGenerateCopy() {
+    ColumnDefinition source = random.chooseElement(valueColumns);
+    ColumnDefinition target = random.chooseElement(valueColumns);
+    if (source.clauses().isNotNull() || target.clauses().isNotNull()) {
+      return false;
+    }
+    boolean isSwap = !target.equals(source) && !table.isStrict() && random.nextBoolean(50);
+    if (target.equals(source)) {
+      target =
+          new ColumnDefinition(
+              draft.allocateId(), draft.allocateName("c"), source.type(), source.clauses());
+      scriptColumns.add(target);
+      appendColumn(target);
+    }
+    String sql =
+        Text.format(
+            isSwap ? "%1$s = %2$s, %2$s = %1$s" : "%s = %s",
+            target.quoteName(),
+            source.quoteName());
+    draft.addStatement("UPDATE " + table.quoteName() + " SET " + sql);
+    assignments.add(new Assignment(target, sql));
+    sources.put(target, Set.of(source));
+    if (isSwap) {
+      sources.put(source, Set.of(target));
+    }
+    unconditionalSources.putAll(sources);
+    return true;
   }
 
   /** The new table has no constraints besides its key and NOT NULL. */
@@ -178,7 +212,10 @@ final class TransformGenerator {
   }
 
   private ColumnDefinition addColumn() {
-    ColumnDefinition column = createColumn();
+    return appendColumn(createColumn());
+  }
+
+  private ColumnDefinition appendColumn(ColumnDefinition column) {
     valueColumns.add(column);
     draft.addStatement(
         "ALTER TABLE " + table.quoteName() + " ADD " + column.formatDefinition(table.isStrict()));
