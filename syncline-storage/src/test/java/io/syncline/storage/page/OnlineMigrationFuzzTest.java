@@ -38,7 +38,7 @@ class OnlineMigrationFuzzTest {
   void matchesMigrationUnderLock() throws IOException {
     long firstSeed = Long.getLong("pages.firstSeed", 0);
     for (long seed = firstSeed;
-        onlineCount < Integer.getInteger("pages.migrationCount", 12);
+        onlineCount < Integer.getInteger("pages.migrationCount", 60);
         seed++) {
       Random random = new Random(seed * 0x9E3779B97F4A7C15L);
       List<String> scripts = new ArrayList<>();
