@@ -3,6 +3,7 @@ package io.syncline.cli.report;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.util.Release;
 import io.syncline.storage.Replica;
@@ -18,9 +19,12 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.Restamping;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.storage.row.Horizon;
+import io.syncline.storage.schema.definition.ComputedValueRules;
 import io.syncline.sync.client.LastSync;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -78,12 +82,7 @@ public final class StatusReport {
                     .orElse(null))
             .addField("future_timestamp", outbox.findFutureTime().orElse(null))
             .addField("key_gaps", KeyGaps.describeGaps(replica.getDatabase()))
-            .addField(
-                "warnings",
-                FileWarnings.listWarnings(
-                    replica.getDatabase(),
-                    replica.getSchema().getCatalog(),
-                    site.getClock().getEpochMillis()))
+            .addField("warnings", listWarnings(site, replica))
             .addField("unreplicated_tables", status.unreplicatedTables())
             .addField(
                 "schema_drift",
@@ -93,6 +92,16 @@ public final class StatusReport {
                 "restampings",
                 outbox.listRestampings().stream().map(StatusReport::describeRestamping).toList());
     return MergeWriterReport.addFields(report, WriterChoice.findLatest(replica.getDatabase()));
+  }
+
+  private static List<String> listWarnings(Site site, Replica replica) {
+    Catalog catalog = replica.getSchema().getCatalog();
+    List<String> warnings =
+        new ArrayList<>(
+            FileWarnings.listWarnings(
+                replica.getDatabase(), catalog, site.getClock().getEpochMillis()));
+    warnings.addAll(ComputedValueRules.listWarnings(replica.getDatabase(), catalog));
+    return warnings;
   }
 
   public static Report describeObstacle(Obstacle obstacle) {

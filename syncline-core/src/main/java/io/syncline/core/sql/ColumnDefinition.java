@@ -20,6 +20,14 @@ public record ColumnDefinition(String name, List<Token> tokens, List<Constraint>
     return new ColumnDefinition(name, tokens, List.copyOf(constraints));
   }
 
+  /** Returns the case-folded type, or an empty string if the column has none. */
+  public String getDeclaredType() {
+    int endIndex =
+        constraints.isEmpty() ? tokens.size() : tokens.indexOf(constraints.get(0).tokens().get(0));
+    return SqlText.foldCase(
+        String.join(" ", tokens.subList(1, endIndex).stream().map(Token::getName).toList()));
+  }
+
   /** Returns the last constraint of the given kind, which is the one that SQLite uses. */
   public Optional<Constraint> findConstraint(Constraint.Kind kind) {
     return constraints.stream()

@@ -1,6 +1,7 @@
 package io.syncline.storage.integrity;
 
 import io.syncline.core.sql.SqlText;
+import io.syncline.storage.schema.definition.ComputedValueRules;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.List;
@@ -12,20 +13,29 @@ public final class TableCheck {
 
   /**
    * Returns the first defect of the b-trees. A value that violates a constraint is none: a merge
-   * can store one, and a comparison finds a wrong one.
+   * can store one, and a comparison finds a wrong one. Neither is an index entry that a client's
+   * SQLite can compute differently.
    */
   public static Optional<String> findDefect(Database database, String tableName) {
     try {
-      return database
-          .queryList(
-              "PRAGMA main.integrity_check(" + SqlText.quoteIdentifier(tableName) + ")",
-              row -> row.getString(0))
-          .stream()
-          .filter(
-              line ->
-                  !line.equals("ok")
-                      && !line.contains(" value in ")
-                      && !line.startsWith("CHECK constraint"))
+      List<String> defects =
+          database
+              .queryList(
+                  "PRAGMA main.integrity_check(" + SqlText.quoteIdentifier(tableName) + ")",
+                  row -> row.getString(0))
+              .stream()
+              .filter(
+                  line ->
+                      !line.equals("ok")
+                          && !line.contains(" value in ")
+                          && !line.startsWith("CHECK constraint"))
+              .toList();
+      List<String> exemptIndexes =
+          defects.isEmpty()
+              ? List.of()
+              : ComputedValueRules.listVersionDependentIndexes(database, tableName);
+      return defects.stream()
+          .filter(defect -> exemptIndexes.stream().noneMatch(name -> isEntryMismatch(defect, name)))
           .findFirst();
     } catch (StorageException e) {
       if (e.isCorrupt()) {
@@ -35,6 +45,11 @@ public final class TableCheck {
       }
       throw e;
     }
+  }
+
+  private static boolean isEntryMismatch(String defect, String indexName) {
+    return defect.endsWith(" index " + indexName)
+        || defect.startsWith("index " + indexName + " stores ");
   }
 
   /**

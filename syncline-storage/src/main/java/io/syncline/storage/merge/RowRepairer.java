@@ -17,6 +17,7 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableWriter;
+import io.syncline.storage.schema.definition.ComputedValueRules;
 import io.syncline.storage.sqlite.Database;
 import java.util.Arrays;
 import java.util.List;
@@ -57,14 +58,24 @@ public final class RowRepairer {
   }
 
   /**
-   * Rebuilds the indexes of a table from its rows. It holds the write lock for as long as that
-   * takes.
+   * Rebuilds the indexes of a table from its rows, except those whose entries a client's SQLite can
+   * compute differently. It holds the write lock for as long as that takes.
    */
   public void rebuildIndexes(String tableName) {
     stores.connection.callInTransaction(
         false,
         () -> {
-          database.executeScript("REINDEX main." + SqlText.quoteIdentifier(tableName));
+          List<String> exemptIndexes =
+              ComputedValueRules.listVersionDependentIndexes(database, tableName);
+          database
+              .queryList(
+                  "SELECT name FROM pragma_index_list(?, 'main')",
+                  row -> row.getString(0),
+                  tableName)
+              .stream()
+              .filter(name -> !exemptIndexes.contains(name))
+              .forEach(
+                  name -> database.executeScript("REINDEX main." + SqlText.quoteIdentifier(name)));
           return true;
         });
   }

@@ -70,7 +70,7 @@ class MigrationRefusalTest {
           CREATE UNIQUE INDEX i ON line(n) WHERE rowid > 5 => reads the rowid
           CREATE TABLE t(id TEXT PRIMARY KEY, g INTEGER AS (g + 1) STORED) => generated column loop
           CREATE INDEX i ON job(doc ->> code) => depends on a site's rows
-          CREATE INDEX i ON job(json_extract(doc, code)) => depends on a site's rows
+          CREATE INDEX i ON job(json_extract(doc, code)) => use a literal path
           CREATE INDEX i ON job(CASE WHEN json_valid(code) THEN json(doc) END) => depends on a site's rows
           CREATE INDEX i ON job(CASE WHEN json_valid(doc) THEN 1 ELSE json(doc) END) => depends on a site's rows
           CREATE INDEX i ON line(abs(n)) => depends on a site's rows
@@ -101,6 +101,29 @@ class MigrationRefusalTest {
           CREATE TABLE local_t(a); CREATE TRIGGER g AFTER INSERT ON local_t BEGIN DELETE FROM part; END; INSERT INTO local_t VALUES (1) => every site runs
           PRAGMA user_version = 3 PRAGMA foreign_keys = OFF => ended by a semicolon
           CREATE TABLE => incomplete
+          CREATE INDEX i ON job(round(rate, 2)) => round(x * 100) / 100
+          CREATE INDEX local_i ON job(id) WHERE "ROUND"(rate, 1) > 2 => round() with decimal places
+          ALTER TABLE job ADD c REAL AS (log10(rate)) => log10() depends on
+          CREATE TABLE t(id TEXT PRIMARY KEY, at TEXT, day AS (date(at)) STORED) => date() depends on
+          CREATE INDEX i ON line(printf('%.2f', n)) => printf() with this format
+          CREATE INDEX i ON job(json_valid(doc)) => json_valid() of NULL
+          CREATE INDEX i ON job(id) WHERE NOT json_valid(doc) => json_valid() of NULL
+          CREATE INDEX i ON job(doc ->> 'a.b') => the JSON path 'a.b'
+          CREATE INDEX i ON job(CAST(hours AS REAL)) => text to a real number
+          CREATE INDEX i ON job(rate * 1.13374838) => the literal 1.13374838
+          CREATE INDEX i ON job(id) WHERE rate NOT LIKE '%5' => real number to text
+          CREATE INDEX i ON line(sqrt(n) || '') => real number to text
+          CREATE INDEX i ON job(code LIKE doc) => literal pattern
+          CREATE INDEX i ON job(doc ->> 'a' ->> 'b') => '$.a.b'
+          ALTER TABLE job ADD c AS (CASE WHEN json_valid(doc) THEN json_type(json_extract(doc, '$.a')) END) => a site's rows
+          CREATE INDEX i ON job(CASE WHEN json_valid(doc) THEN abs(doc ->> 'a') END) => max(x, -x)
+          CREATE TABLE t(id TEXT PRIMARY KEY, a INT, b INT); CREATE INDEX i ON t(abs(a + b)) => max(x, -x)
+          CREATE TABLE t(id TEXT PRIMARY KEY, a TEXT, b INT); CREATE INDEX i ON t(json(a)) WHERE b => a site's rows
+          CREATE TABLE t(id TEXT PRIMARY KEY, a REAL, b INT, c INT AS (a * b) STORED) STRICT => STRICT type
+          CREATE TABLE t(id TEXT PRIMARY KEY, a REAL, c INT AS (a * 2)) STRICT => STRICT type
+          ALTER TABLE part ADD c INT AS (CAST(n AS INT) * 1.5) => STRICT type
+          ALTER TABLE part ADD c INT AS (CAST(id AS TEXT)) => STRICT type
+          CREATE TABLE t(id TEXT PRIMARY KEY, n INT, c INT AS (n / 2.0) STORED) STRICT; INSERT INTO t SELECT * FROM part; DROP TABLE part; ALTER TABLE t RENAME TO part => STRICT type
           """)
   void refusesWithReasonAndFix(String sql, String expectedText) {
     assertThatThrownBy(() -> planSql(sql))
@@ -123,6 +146,12 @@ class MigrationRefusalTest {
         "CREATE VIEW v AS SELECT \"n\" FROM part; ALTER TABLE line DROP n",
         "CREATE VIEW v(a) AS WITH c(x) AS (SELECT 1) SELECT sum(x) OVER (ORDER BY x) FROM c",
         "ALTER TABLE job ADD kind TEXT AS (typeof(rate) || CAST(rate AS INTEGER) || iif(rate, 1, 2))",
+        "CREATE INDEX i ON job(round(rate * 100) / 100, substr(code, instr(code, '@') + 1))",
+        "CREATE INDEX i ON job(doc -> 'a' ->> 'b')",
+        "CREATE TABLE t(id TEXT PRIMARY KEY, a INT, b INT, c AS (a * abs(b)))",
+        "CREATE TABLE t(id TEXT PRIMARY KEY, a INT, b INT, c INT AS (a * b) STORED, d REAL AS (c / 2.0)) STRICT",
+        "CREATE TABLE t(id TEXT PRIMARY KEY, a TEXT, b INT); CREATE INDEX i ON t(a ->> 'x') WHERE b",
+        "ALTER TABLE part ADD c INT AS (CAST(n * 1.5 AS INTEGER))",
         "CREATE TABLE t(oid TEXT PRIMARY KEY)",
         "DROP TABLE job; DROP TABLE line",
         "COMMIT; PRAGMA foreign_keys = OFF; BEGIN; DROP TABLE part; COMMIT; BEGIN",
@@ -131,6 +160,27 @@ class MigrationRefusalTest {
       })
   void acceptsSafeStatements(String sql) {
     assertThatCode(() -> planSql(sql)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          a REAL, c INT AS (a) STORED) => a REAL, c INT AS (a) STORED) STRICT
+          a INT, c INT AS (a / 2) STORED) STRICT => a REAL, c INT AS (a / 2) STORED) STRICT
+          a INT, c INT AS (a)) => a INT, c INT AS (a) NOT NULL)
+          """)
+  void refusesRebuildThatConstrainsUnchangedExpression(String olderColumns, String newColumns) {
+    List<Migration> history =
+        CatalogDerivationTest.planMigrations(
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, " + olderColumns);
+    String sql =
+        "CREATE TABLE s(id INTEGER PRIMARY KEY, "
+            + newColumns
+            + "; INSERT INTO s SELECT id, a FROM t; DROP TABLE t; ALTER TABLE s RENAME TO t";
+    assertThatThrownBy(() -> MigrationPlanner.planNext(history, sql, Clock.SYSTEM))
+        .hasMessageContaining("can fail on older or merged rows");
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.syncline.core.value.Value.StorageClass;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,8 +137,6 @@ public record TableInfo(
       boolean isNotNull,
       boolean isKey,
       boolean isGenerated) {
-    private static final Pattern DECIMAL_TYPE = Pattern.compile("num|dec|money|any");
-
     public Affinity getAffinity() {
       return Affinity.ofDeclaredType(declaredType, isStrict);
     }
@@ -148,13 +145,6 @@ public record TableInfo(
       return isStrict && !declaredType.equals("any")
           ? StorageClass.valueOf(getAffinity().name())
           : null;
-    }
-
-    /** Returns whether the declared type invites real numbers; DATE and BOOLEAN do not. */
-    public boolean isDeclaredForReals() {
-      return declaredType.isEmpty()
-          || getAffinity() == Affinity.REAL
-          || DECIMAL_TYPE.matcher(declaredType).find();
     }
   }
 }

@@ -73,20 +73,10 @@ final class AddedColumnRules {
       diagnostics.addObstacle(
           "a STORED column cannot be added on a site whose table has rows", "use VIRTUAL");
     }
-    if (definition.hasConstraint(Constraint.Kind.CHECK)
-        || (column.findStrictType() != null && !isCast(tokens))) {
+    if (definition.hasConstraint(Constraint.Kind.CHECK)) {
       diagnostics.addObstacle(
-          "a CHECK or STRICT type on an added generated column depends on a site's rows",
-          "remove the CHECK; in a STRICT table, CAST the expression or use the type ANY");
+          "a CHECK on an added generated column depends on a site's rows", "remove the CHECK");
     }
-  }
-
-  private static boolean isCast(List<Token> generatedConstraint) {
-    return generatedConstraint.stream()
-        .dropWhile(token -> !token.matches("("))
-        .skip(1)
-        .limit(1)
-        .anyMatch(token -> token.matches("CAST"));
   }
 
   /** Returns whether SQLite 3.40 reads {@code literal} for older rows as later versions do. */

@@ -4,15 +4,18 @@ import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.schema.Affinity;
-import io.syncline.core.schema.ExpressionRules;
+import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.ExpressionNode;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.IndexDefinition;
+import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
-import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.util.Text;
 import io.syncline.storage.capture.KeyLayout;
+import io.syncline.storage.schema.definition.ComputedValueRules;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.ReferenceRules;
 import io.syncline.storage.schema.definition.SchemaObject;
@@ -20,8 +23,8 @@ import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
 import io.syncline.storage.schema.definition.TableInfo.IndexColumn;
 import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,7 @@ final class TableRules {
   private final Database database;
   private final TableInfo table;
   private final TableDefinition definition;
-  private final ExpressionRules expressionRules;
+  private final ComputedValueRules computedValueRules;
   private final Diagnostics diagnostics;
 
   TableRules(Database database, TableInfo table, Diagnostics diagnostics) {
@@ -44,10 +47,7 @@ final class TableRules {
     definition =
         TableDefinition.parse(
             SchemaObject.find(database, "table", table.name()).orElseThrow().sql());
-    expressionRules =
-        new ExpressionRules(
-            definition,
-            name -> table.findColumn(name).map(ColumnInfo::isDeclaredForReals).orElse(false));
+    computedValueRules = new ComputedValueRules(definition, table);
   }
 
   /** Checks the table, which is new if {@code olderDefinition} is null. */
@@ -56,23 +56,38 @@ final class TableRules {
       diagnostics.addObstacle("the primary key repeats a column", "list each column once");
     }
     for (ColumnInfo column : table.columns()) {
-      checkColumn(
-          column,
-          olderDefinition != null
-              && !findGeneratedExpression(olderDefinition, column)
-                  .equals(findGeneratedExpression(definition, column)));
+      checkColumn(column, olderDefinition);
     }
     if (table.hasRowidAlias()) {
       checkKeyBounds(olderDefinition == null);
     }
   }
 
-  private static Optional<List<String>> findGeneratedExpression(
-      TableDefinition table, ColumnInfo column) {
-    return table
-        .findColumn(column.name())
-        .flatMap(generated -> generated.findConstraint(Constraint.Kind.GENERATED))
-        .map(generated -> generated.operand().stream().map(Token::getName).toList());
+  /** Returns the parts of {@code table} that decide which rows the generated column accepts. */
+  private static List<Object> describeGeneratedColumn(TableDefinition table, String columnName) {
+    ColumnDefinition column = table.findColumn(columnName).orElse(null);
+    if (column == null || !column.hasConstraint(Constraint.Kind.GENERATED)) {
+      return List.of();
+    }
+    TokenCursor options = SqlStatement.parse(table.sql()).skipObjectName();
+    options.readGroup();
+    boolean isStrict =
+        options.getRemainingTokens().stream().anyMatch(token -> token.matches("STRICT"));
+    List<Object> parts =
+        new ArrayList<>(List.of(isStrict, column.hasConstraint(Constraint.Kind.NOT_NULL)));
+    Set<String> names =
+        table.findInputColumns(
+            column.findConstraint(Constraint.Kind.GENERATED).orElseThrow().operand());
+    names.add(foldCase(columnName));
+    for (String name : names) {
+      ColumnDefinition input = table.findColumn(name).orElseThrow();
+      parts.add(Affinity.ofDeclaredType(input.getDeclaredType(), isStrict));
+      parts.add(
+          input
+              .findConstraint(Constraint.Kind.GENERATED)
+              .map(generated -> ExpressionNode.parseTokens(generated.operand()).normalizeTokens()));
+    }
+    return parts;
   }
 
   /** Finds each CHECK on the rowid alias that rejects the keys that sites assign. */
@@ -115,8 +130,7 @@ final class TableRules {
         != 0;
   }
 
-  /** Checks a column; {@code hasOlderRows} if a site may hold rows from before its expression. */
-  private void checkColumn(ColumnInfo column, boolean hasOlderRows) {
+  private void checkColumn(ColumnInfo column, @Nullable TableDefinition olderDefinition) {
     if (table.columns().size() > MAX_COLUMN_COUNT) {
       diagnostics.addObstacle(
           Text.format(
@@ -127,7 +141,7 @@ final class TableRules {
     checkColumnName(column);
     checkDefaultFunctions(column);
     if (column.isGenerated()) {
-      checkGeneratedColumn(column, hasOlderRows);
+      checkGeneratedColumn(column, olderDefinition);
     }
   }
 
@@ -141,10 +155,8 @@ final class TableRules {
   }
 
   void checkIndex(IndexDefinition index, boolean hasOlderRows) {
-    index.terms().forEach(term -> checkExpression(term, false, hasOlderRows));
-    if (!index.predicate().isEmpty()) {
-      checkExpression(index.predicate(), false, hasOlderRows);
-    }
+    diagnostics.addObstacles(
+        computedValueRules.checkIndex(diagnostics.getLocation(), index, hasOlderRows));
     if (Expressions.findColumnNames(index.predicate()).stream()
         .anyMatch(
             name ->
@@ -173,30 +185,18 @@ final class TableRules {
                     "use SQLite's built-in functions, which every client has"));
   }
 
-  private void checkGeneratedColumn(ColumnInfo column, boolean hasOlderRows) {
-    List<Token> expression =
-        definition
-            .findColumn(column.name())
-            .flatMap(generated -> generated.findConstraint(Constraint.Kind.GENERATED))
-            .orElseThrow()
-            .operand();
+  /** An unchanged column passes, so that a table from an earlier release can still be altered. */
+  private void checkGeneratedColumn(ColumnInfo column, @Nullable TableDefinition olderDefinition) {
     ReferenceRules.findCompileError(
             database,
             Text.format("INSERT INTO %s DEFAULT VALUES", SqlText.quoteIdentifier(table.name())))
         .ifPresent(error -> diagnostics.addObstacle(error, "correct the expression"));
-    checkExpression(expression, column.getAffinity() == Affinity.TEXT, hasOlderRows);
-    if (column.isNotNull() && (hasOlderRows || expressionRules.countStoredInputs(expression) > 1)) {
-      diagnostics.addObstacle(
-          Text.format(
-              "NOT NULL on the generated column %s can fail on older or merged rows",
-              column.name()),
-          "remove NOT NULL");
+    if (olderDefinition == null
+        || !describeGeneratedColumn(olderDefinition, column.name())
+            .equals(describeGeneratedColumn(definition, column.name()))) {
+      diagnostics.addObstacles(
+          computedValueRules.checkColumn(
+              diagnostics.getLocation(), column, olderDefinition != null));
     }
-  }
-
-  private void checkExpression(List<Token> expression, boolean isTextResult, boolean hasOlderRows) {
-    diagnostics.addObstacles(
-        expressionRules.findObstacles(
-            diagnostics.getLocation(), expression, isTextResult, hasOlderRows));
   }
 }

@@ -1,0 +1,147 @@
+package io.syncline.storage.schema.definition;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.ExpressionRules;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.IndexDefinition;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value.StorageClass;
+import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Checks the generated columns and indexes of one table: those of a migration, and those that a
+ * site already has from an earlier release or from its application.
+ */
+public final class ComputedValueRules {
+  private final TableDefinition definition;
+  private final ExpressionRules rules;
+
+  public ComputedValueRules(TableDefinition definition, TableInfo table) {
+    this.definition = definition;
+    rules =
+        new ExpressionRules(
+            definition,
+            table.columns().stream()
+                .collect(
+                    Collectors.toMap(column -> foldCase(column.name()), ColumnInfo::declaredType)));
+  }
+
+  /** Returns a warning for each obstacle in the replicated tables and their indexes. */
+  public static List<String> listWarnings(Database database, Catalog catalog) {
+    List<Obstacle> obstacles = new ArrayList<>();
+    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
+    for (SchemaObject object : objects) {
+      if (!object.isTable() || catalog.findLiveTable(object.name()).isEmpty()) {
+        continue;
+      }
+      TableInfo table = TableInfo.readTable(database, object.name());
+      ComputedValueRules rules = new ComputedValueRules(TableDefinition.parse(object.sql()), table);
+      for (ColumnInfo column : table.columns()) {
+        obstacles.addAll(
+            rules.checkColumn("column " + table.name() + "." + column.name(), column, false));
+      }
+      for (SchemaObject index : filterIndexes(objects, table.name())) {
+        obstacles.addAll(
+            rules.checkIndex(index.getKey(), IndexDefinition.parse(index.parseSql()), false));
+      }
+    }
+    return obstacles.stream()
+        .map(
+            obstacle ->
+                Text.format(
+                    "replace %s: %s. Fix: %s",
+                    obstacle.object(), obstacle.problem(), obstacle.fix()))
+        .toList();
+  }
+
+  /** Returns the indexes of {@code tableName} for which a client can compute other entries. */
+  public static List<String> listVersionDependentIndexes(Database database, String tableName) {
+    List<SchemaObject> indexes =
+        filterIndexes(SchemaObject.readApplicationObjects(database), tableName);
+    if (indexes.isEmpty()) {
+      return List.of();
+    }
+    TableDefinition definition =
+        TableDefinition.parse(SchemaObject.find(database, "table", tableName).orElseThrow().sql());
+    ExpressionRules rules =
+        new ComputedValueRules(definition, TableInfo.readTable(database, tableName)).rules;
+    return indexes.stream()
+        .filter(
+            index ->
+                !rules
+                    .findVersionDependence(index.getKey(), IndexDefinition.parse(index.parseSql()))
+                    .isEmpty())
+        .map(SchemaObject::name)
+        .toList();
+  }
+
+  private static List<SchemaObject> filterIndexes(List<SchemaObject> objects, String tableName) {
+    return objects.stream()
+        .filter(object -> object.isIndex() && object.belongsTo(tableName))
+        .toList();
+  }
+
+  /** Checks an index; {@code hasOlderRows} if a site can hold rows that were written without it. */
+  public List<Obstacle> checkIndex(String object, IndexDefinition index, boolean hasOlderRows) {
+    List<Obstacle> obstacles = new ArrayList<>(rules.findVersionDependence(object, index));
+    for (List<Token> term : index.terms()) {
+      obstacles.addAll(rules.findFallibleOperations(object, term, index.predicate(), hasOlderRows));
+    }
+    if (!index.predicate().isEmpty()) {
+      obstacles.addAll(
+          rules.findFallibleOperations(object, index.predicate(), List.of(), hasOlderRows));
+    }
+    return obstacles;
+  }
+
+  /** Checks {@code column}, if it is generated, as {@link #checkIndex} does an index. */
+  public List<Obstacle> checkColumn(String object, ColumnInfo column, boolean hasOlderRows) {
+    Constraint generated =
+        definition
+            .findColumn(column.name())
+            .flatMap(declared -> declared.findConstraint(Constraint.Kind.GENERATED))
+            .orElse(null);
+    if (generated == null) {
+      return List.of();
+    }
+    List<Token> expression = generated.operand();
+    List<Obstacle> obstacles =
+        new ArrayList<>(rules.findVersionDependence(object, foldCase(column.name())));
+    obstacles.addAll(rules.findFallibleOperations(object, expression, List.of(), hasOlderRows));
+    boolean hasUncheckedRows = hasOlderRows || rules.countStoredInputs(expression) > 1;
+    if (column.isNotNull() && hasUncheckedRows) {
+      obstacles.add(
+          new Obstacle(
+              object,
+              Text.format(
+                  "NOT NULL on the generated column %s can fail on older or merged rows",
+                  column.name()),
+              "remove NOT NULL"));
+    }
+    // SQLite 3.40 does not check the type of a VIRTUAL column, and the bundled version does.
+    boolean isVirtual = !generated.tokens().get(generated.tokens().size() - 1).matches("STORED");
+    StorageClass type = column.findStrictType();
+    if (type != null
+        && (hasUncheckedRows || isVirtual)
+        && rules.canViolateType(expression, type, hasOlderRows)) {
+      obstacles.add(
+          new Obstacle(
+              object,
+              Text.format(
+                  "the STRICT type of the generated column %s can fail on older or merged rows",
+                  column.name()),
+              Text.format(
+                  "write CAST(... AS %s) around the expression, or use the type ANY", type)));
+    }
+    return obstacles;
+  }
+}
