@@ -11,4 +11,4 @@ without its predecessor.
 
 **Cost.** More duplicates of a forked chain are merged again.
 
-**Tests.** `repro/replication/forked_predecessor_discarded.py`.
+**Tests.** `AppliedBatchesTest`, `repro/replication/forked_predecessor_discarded.py`.

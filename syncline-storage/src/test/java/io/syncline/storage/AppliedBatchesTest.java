@@ -69,6 +69,22 @@ class AppliedBatchesTest {
   }
 
   @Test
+  void appliesAForkedPredecessorThatArrivesWithADuplicate() {
+    Path cloneFile = directory.resolve("clone.db");
+    DatabaseFiles.copyPages(author.getDatabase(), cloneFile);
+    try (Replica clone = Replica.open(cloneFile, fleet)) {
+      Batch first = fleet.commitBatch(clone, "INSERT INTO job VALUES (2, 0)");
+      Batch second = fleet.commitBatch(clone, "INSERT INTO job VALUES (3, 0)");
+      mergeBatches(reader, commitBatches());
+      mergeBatches(reader, second);
+
+      mergeBatches(reader, first, second);
+
+      assertThat(queryRows(reader, "SELECT id FROM job")).containsExactly("1", "2", "3");
+    }
+  }
+
+  @Test
   void keepsOneBatchOfAnIdleSite() {
     Batch[] batches = commitBatches();
     mergeBatches(reader, batches);
