@@ -12,8 +12,8 @@ from fleet import Fleet, check_true, run_scenario
 MIGRATION = """
 CREATE TABLE draft(id INTEGER PRIMARY KEY, body TEXT);
 INSERT INTO draft(body) SELECT body FROM local_draft;
-DROP TABLE local_draft;
 """
+DROP_SQL = "DROP TABLE local_draft;"
 
 
 def replicate_local_table(fleet: Fleet, is_control: bool) -> None:
@@ -22,8 +22,10 @@ def replicate_local_table(fleet: Fleet, is_control: bool) -> None:
     fleet.add_devices("a")
     fleet.execute_sql("hq" if is_control else "a", "INSERT INTO local_draft(body) VALUES ('quote')")
     fleet.sync_all()
-    (fleet.root / "migrations/V3__share_drafts.sql").write_text(MIGRATION)
-    result = fleet.run_command("migrate", "hq", fleet.root / "migrations", "--yes", expected_code=None)
+    (fleet.root / "migrations/V3__share_drafts.sql").write_text(MIGRATION if is_control else MIGRATION + DROP_SQL)
+    result = fleet.run_command(
+        "migrate", "hq", fleet.root / "migrations", "--yes", expected_code=0 if is_control else None
+    )
     fleet.sync_all()
     rows = fleet.query_rows("a", f"SELECT body FROM {'draft' if result.returncode == 0 else 'local_draft'}")
     check_true(
