@@ -1,8 +1,12 @@
 package io.syncline.core.schema;
 
+import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.ExpressionNode;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
+import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.sql.TokenEditor;
@@ -66,6 +70,69 @@ public final class ExpressionRewrites {
         }
       }
     }
+  }
+
+  /**
+   * Returns {@code sql}, a CREATE TABLE that SQLite accepts, with 0 added to each computed number
+   * that a STORED column keeps without affinity. That turns -0.0 into 0.0; SQLite versions differ
+   * in the sign of abs(-0.0) and of text such as '-'.
+   */
+  public static String normalizeStoredZeros(String sql) {
+    TokenEditor editor = new TokenEditor(SqlStatement.parse(sql));
+    for (ColumnDefinition column : TableDefinition.parse(sql).columns()) {
+      if (column.isStoredGenerated()
+          && Affinity.ofDeclaredType(column.getDeclaredType(), true) == Affinity.BLOB) {
+        normalizeZero(
+            editor,
+            ExpressionNode.parseTokens(
+                column.findConstraint(Constraint.Kind.GENERATED).orElseThrow().operand()));
+      }
+    }
+    return editor.getSql();
+  }
+
+  private static void normalizeZero(TokenEditor editor, ExpressionNode node) {
+    if (node.hasOperation(
+            "case",
+            "coalesce",
+            "ifnull",
+            "nullif",
+            "min",
+            "max",
+            "collate",
+            "likely",
+            "unlikely",
+            "likelihood")
+        || (node.hasOperation("+") && node.operands().size() == 1)) {
+      for (int index = 0; index < node.operands().size(); index++) {
+        if (!node.isCaseCondition(index)) {
+          normalizeZero(editor, node.getOperand(index));
+        }
+      }
+    } else if (canReturnNegativeZero(node)) {
+      editor.wrapTokens(
+          "((", node.tokens().get(0), node.tokens().get(node.tokens().size() - 1), ") + 0)");
+    }
+  }
+
+  private static boolean canReturnNegativeZero(ExpressionNode node) {
+    return switch (node.operation()) {
+      case "+", "-" -> !node.getOperand(node.operands().size() - 1).matchesLiteral("\\d+");
+      case "*",
+          "/",
+          "abs",
+          "ceil",
+          "ceiling",
+          "floor",
+          "trunc",
+          "mod",
+          "sqrt",
+          "degrees",
+          "radians" ->
+          true;
+      case "cast" -> ExpressionTypes.getCastAffinity(node) == Affinity.REAL;
+      default -> false;
+    };
   }
 
   private static void addGuard(TokenEditor editor, List<Token> document, Token first, Token last) {

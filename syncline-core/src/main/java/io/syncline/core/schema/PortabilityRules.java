@@ -49,7 +49,7 @@ public final class PortabilityRules {
    */
   public static List<Obstacle> findObstacles(
       String object, SqlStatement statement, Predicate<String> isFunction) {
-    List<Obstacle> obstacles = new ArrayList<>();
+    List<Obstacle> obstacles = new ArrayList<>(VirtualTableRules.findObstacles(object, statement));
     List<Token> tokens = statement.getTokens();
     if (ParserDepth.exceedsOldParserStack(tokens)) {
       return List.of(
@@ -118,7 +118,7 @@ public final class PortabilityRules {
         : NEWER_TIME_MODIFIER.matcher(argument.getName()).matches();
   }
 
-  private static Obstacle createObstacle(String object, String feature, String fix) {
+  static Obstacle createObstacle(String object, String feature, String fix) {
     return new Obstacle(object, feature + " does not work in every SQLite 3.40 client", fix);
   }
 }

@@ -3,7 +3,6 @@ package io.syncline.core.schema;
 import io.syncline.core.schema.ExpressionTypes.ResultType;
 import io.syncline.core.sql.ExpressionNode;
 import io.syncline.core.sql.Token;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -118,19 +117,11 @@ final class VersionDependence {
     }
   }
 
-  /** SQLite 3.40 rounds twice, which matters within 2^-12 ulp of the midpoint of two doubles. */
   private void checkLiteral(Token literal) {
-    if (!literal.isRealLiteral() || literal.text().contains("_")) {
-      return;
-    }
-    double value = Double.parseDouble(literal.text());
-    if (Double.isFinite(value) && value != 0) {
-      double error = new BigDecimal(literal.text()).subtract(new BigDecimal(value)).doubleValue();
-      requireCondition(
-          Math.abs(error) / Math.ulp(value) < 0.5 - 0x1p-11,
-          "the literal " + literal.text(),
-          "write it as a quotient of whole numbers, as in 12345 / 1e4");
-    }
+    requireCondition(
+        !LiteralRules.isRoundedDifferently(literal.text()),
+        "the literal " + literal.text(),
+        "write it as a quotient of whole numbers, as in 12345 / 1e4");
   }
 
   private void checkNumericConversion(ExpressionNode operand) {

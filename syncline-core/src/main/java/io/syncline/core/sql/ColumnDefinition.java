@@ -28,6 +28,14 @@ public record ColumnDefinition(String name, List<Token> tokens, List<Constraint>
         String.join(" ", tokens.subList(1, endIndex).stream().map(Token::getName).toList()));
   }
 
+  /** Returns whether this is a generated column that is declared STORED. */
+  public boolean isStoredGenerated() {
+    return findConstraint(Constraint.Kind.GENERATED)
+        .filter(
+            generated -> generated.tokens().get(generated.tokens().size() - 1).matches("STORED"))
+        .isPresent();
+  }
+
   /** Returns the last constraint of the given kind, which is the one that SQLite uses. */
   public Optional<Constraint> findConstraint(Constraint.Kind kind) {
     return constraints.stream()

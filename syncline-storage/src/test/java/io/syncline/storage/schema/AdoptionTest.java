@@ -52,6 +52,9 @@ class AdoptionTest {
         "PRAGMA auto_vacuum = FULL; VACUUM; CREATE TABLE t(id INTEGER PRIMARY KEY, u UNIQUE, v)",
         "CREATE TABLE t(id INTEGER NOT NULL, u UNIQUE, v, UNIQUE(id))",
         "CREATE TABLE t(id NOT NULL, u UNIQUE, v NOT NULL); CREATE UNIQUE INDEX i ON t(v, id)",
+        "CREATE TABLE t(id, u UNIQUE, v, UNIQUE(id, v), PRIMARY KEY(id DESC, v))",
+        "CREATE TABLE t(id, u UNIQUE, v, UNIQUE(id DESC), PRIMARY KEY(id))",
+        "CREATE TABLE t(id INTEGER UNIQUE PRIMARY KEY DESC, u UNIQUE, v)",
         "CREATE TABLE t(id INTEGER PRIMARY KEY DESC, u UNIQUE, v)",
         "CREATE TABLE t(id, u UNIQUE, v UNIQUE, UNIQUE(v, u DESC) PRIMARY KEY(id) UNIQUE(u))",
         "CREATE TABLE t(id UNIQUE PRIMARY KEY, u COLLATE nocase CONSTRAINT named UNIQUE, v)",
@@ -76,6 +79,32 @@ class AdoptionTest {
       assertThat(site.queryRows("PRAGMA integrity_check")).containsExactly("'ok'");
     }
     assertThat(source).hasBinaryContent(sourceBytes);
+  }
+
+  @Test
+  void refusesRowsInTheOrderOfRedundantUnique() {
+    Path source = createSource("CREATE TABLE t(a, UNIQUE(a DESC), PRIMARY KEY(a)) WITHOUT ROWID");
+    assertThat(findObstacles(source)).singleElement().asString().contains("another sort order");
+  }
+
+  @Test
+  void storesVersionDependentValuesWithoutFiringTriggers() throws IOException {
+    Path source =
+        createSource(
+            """
+            CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0);
+            ALTER TABLE t ADD factor DEFAULT 3.0; CREATE INDEX i ON t(factor);
+            CREATE TRIGGER g AFTER UPDATE OF id ON t BEGIN UPDATE t SET n = 1; END;
+            CREATE TABLE s(id TEXT PRIMARY KEY, a, b AS (coalesce((a + 1) * (0), 1)) STORED);
+            INSERT INTO s VALUES ('k', -2.5);
+            """);
+    try (TestSite site = adoptFile(source, 1)) {
+      assertThat(site.schema.findDrift()).isEmpty();
+    }
+    String sql = "SELECT n, factor, atan2(b, -1) > 0 FROM t NOT INDEXED, s; PRAGMA integrity_check";
+    Process shell =
+        new ProcessBuilder("sqlite3", directory.resolve("data.db").toString(), sql).start();
+    assertThat(shell.getInputStream()).hasContent("0|3.0|1\nok\n");
   }
 
   @Test

@@ -101,6 +101,11 @@ class MigrationRefusalTest {
           CREATE TABLE local_t(a); CREATE TRIGGER g AFTER INSERT ON local_t BEGIN DELETE FROM part; END; INSERT INTO local_t VALUES (1) => every site runs
           PRAGMA user_version = 3 PRAGMA foreign_keys = OFF => ended by a semicolon
           CREATE TABLE => incomplete
+          CREATE VIRTUAL TABLE local_t USING fts5(a, content='', contentless_delete=1) => option contentless_delete
+          CREATE VIRTUAL TABLE local_t USING FTS5(a, LOCALE = 1) => option locale
+          CREATE VIRTUAL TABLE local_t USING fts5(a, tokenize="trigram remove_diacritics 1") => trigram tokenizer
+          CREATE VIRTUAL TABLE local_t USING fts5(a); INSERT INTO local_t(local_t, rank) VALUES ('secure-delete', 1) => option secure-delete
+          ALTER TABLE job ADD c REAL DEFAULT 1.13374838 => not a literal of its type
           CREATE INDEX i ON job(round(rate, 2)) => round(x * 100) / 100
           CREATE INDEX local_i ON job(id) WHERE "ROUND"(rate, 1) > 2 => round() with decimal places
           ALTER TABLE job ADD c REAL AS (log10(rate)) => log10() depends on
@@ -152,6 +157,7 @@ class MigrationRefusalTest {
         "CREATE TABLE t(id TEXT PRIMARY KEY, a INT, b INT, c INT AS (a * b) STORED, d REAL AS (c / 2.0)) STRICT",
         "CREATE TABLE t(id TEXT PRIMARY KEY, a TEXT, b INT); CREATE INDEX i ON t(a ->> 'x') WHERE b",
         "ALTER TABLE part ADD c INT AS (CAST(n * 1.5 AS INTEGER))",
+        "CREATE VIRTUAL TABLE local_t USING fts5(locale, prefix=2, tokenize='unicode61 remove_diacritics 2')",
         "CREATE TABLE t(oid TEXT PRIMARY KEY)",
         "DROP TABLE job; DROP TABLE line",
         "COMMIT; PRAGMA foreign_keys = OFF; BEGIN; DROP TABLE part; COMMIT; BEGIN",

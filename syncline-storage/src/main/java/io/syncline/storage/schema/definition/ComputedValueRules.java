@@ -5,6 +5,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.ExpressionRules;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.VirtualTableRules;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.TableDefinition;
@@ -35,11 +36,17 @@ public final class ComputedValueRules {
                     Collectors.toMap(column -> foldCase(column.name()), ColumnInfo::declaredType)));
   }
 
-  /** Returns a warning for each obstacle in the replicated tables and their indexes. */
+  /**
+   * Returns a warning for each obstacle in replicated tables, their indexes, and virtual tables.
+   */
   public static List<String> listWarnings(Database database, Catalog catalog) {
     List<Obstacle> obstacles = new ArrayList<>();
     List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
     for (SchemaObject object : objects) {
+      if (object.sql().startsWith("CREATE VIRTUAL")) {
+        obstacles.addAll(VirtualTableRules.findObstacles(object.getKey(), object.parseSql()));
+        continue;
+      }
       if (!object.isTable() || catalog.findLiveTable(object.name()).isEmpty()) {
         continue;
       }
@@ -128,7 +135,7 @@ public final class ComputedValueRules {
               "remove NOT NULL"));
     }
     // SQLite 3.40 does not check the type of a VIRTUAL column, and the bundled version does.
-    boolean isVirtual = !generated.tokens().get(generated.tokens().size() - 1).matches("STORED");
+    boolean isVirtual = !definition.findColumn(column.name()).orElseThrow().isStoredGenerated();
     StorageClass type = column.findStrictType();
     if (type != null
         && (hasUncheckedRows || isVirtual)

@@ -2,7 +2,7 @@ package io.syncline.storage.schema.plan;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.LiteralRules;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
@@ -40,14 +40,7 @@ final class AddedColumnRules {
       checkGeneratedColumn();
       return;
     }
-    List<Token> literal =
-        definition
-            .findConstraint(Constraint.Kind.DEFAULT)
-            .map(Constraint::operand)
-            .orElse(List.of())
-            .stream()
-            .filter(token -> !token.matchesAny("(", ")", "-", "+"))
-            .toList();
+    List<Token> literal = LiteralRules.getDefaultTokens(definition);
     boolean isNull = literal.isEmpty() || literal.get(0).matches("NULL");
     if (literal.size() > 1 || (!isNull && !isPortableLiteral(literal.get(0)))) {
       diagnostics.addObstacle(
@@ -67,9 +60,7 @@ final class AddedColumnRules {
   }
 
   private void checkGeneratedColumn() {
-    List<Token> tokens =
-        definition.findConstraint(Constraint.Kind.GENERATED).orElseThrow().tokens();
-    if (tokens.get(tokens.size() - 1).matches("STORED")) {
+    if (definition.isStoredGenerated()) {
       diagnostics.addObstacle(
           "a STORED column cannot be added on a site whose table has rows", "use VIRTUAL");
     }
@@ -81,17 +72,8 @@ final class AddedColumnRules {
 
   /** Returns whether SQLite 3.40 reads {@code literal} for older rows as later versions do. */
   private boolean isPortableLiteral(Token literal) {
-    if (literal.matchesAny("CURRENT_TIME", "CURRENT_DATE", "CURRENT_TIMESTAMP")) {
-      return false;
-    }
-    if (literal.type() != Token.Type.NUMBER) {
-      return !(literal.matchesAny("TRUE", "FALSE") && column.getAffinity() == Affinity.TEXT);
-    }
-    return switch (column.getAffinity()) {
-      case TEXT -> literal.text().matches("0|[1-9][0-9]{0,17}");
-      case BLOB -> literal.text().matches("[0-9]{1,18}|[0-9]*\\.[0-9]*[1-9][0-9]*");
-      default -> literal.text().matches("[0-9.eE+-]+");
-    };
+    return !literal.matchesAny("CURRENT_TIME", "CURRENT_DATE", "CURRENT_TIMESTAMP")
+        && LiteralRules.isPortableDefault(literal, column.getAffinity());
   }
 
   private boolean hasCheckOnOtherColumns() {

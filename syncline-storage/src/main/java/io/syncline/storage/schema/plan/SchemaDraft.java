@@ -8,6 +8,7 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.ReferenceRules;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
@@ -65,7 +66,7 @@ public final class SchemaDraft implements AutoCloseable {
   public boolean applyStatement(MigrationScript.Entry entry) {
     try {
       return switch (ScriptSession.classifyStatement(entry.parsed())) {
-        case EXECUTE -> executeStatement(makePortable(entry));
+        case EXECUTE -> executeStatement(normalizeStoredZeros(makePortable(entry)));
         case SKIP -> {
           diagnostics.addLineEffect(
               entry.line(), "not run; it changes neither the schema nor the data");
@@ -139,6 +140,22 @@ public final class SchemaDraft implements AutoCloseable {
       return entry;
     }
     diagnostics.addNote("The schema stores 'subsec' as an equivalent that works in SQLite 3.40.");
+    return new MigrationScript.Entry(sql, entry.line(), SqlStatement.parse(sql), false);
+  }
+
+  private MigrationScript.Entry normalizeStoredZeros(MigrationScript.Entry entry) {
+    if (entry.getKind() != StatementKind.CREATE_TABLE
+        || !entry.parsed().containsSequence(")", "STORED")
+        || !entry.parsed().skipObjectName().isAt("(")
+        || ReferenceRules.findCompileError(database, entry.sql()).isPresent()) {
+      return entry;
+    }
+    String sql = ExpressionRewrites.normalizeStoredZeros(entry.sql());
+    if (sql.equals(entry.sql())) {
+      return entry;
+    }
+    diagnostics.addNote(
+        "Arithmetic in a STORED column without a type gets + 0, so that no SQLite version stores -0.0.");
     return new MigrationScript.Entry(sql, entry.line(), SqlStatement.parse(sql), false);
   }
 

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 
 import io.syncline.core.migration.MigrationStep;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.VirtualTableRules;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
@@ -207,6 +208,9 @@ public final class StepPlanner {
                 "Table %s is not replicated: each site has its own rows.",
                 statement.getObjectName()));
       }
+    } else {
+      diagnostics.addObstacles(
+          VirtualTableRules.findObstacles(diagnostics.getLocation(), entry.parsed()));
     }
   }
 

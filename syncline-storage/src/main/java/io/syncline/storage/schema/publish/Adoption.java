@@ -33,8 +33,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Turns a copy of an existing SQLite database into version 1 of a fleet. The source is only read,
- * and no table is rewritten.
+ * Turns a copy of an existing SQLite database into version 1 of a fleet. The source is only read.
  */
 public final class Adoption {
   private static final int MAX_BASELINE_VERSION = 10_000;
@@ -152,6 +151,10 @@ public final class Adoption {
       DatabaseFiles.copyFile(source, targetFile);
       try (Database copy = Database.open(targetFile, clock)) {
         new InPlaceRewrite(copy, target, replacedIndexNames).rewriteSchema();
+        migration
+            .getCatalog()
+            .getLiveTables()
+            .forEach(table -> AdoptedValues.normalizeRecords(copy, table.getName()));
       }
     } catch (RuntimeException e) {
       DatabaseFiles.deleteDatabase(targetFile);
@@ -191,6 +194,7 @@ public final class Adoption {
                   .planSteps(draft.getLocalStatements()),
               schema.catalog(),
               ResidualEffects.NONE);
+      schema.catalog().getLiveTables().forEach(table -> checkRowOrder(table.getName()));
       MigrationPlanner.checkSize(migration, diagnostics);
       return migration;
     }
@@ -231,6 +235,19 @@ public final class Adoption {
       diagnostics.addObstacle(
           "its encoding is " + encoding + ", and Syncline needs UTF-8",
           "convert it with `sqlite3 old.db .dump | sqlite3 new.db`");
+    }
+  }
+
+  /** SQLite orders a key like an earlier UNIQUE on its columns, which the rewrite removes. */
+  private void checkRowOrder(String tableName) {
+    if (target.queryLong("SELECT count(*) FROM pragma_table_list(?) WHERE wr", tableName) != 0
+        && !TableInfo.readTable(source, tableName)
+            .key()
+            .equals(TableInfo.readTable(target, tableName).key())) {
+      diagnostics.setLocation("table " + tableName);
+      diagnostics.addObstacle(
+          "a UNIQUE constraint repeats the primary key in another sort order, and the rows are stored in that order",
+          "rebuild the table without that UNIQUE, which the key implies");
     }
   }
 

@@ -4,12 +4,13 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
-import io.syncline.storage.schema.definition.TableInfo.IndexColumn;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Gives an adopted file the SQL of its rewritten schema by editing sqlite_schema. The rewritten
@@ -20,7 +21,6 @@ final class InPlaceRewrite {
   private final Database draft;
   private final Map<String, String> replacedIndexNames;
   private final List<Update> updates = new ArrayList<>();
-  private final List<String> indexesToRebuild = new ArrayList<>();
 
   /** {@code replacedIndexNames} maps the automatic indexes that {@code draft} has under a name. */
   InPlaceRewrite(Database database, Database draft, Map<String, String> replacedIndexNames) {
@@ -41,10 +41,33 @@ final class InPlaceRewrite {
         () -> {
           createSequenceTable(database);
           planUpdates();
+          Set<String> storedOrders = Set.copyOf(readIndexOrders().values());
           SchemaTable.editRows(database, this::applyUpdates);
-          indexesToRebuild.forEach(
-              name -> database.executeScript("REINDEX main." + quoteIdentifier(name)));
+          readIndexOrders()
+              .forEach(
+                  (name, order) -> {
+                    if (!storedOrders.contains(order)) {
+                      database.executeScript("REINDEX main." + quoteIdentifier(name));
+                    }
+                  });
         });
+  }
+
+  /**
+   * Returns the root page and sort order of each index, by name. The rewrite can change an order:
+   * the key shares the index of an earlier UNIQUE on its columns, and in a WITHOUT ROWID table an
+   * automatic index ignores DESC in the key that it appends.
+   */
+  private Map<String, String> readIndexOrders() {
+    Map<String, String> orders = new TreeMap<>();
+    database.forEachRow(
+        """
+        SELECT object.name, rootpage || ':' || group_concat(cid || ' ' || "desc" ORDER BY seqno)
+        FROM sqlite_schema AS object, pragma_index_xinfo(object.name)
+        WHERE type = 'index' GROUP BY 1
+        """,
+        row -> orders.put(row.getString(0), row.getString(1)));
+    return orders;
   }
 
   private void planUpdates() {
@@ -68,9 +91,6 @@ final class InPlaceRewrite {
       return;
     }
     names.addAll(TableInfo.readIndexNames(database, tableName, "pk"));
-    // In a WITHOUT ROWID table, an automatic index ignores DESC in the key that it appends.
-    boolean isOrderDifferent =
-        TableInfo.readTable(database, tableName).key().stream().anyMatch(IndexColumn::isDescending);
     for (String name : names) {
       String newName = replacedIndexNames.get(name);
       if (newName == null) {
@@ -79,9 +99,6 @@ final class InPlaceRewrite {
       }
       addUpdate(
           "index", name, newName, SchemaObject.find(draft, "index", newName).orElseThrow().sql());
-      if (isOrderDifferent) {
-        indexesToRebuild.add(newName);
-      }
     }
   }
 
