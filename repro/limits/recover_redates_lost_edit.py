@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""P2: an edit that `recover` returns to a restored depot must still lose to an edit that was made a day later."""
+
+from support import create_backup, restore_backup, sync_until_note, wait_for_note
+from fleet import Fleet, run_scenario
+from history.support import DAY_S, JOB_SCHEMA_SQL, NOTE_SQL, MachineClocks, collect_row_clocks
+from replication.support import try_sync
+
+
+def recover_collected_edit(fleet: Fleet, is_control: bool) -> None:
+    clocks = MachineClocks(fleet)
+    fleet.start_headquarters(JOB_SCHEMA_SQL)
+    fleet.add_devices("a", "late")
+    create_backup(fleet, "hq")
+    clocks.execute_sql("hq", "UPDATE job SET note = 'day 0' WHERE id = 1")
+    sync_until_note(fleet, "a", "day 0")
+    clocks.advance_time(DAY_S)
+    clocks.execute_sql("late", "UPDATE job SET note = 'day 1' WHERE id = 1")
+    if not is_control:  # The trigger: the horizon of a passes both edits.
+        clocks.advance_time(20 * DAY_S)
+        collect_row_clocks(clocks, "a")
+    restore_backup(fleet, "hq")
+    (fleet.root / "a/log.db").unlink()  # No log has the lost edit, as after 64 MiB of traffic.
+    fleet.start_server("hq")
+    try_sync(fleet, "a")
+    fleet.run_command("snapshot", "a", fleet.root / "a.snapshot")
+    fleet.run_command("recover", "hq", fleet.root / "a.snapshot")
+    wait_for_note(fleet, "hq", "day 0")
+    for site in "late", "a", "late", "a":
+        try_sync(fleet, site)
+    fleet.check_all_devices(NOTE_SQL, [("day 1",)])
+
+
+run_scenario(recover_collected_edit)

@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+"""P2: a depot whose file was damaged while it was stopped must not give the value to a laptop while headquarters is up."""
+
+from support import enroll_site, flip_note_bit, wait_for_note
+from fleet import Fleet, check_equal, run_scenario, wait_until
+from history.support import JOB_SCHEMA_SQL, NOTE_SQL, stop_server
+from depots.support import poll_until
+
+
+def join_from_damaged_depot(fleet: Fleet, is_control: bool) -> None:
+    fleet.start_headquarters(JOB_SCHEMA_SQL)
+    fleet.add_depot("north")
+    fleet.execute_sql("hq", "UPDATE job SET note = 'done' WHERE id = 1")
+    wait_for_note(fleet, "north", "done")
+    schedule_file = fleet.root / "north/comparison"  # Its third byte is 1 while a full pass is due.
+    wait_until(lambda: schedule_file.exists() and schedule_file.read_bytes()[2:3] == b"\0", "north ends its first pass")
+    stop_server(fleet, "north")
+    if not is_control:
+        flip_note_bit(fleet, "north", "done")  # The trigger.
+    fleet.start_server("north")
+    poll_until(lambda: fleet.query_rows("north", NOTE_SQL) == [("done",)], timeout_s=20)
+    fleet.run_command("join", "a", "--credentials", enroll_site(fleet, "a", "device", "north"))
+    check_equal(fleet.query_rows("a", NOTE_SQL), [("done",)], "note at a")
+
+
+run_scenario(join_from_damaged_depot)

@@ -1,0 +1,22 @@
+#!/usr/bin/env python3
+"""P9: a restored laptop must list its lost write whether it catches up from the log or from a snapshot."""
+
+from support import catch_up_device, create_backup, restore_backup
+from fleet import Fleet, check_equal, run_scenario
+from history.support import JOB_SCHEMA_SQL, LOST_VALUE_SQL, PHOTO_SCHEMA_SQL
+
+
+def catch_up_after_restore(fleet: Fleet, is_control: bool) -> None:
+    fleet.start_headquarters(JOB_SCHEMA_SQL + PHOTO_SCHEMA_SQL)
+    fleet.add_devices("a", "b")
+    create_backup(fleet, "a")
+    for site in fleet.devices:
+        fleet.execute_sql(site, f"UPDATE job SET note = '{site}' WHERE id = 1")
+    fleet.sync_all()
+    check_equal(fleet.query_rows("a", LOST_VALUE_SQL), [("a",)], "conflicts of a before the restore")
+    restore_backup(fleet, "a")
+    catch_up_device(fleet, "a", author="b", uses_snapshot=not is_control)
+    check_equal(fleet.query_rows("a", LOST_VALUE_SQL), [("a",)], "conflicts of a after the restore")
+
+
+run_scenario(catch_up_after_restore)

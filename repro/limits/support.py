@@ -1,0 +1,116 @@
+"""Shared steps of the scripts for the manual's documented limits."""
+
+import shutil
+import sqlite3
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, PromiseViolation, SetupError, wait_until
+from history.support import NOTE_SQL, MachineClocks, run_sync, stop_server
+
+READING_COUNT = 2000
+READING_SCHEMA_SQL = "CREATE TABLE reading(id INTEGER PRIMARY KEY, amount INTEGER); INSERT INTO reading VALUES " + (
+    ", ".join(f"({key}, 1)" for key in range(READING_COUNT)) + ";"
+)
+# About 5 ms per row, so that READING_COUNT rows take as long as a large table with a cheap trigger.
+SLOW_TRIGGER_SQL = """
+CREATE TABLE local_audit(size INTEGER);
+CREATE TRIGGER local_audit_reading AFTER UPDATE ON reading
+BEGIN INSERT INTO local_audit VALUES (length(randomblob(2500000))); END;
+"""
+
+
+def flip_note_bit(fleet: Fleet, site: str, note: str) -> None:
+    """Flip the lowest bit of the first byte of `note` in the one-page table job. `site` must be stopped."""
+    with fleet.open_database(site) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        (page_size,) = connection.execute("PRAGMA page_size").fetchone()
+        (root_page,) = connection.execute("SELECT rootpage FROM sqlite_schema WHERE name = 'job'").fetchone()
+    database_file = fleet.root / site / "data.db"
+    content = bytearray(database_file.read_bytes())
+    content[content.rindex(note.encode(), (root_page - 1) * page_size, root_page * page_size)] ^= 1
+    database_file.write_bytes(content)
+    if fleet.query_rows(site, NOTE_SQL) == [(note,)]:
+        raise SetupError(f"site={site} still has note={note}")
+
+
+def execute_without_triggers(fleet: Fleet, site: str, sql: str) -> None:
+    command = ["sqlite3", "-bail", "-cmd", ".dbconfig enable_trigger off", fleet.root / site / "data.db", sql]
+    subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, check=True)
+
+
+def wait_for_note(fleet: Fleet, site: str, note: str) -> None:
+    wait_until(lambda: fleet.query_rows(site, NOTE_SQL) == [(note,)], f"site={site} has note={note}")
+
+
+def sync_until_note(fleet: Fleet, site: str, note: str, depot: str = "hq") -> None:
+    def has_pulled_note() -> bool:
+        run_sync(fleet, site, depot, expected_code=None)
+        return fleet.query_rows(site, NOTE_SQL) == [(note,)]
+
+    wait_until(has_pulled_note, f"site={site} pulls note={note}")
+
+
+def push_large_backlog(fleet: Fleet, author: str) -> None:
+    """Push 24 MB of writes to one photo, so that the other devices catch up from a snapshot."""
+    for _ in range(4):
+        fleet.execute_sql(author, "UPDATE photo SET data = randomblob(6000000)")
+        fleet.sync_device(author)
+
+
+def catch_up_device(fleet: Fleet, site: str, author: str, uses_snapshot: bool) -> None:
+    if uses_snapshot:
+        push_large_backlog(fleet, author)
+    if run_sync(fleet, site)["is_snapshot_loaded"] != uses_snapshot:
+        raise SetupError(f"site={site} has is_snapshot_loaded={not uses_snapshot}")
+
+
+def collect_at_depot(clocks: MachineClocks, depot: str) -> None:
+    """Move the horizon of `depot` to 400 days ago with `sync`, because its server does so only once a minute."""
+    stop_server(clocks.fleet, depot)
+    clocks.execute_sql(depot, "INSERT INTO job(note) VALUES ('unrelated')")
+    run_sync(clocks.fleet, depot, expected_code=None)
+    clocks.fleet.start_server(depot)
+
+
+def check_rebuilt(fleet: Fleet, site: str) -> None:
+    if not list((fleet.root / site).glob("before-rebuild-*")):
+        raise SetupError(f"site={site} has not rebuilt its replica")
+
+
+def enroll_site(fleet: Fleet, site: str, role: str, depot: str) -> Path:
+    """Return the credentials file with which `site` joins from `depot`."""
+    credentials_file = fleet.root / f"{site}.credentials"
+    options = ["--name", site, "--role", role, "--depot", fleet.addresses[depot], "--output", credentials_file]
+    fleet.run_command("enroll", "hq", *options)
+    return credentials_file
+
+
+def create_backup(fleet: Fleet, site: str) -> None:
+    fleet.run_command("backup", site, fleet.root / f"{site}.backup")
+
+
+def restore_backup(fleet: Fleet, site: str, is_directory_lost: bool = True) -> None:
+    if site in fleet.servers:
+        stop_server(fleet, site)
+    if is_directory_lost:
+        shutil.rmtree(fleet.root / site)
+    fleet.run_command("restore", site, fleet.root / f"{site}.backup")
+
+
+def check_saves_during_sync(fleet: Fleet, site: str) -> dict[str, object]:
+    """Save to the table job throughout one sync, with sqlite-jdbc's default busy timeout. Return the sync's result."""
+    with ThreadPoolExecutor(1) as executor, fleet.open_database(site) as connection:
+        connection.execute("PRAGMA busy_timeout = 3000")
+        sync = executor.submit(run_sync, fleet, site)
+        while not sync.done():
+            try:
+                connection.execute("INSERT INTO job(note) VALUES ('saved')")
+            except sqlite3.OperationalError as error:
+                raise PromiseViolation(f"a save with busy_timeout=3000 failed: {error}; sync={sync.result()}")
+            time.sleep(0.1)
+        return sync.result()

@@ -1,0 +1,146 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.mergeBatches;
+import static io.syncline.storage.ReplicaFixture.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.Timestamp;
+import io.syncline.storage.collection.HistoryQuery;
+import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.row.Horizon;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two copies of one site both write, and their batches arrive in a chosen order. */
+class ClonedSiteMergeTest {
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica original;
+  private Replica clone;
+  private Replica reader;
+
+  @BeforeEach
+  void createFleet() {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT)");
+    original = fleet.createReplica();
+    fleet.commitBatch(original, "INSERT INTO job VALUES (1, 'new')");
+    reader = fleet.joinFrom(original);
+    Path cloneFile = directory.resolve("clone.db");
+    DatabaseFiles.copyPages(original.getDatabase(), cloneFile);
+    clone = Replica.open(cloneFile, fleet);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    clone.close();
+    fleet.close();
+  }
+
+  @Test
+  @ExpectedFailure("sync14")
+  void holdsSecondBatchOfCloneThatIs80BatchesBehind() {
+    assertSecondBatchIsHeld(80);
+  }
+
+  @Test
+  void holdsSecondBatchOfCloneThatIs60BatchesBehind() {
+    assertSecondBatchIsHeld(60);
+  }
+
+  private void assertSecondBatchIsHeld(int originalBatchCount) {
+    fleet.commitBatch(clone, "INSERT INTO job VALUES (2, 'first')");
+    Batch second = fleet.commitBatch(clone, "INSERT INTO job VALUES (3, 'second')");
+    for (int index = 0; index < originalBatchCount; index++) {
+      mergeBatches(reader, writeState(original, "state " + index));
+    }
+
+    mergeBatches(reader, second);
+
+    assertThat(queryRows(reader, "SELECT state FROM job WHERE id > 1")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("sync15")
+  void hidesLateEditWhileWriteOfCloneIsInTransit() {
+    assertLateEditIsHidden(clone);
+  }
+
+  @Test
+  void hidesLateEditWhileWriteOfOtherSiteIsInTransit() {
+    assertLateEditIsHidden(fleet.joinFrom(reader));
+  }
+
+  private void assertLateEditIsHidden(Replica delayedAuthor) {
+    Replica depot = fleet.joinFrom(reader);
+    Batch late = writeState(fleet.joinFrom(reader), "late");
+    mergeBatches(reader, writeState(depot, "collected"));
+    Batch inTransit = writeState(delayedAuthor, "in transit");
+    Batch unrelated = fleet.commitBatch(original, "INSERT INTO job VALUES (2, 'new')");
+    mergeBatches(depot, inTransit, unrelated, late);
+    mergeBatches(reader, unrelated);
+    fleet.advanceClock(Duration.ofDays(1).toMillis());
+    new Horizon(Timestamp.toClock(fleet.getEpochMillis()), 1).storeHorizon(reader.getDatabase());
+    fleet.advanceClock(Duration.ofDays(10).toMillis());
+    while (reader.compactRowClocks()) {
+      // Each call is one bounded step.
+    }
+    mergeBatches(reader, late);
+
+    HistoryRestoration restoration =
+        new HistoryRestoration(reader.getDatabase(), reader.getSchema(), reader.getOutbox());
+    byte[] reply;
+    do {
+      reply =
+          HistoryQuery.answerQuery(
+              restoration.createQuery(), depot.getDatabase(), depot.getSchema(), depot.getOutbox());
+    } while (restoration.acceptReply(reply) == HistoryRestoration.Outcome.INCOMPLETE);
+    reader.replayBatches();
+
+    assertThat(queryRows(reader, "SELECT state FROM job WHERE id = 1"))
+        .containsExactly("'collected'");
+  }
+
+  @Test
+  @ExpectedFailure("conf11")
+  void listsLoserOfTieIfThirdWriteArrivesFirst() {
+    assertTieLoserIsListed(true);
+  }
+
+  @Test
+  void listsLoserOfTieIfThirdWriteArrivesLast() {
+    assertTieLoserIsListed(false);
+  }
+
+  private void assertTieLoserIsListed(boolean isThirdWriteFirst) {
+    Batch loser = writeState(clone, "x");
+    fleet.advanceClock(-1_000); // The next write gets the same timestamp.
+    Batch winner = writeState(original, "y");
+    mergeBatches(reader, winner);
+    Batch third = writeState(reader, "replaces y");
+
+    if (isThirdWriteFirst) {
+      Stream.of(clone, original).forEach(copy -> mergeBatches(copy, third));
+    }
+    mergeBatches(clone, winner);
+    mergeBatches(original, loser);
+    Stream.of(clone, original).forEach(copy -> mergeBatches(copy, third));
+
+    assertThat(
+            Stream.of(clone, original)
+                .flatMap(
+                    copy -> queryRows(copy, "SELECT lost_value FROM syncline_conflicts").stream()))
+        .contains("'x'");
+  }
+
+  private Batch writeState(Replica replica, String state) {
+    return fleet.commitBatch(replica, "UPDATE job SET state = '" + state + "' WHERE id = 1");
+  }
+}
