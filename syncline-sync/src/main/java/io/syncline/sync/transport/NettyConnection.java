@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One TLS connection, from the attempt to the close. Confined to its event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
@@ -187,6 +188,8 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     if (truncation == null) {
       close();
     } else {
+      LoggerFactory.getLogger(NettyConnection.class)
+          .info("{}: {}", remoteAddress, truncation.getMessage());
       abortConnection(truncation);
     }
   }
