@@ -1,16 +1,14 @@
 #!/usr/bin/env python3
 """OPS-5, B7: the memory of `recover` must not grow with the number of held batches in the snapshot.
 
-A sixteenth of the default heap stands for sixteen times the batches. HoldBatches.java encodes them, because sealing takes minutes.
+A sixteenth of the default heap stands for sixteen times the batches. WriteBatches.java encodes them, because
+sealing takes minutes.
 """
 
 import os
-import subprocess
-import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, get_class_path, run_scenario
+from support import write_batches
+from fleet import Fleet, check_equal, run_scenario
 from history.support import JOB_SCHEMA_SQL
 
 
@@ -22,12 +20,7 @@ def recover_with_held_batches(fleet: Fleet, is_control: bool) -> None:
         fleet.run_command("pin", site, 1)
     fleet.publish_migration("CREATE TABLE visit(id INTEGER PRIMARY KEY);")
     fleet.sync_all()
-    files = [
-        Path(__file__).parent / "support/HoldBatches.java",
-        fleet.root / "author/data.db",
-        fleet.root / "source/data.db",
-    ]
-    subprocess.run(["java", "-Xmx512m", "-cp", get_class_path(), *files, str(batch_count)], check=True)
+    write_batches(fleet, "author", "source", "merge", batch_count)
     fleet.run_command("snapshot", "source", fleet.root / "source.snapshot")
     fleet.environment = os.environ | {"JAVA_OPTS": "-Xmx32m -Xmn4m"}
     result = fleet.run_command("recover", "target", fleet.root / "source.snapshot", expected_code=None)

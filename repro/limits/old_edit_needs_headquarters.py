@@ -15,7 +15,8 @@ def deliver_old_edit(fleet: Fleet, is_control: bool) -> None:
     clocks.execute_sql("late", "UPDATE job SET note = 'late' WHERE id = 1")
     clocks.advance_time((300 if is_control else 500) * DAY_S)
     collect_row_clocks(clocks, "a")
-    collect_at_depot(clocks, "north")
+    if not is_control:
+        collect_at_depot(clocks, "north")
     run_sync(fleet, "a", "north", expected_code=None)
     stop_server(fleet, "hq")
     result = [try_sync(fleet, site, "north") for site in ("late", "a")][-1]

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """P2: a depot whose file was damaged while it was stopped must not give the value to a laptop while headquarters is up."""
 
-from support import enroll_site, flip_note_bit, wait_for_note
-from fleet import Fleet, check_equal, run_scenario, wait_until
+from support import enroll_site, flip_note_bit, wait_for_full_comparison, wait_for_note
+from fleet import Fleet, check_equal, run_scenario
 from history.support import JOB_SCHEMA_SQL, NOTE_SQL, stop_server
 from depots.support import poll_until
 
@@ -12,8 +12,7 @@ def join_from_damaged_depot(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("north")
     fleet.execute_sql("hq", "UPDATE job SET note = 'done' WHERE id = 1")
     wait_for_note(fleet, "north", "done")
-    schedule_file = fleet.root / "north/comparison"  # Its third byte is 1 while a full pass is due.
-    wait_until(lambda: schedule_file.exists() and schedule_file.read_bytes()[2:3] == b"\0", "north ends its first pass")
+    wait_for_full_comparison(fleet, "north")
     stop_server(fleet, "north")
     if not is_control:
         flip_note_bit(fleet, "north", "done")  # The trigger.

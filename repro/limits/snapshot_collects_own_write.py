@@ -27,7 +27,8 @@ def lose_after_snapshot(fleet: Fleet, is_control: bool) -> None:
     wait_for_note(fleet, "north", "a")
     clocks.execute_sql("offline", "UPDATE job SET note = 'offline' WHERE id = 1")
     clocks.advance_time((300 if is_control else 500) * DAY_S)
-    collect_at_depot(clocks, "north")
+    if not is_control:
+        collect_at_depot(clocks, "north")
     create_backlog(clocks, "author")
     photo_sql = "SELECT substr(data, 1, 16) FROM photo"
     wait_until(

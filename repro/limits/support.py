@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, PromiseViolation, SetupError, wait_until
-from history.support import NOTE_SQL, MachineClocks, run_sync, stop_server
+from fleet import Fleet, PromiseViolation, SetupError, get_class_path, wait_until
+from history.support import DAY_S, NOTE_SQL, MachineClocks, run_sync, stop_server
 
 READING_COUNT = 2000
 READING_SCHEMA_SQL = "CREATE TABLE reading(id INTEGER PRIMARY KEY, amount INTEGER); INSERT INTO reading VALUES " + (
@@ -70,16 +70,29 @@ def catch_up_device(fleet: Fleet, site: str, author: str, uses_snapshot: bool) -
 
 
 def collect_at_depot(clocks: MachineClocks, depot: str) -> None:
-    """Move the horizon of `depot` to 400 days ago with `sync`, because its server does so only once a minute."""
-    stop_server(clocks.fleet, depot)
-    clocks.execute_sql(depot, "INSERT INTO job(note) VALUES ('unrelated')")
-    run_sync(clocks.fleet, depot, expected_code=None)
-    clocks.fleet.start_server(depot)
+    """Insert an unrelated row, and wait until the serving `depot` has moved its horizon to 400 days ago."""
+    clocks.execute_sql("hq", "INSERT INTO job(note) VALUES ('unrelated')")
+    min_date = time.strftime("%F", time.gmtime(time.time() + clocks.state[0] - 401 * DAY_S))
+    wait_until(
+        lambda: (clocks.fleet.get_status(depot)["collected_before_time"] or "") >= min_date,
+        f"site={depot} collects before min_date={min_date}",
+    )
 
 
 def check_rebuilt(fleet: Fleet, site: str) -> None:
     if not list((fleet.root / site).glob("before-rebuild-*")):
         raise SetupError(f"site={site} has not rebuilt its replica")
+
+
+def wait_for_full_comparison(fleet: Fleet, depot: str) -> None:
+    schedule_file = fleet.root / depot / "comparison"  # Its third byte is 1 while a full pass is due.
+    wait_until(lambda: schedule_file.exists() and schedule_file.read_bytes()[2:3] == b"\0", f"{depot} ends its pass")
+
+
+def write_batches(fleet: Fleet, author: str, target: str, *arguments: object) -> None:
+    """Run support/WriteBatches.java."""
+    paths = [Path(__file__).parent / "support/WriteBatches.java", fleet.root / author, fleet.root / target]
+    subprocess.run(["java", "-Xmx512m", "-cp", get_class_path(), *paths, *map(str, arguments)], check=True)
 
 
 def enroll_site(fleet: Fleet, site: str, role: str, depot: str) -> Path:

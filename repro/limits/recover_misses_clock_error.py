@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""P5: an unsent edit under a fast clock must win nothing through a snapshot file that is older than the clock's error."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, run_scenario
+from history.support import HOUR_S, JOB_SCHEMA_SQL, MINUTE_S, NOTE_SQL, MachineClocks, run_sync, stop_server
+
+
+def recover_old_snapshot(fleet: Fleet, is_control: bool) -> None:
+    clocks = MachineClocks(fleet)
+    fleet.start_headquarters(JOB_SCHEMA_SQL)
+    fleet.add_devices("a", "b")
+    fleet.sync_all()
+    stop_server(fleet, "hq")
+    clocks.set_clock_error("a", 2 * HOUR_S)
+    fleet.run_command("sql", "a", "UPDATE job SET note = 'earlier, fast clock' WHERE id = 1")
+    fleet.run_command("snapshot", "a", fleet.root / "a.snapshot", expected_code=None)
+    clocks.advance_time(10 * MINUTE_S)
+    clocks.execute_sql("b", "UPDATE job SET note = 'later' WHERE id = 1")
+    if not is_control:
+        clocks.advance_time(3 * HOUR_S)  # The trigger.
+    fleet.run_command("recover", "hq", fleet.root / "a.snapshot", expected_code=None)  # A refusal loses nothing.
+    fleet.start_server("hq")
+    run_sync(fleet, "a", expected_code=3)
+    clocks.set_clock_error("a", 0)
+    fleet.sync_all()
+    fleet.check_all_devices(NOTE_SQL, [("later",)])
+
+
+run_scenario(recover_old_snapshot)
