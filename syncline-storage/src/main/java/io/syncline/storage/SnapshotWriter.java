@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.SealedBatches;
@@ -10,11 +11,14 @@ import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
+import io.syncline.storage.sqlite.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -55,19 +59,35 @@ final class SnapshotWriter {
     return true;
   }
 
+  /** DROP fails for a virtual table whose module or tokenizer only the application has. */
+  private static void dropObject(Database copy, SchemaObject object) {
+    try {
+      object.drop(copy);
+    } catch (StorageException e) {
+      if (!e.isStatementError()
+          || object.parseSql().getKind() != StatementKind.CREATE_VIRTUAL_TABLE) {
+        throw e;
+      }
+      SchemaTable.editRows(
+          copy,
+          () ->
+              copy.execute(
+                  "DELETE FROM sqlite_schema WHERE type = 'table' AND name = ?", object.name()));
+    }
+  }
+
   private static void removeSiteState(Database copy, ReplicaSchema schema, Outbox outbox) {
-    List<String> statements =
-        new ArrayList<>(
-            copy.queryList(
-                "SELECT type, name FROM sqlite_schema WHERE name LIKE 'local!_%' ESCAPE '!' ORDER BY type = 'table', sql NOT LIKE 'CREATE VIRTUAL%'",
-                row ->
-                    Text.format(
-                        "DROP %s IF EXISTS %s",
-                        row.getString(0), SqlText.quoteIdentifier(row.getString(1)))));
-    schema
-        .findUnreplicatedTables()
-        .forEach(name -> statements.add("DROP TABLE IF EXISTS " + SqlText.quoteIdentifier(name)));
-    statements.forEach(copy::executeScript);
+    List<String> unreplicatedNames = schema.findUnreplicatedTables();
+    // A virtual table needs its shadow tables until it is dropped.
+    SchemaObject.readAll(copy).stream()
+        .filter(
+            object ->
+                SqlText.isLocalName(object.name())
+                    || (object.isTable() && unreplicatedNames.contains(object.name())))
+        .sorted(
+            Comparator.comparing(SchemaObject::isTable)
+                .thenComparing(object -> !object.sql().startsWith("CREATE VIRTUAL")))
+        .forEach(object -> dropObject(copy, object));
     new SealedBatches(copy).clear();
     new Conflicts(copy).clear();
     new Differences(copy).clear();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +85,22 @@ class LocalTriggerMergeTest {
     assertThat(mergeEdits(sql).getHeldEditCount()).isEqualTo(600);
     assertThat(receiver.getDatabase().queryLong("SELECT count(*) FROM job WHERE note = 'open'"))
         .isEqualTo(600);
+  }
+
+  @Test
+  void firesNoInsertTriggerForReplacedRow() {
+    createReplicas("(id INTEGER PRIMARY KEY, part, note, amount)");
+    insertRows();
+    fleet.executeSql(
+        receiver,
+        """
+        CREATE TABLE local_event(id);
+        CREATE TRIGGER local_insert BEFORE INSERT ON job BEGIN INSERT INTO local_event VALUES (NEW.id); END""");
+
+    mergeEdits("REPLACE INTO job SELECT id + 1, part, 'closed', amount FROM job");
+
+    assertThat(ReplicaFixture.queryRows(receiver, "SELECT id FROM local_event"))
+        .containsExactly("601");
   }
 
   private void createReplicas(String definition) {

@@ -125,7 +125,7 @@ class SnapshotLoadFuzzTest {
         };
 
     long startMillis = fleet.getEpochMillis();
-    List<Save> saves = loadBesideClient(laptop, loader);
+    List<Save> saves = loadBesideClient(laptop, loader, hasFullTextIndex);
 
     fleet.advanceClock(startMillis - fleet.getEpochMillis());
     try (Replica oracle = Replica.open(oracleFile, fleet).setWriterMode(WriterMode.SQL)) {
@@ -181,12 +181,16 @@ class SnapshotLoadFuzzTest {
   }
 
   /** The client tries to save whenever the loader reads its monotonic clock or starts a task. */
-  private List<Save> loadBesideClient(Replica laptop, Consumer<Replica> loader) {
+  private List<Save> loadBesideClient(
+      Replica laptop, Consumer<Replica> loader, boolean hasLocalTriggers) {
     Path file = laptop.getDatabase().getFile();
     try (SavingClient client = new SavingClient(file);
         Replica replica = Replica.open(file, client).setWriterMode(WriterMode.PAGE)) {
       loader.accept(replica.setExecutors(new StorageExecutors(client, 1, Runnable::run)));
-      assertThat(client.hasSeenStagedCommit).as("loaded without the SQL fallback").isTrue();
+      // Each save writes the table that has the local triggers.
+      assertThat(client.hasSeenStagedCommit)
+          .as("loaded without the SQL fallback")
+          .isEqualTo(!hasLocalTriggers || client.saves.isEmpty());
       client.rowidsByKey.forEach(
           (key, rowid) ->
               assertThat(

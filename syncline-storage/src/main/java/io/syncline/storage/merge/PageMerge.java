@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
@@ -100,6 +101,7 @@ final class PageMerge {
    */
   void mergeBatches(
       PageWriter pageWriter, long maxClock, Runnable bookkeeping, MergeResult result) {
+    checkNoLocalTriggers();
     WalInspector inspector = stores.scheduler.getWalManager().getInspector();
     List<List<TableInput>> groups = PlanMemory.groupTables(decoded.getTables());
     try (PageTransaction transaction = pageWriter.beginTransaction(this::indexUnsealedEdits)) {
@@ -124,6 +126,19 @@ final class PageMerge {
       inspector.trustFrames(precedingFrameCount + commit.frameCount());
     } finally {
       closeReaders();
+    }
+  }
+
+  /**
+   * A trigger may be newer than the choice of the writer. {@link #changeToken} detects later ones.
+   */
+  private void checkNoLocalTriggers() {
+    Set<Integer> triggeredTableIds = stores.getTriggeredTableIds();
+    for (TableInput input : decoded.getTables()) {
+      if (triggeredTableIds.contains(input.getTableId())) {
+        throw new PageWriteAbortedException(
+            "table " + catalog.getTable(input.getTableId()).getName() + " has a local trigger");
+      }
     }
   }
 

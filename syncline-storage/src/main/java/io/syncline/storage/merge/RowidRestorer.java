@@ -6,17 +6,14 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Gives rows that a snapshot has overwritten the rowids that they had before, which an application
- * may have read from last_insert_rowid(). It does nothing for a table whose key is its rowid.
+ * may have read from last_insert_rowid(). It does nothing for a table whose key is its rowid, or
+ * that has a local trigger: no snapshot overwrites such a table.
  */
 final class RowidRestorer {
   private final Database previous;
@@ -24,29 +21,21 @@ final class RowidRestorer {
   private final Table table;
   private final String tableName;
 
-  /** Empty if the table has no separate rowid that SQL can name. */
+  /** Empty if no rowid needs restoring. */
   private final String rowidName;
 
   private final String selectSql;
-  private final List<String> columnNames;
 
-  /** Writes to {@code database} the rowids of {@code previous}. */
-  RowidRestorer(Database previous, Database database, Table table) {
+  /** Writes to {@code stores} the rowids of {@code previous}. */
+  RowidRestorer(Database previous, MergeStores stores, Table table) {
     this.previous = previous;
-    this.database = database;
     this.table = table;
+    database = stores.database;
     tableName = "main." + SqlText.quoteIdentifier(table.getName());
     rowidName =
-        database
-            .queryFirst(
-                """
-        SELECT column1 FROM (VALUES ('rowid'), ('_rowid_'), ('oid'))
-        WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?1, 'main')) AND EXISTS (
-          SELECT 1 FROM pragma_index_list(?1, 'main') AS list, pragma_index_xinfo(list.name, 'main')
-          WHERE origin = 'pk' AND cid = -1)""",
-                row -> row.getString(0),
-                table.getName())
-            .orElse("");
+        stores.getTriggeredTableIds().contains(table.getId())
+            ? ""
+            : findRowidName(database, table).orElse("");
     selectSql =
         table.getKeyColumns().stream()
             .map(
@@ -57,11 +46,19 @@ final class RowidRestorer {
             .collect(
                 Collectors.joining(
                     " AND ", "SELECT " + rowidName + " FROM " + tableName + " WHERE ", ""));
-    columnNames =
-        Stream.concat(table.getKeyColumns().stream(), table.getCellColumns().stream())
-            .distinct()
-            .map(column -> SqlText.quoteIdentifier(column.name()))
-            .toList();
+  }
+
+  /** Returns empty if {@code table} has no rowid apart from its key, or SQL cannot name it. */
+  static Optional<String> findRowidName(Database database, Table table) {
+    return database.queryFirst(
+        """
+        SELECT column1 FROM (VALUES ('rowid'), ('_rowid_'), ('oid'))
+        WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?1, 'main')) AND (
+          NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(?1, 'main') WHERE pk) OR EXISTS (
+            SELECT 1 FROM pragma_index_list(?1, 'main') AS list, pragma_index_xinfo(list.name, 'main')
+            WHERE origin = 'pk' AND cid = -1))""",
+        row -> row.getString(0),
+        table.getName());
   }
 
   /** Moves the row with {@code key}, and before it any row that has taken its rowid. */
@@ -93,28 +90,10 @@ final class RowidRestorer {
         selectSql, row -> row.getValue(0), KeyVersions.toStoredValues(table, key).toArray());
   }
 
-  /** Deletes and inserts, because a local trigger need not fire for an update of the rowid. */
   private void moveRow(Value oldRowid, Value newRowid) {
-    String names = String.join(", ", columnNames);
-    String source = Text.format(" FROM %s WHERE %s = ?", tableName, rowidName);
-    database
-        .queryFirst(
-            "SELECT ?, " + names + source,
-            row -> IntStream.rangeClosed(0, columnNames.size()).mapToObj(row::getValue).toArray(),
-            newRowid,
-            oldRowid)
-        .ifPresent(
-            values -> {
-              if (database.execute("DELETE" + source, oldRowid) == 0
-                  || database.execute(
-                          Text.format(
-                              "INSERT INTO %s(%s, %s) VALUES (?%s)",
-                              tableName, rowidName, names, ", ?".repeat(columnNames.size())),
-                          values)
-                      == 0) {
-                throw new PageWriteAbortedException(
-                    "a local trigger ignored a write to table " + tableName);
-              }
-            });
+    database.execute(
+        Text.format("UPDATE %1$s SET %2$s = ? WHERE %2$s = ?", tableName, rowidName),
+        newRowid,
+        oldRowid);
   }
 }

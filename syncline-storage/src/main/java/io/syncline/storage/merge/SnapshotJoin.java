@@ -182,7 +182,7 @@ final class SnapshotJoin {
   /** Shows the unsealed edits of the ascending keys that {@code keySource} passes on. */
   void restoreUnsealedEdits(Table table, Consumer<Consumer<RowKey>> keySource) {
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
-      RowidRestorer rowids = new RowidRestorer(previous, stores.database, table);
+      RowidRestorer rowids = new RowidRestorer(previous, stores, table);
       keySource.accept(
           key -> {
             writer.writeReceivedRows(
@@ -201,7 +201,7 @@ final class SnapshotJoin {
     siteIds.add(stores.siteId);
     Horizon horizon = Horizon.readHorizon(stores.database);
     RowClocks.Cursor snapshotClocks = new RowClocks(snapshot).openCursor(table);
-    RowidRestorer rowids = new RowidRestorer(previous, stores.database, table);
+    RowidRestorer rowids = new RowidRestorer(previous, stores, table);
     try (TableRows rows = new TableRows(previous, table);
         TableRows snapshotRows = new TableRows(snapshot, table)) {
       Consumer<RowState> restorer =

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Applications go on committing meanwhile. Their edits count as made before the load: each is
  * shown again in the staged replica, the last ones under the write lock. Any other table that both
- * sides have changed aborts the attempt.
+ * sides have changed aborts the attempt. That includes a table with a local trigger, which would
+ * fire again for a repeated edit.
  */
 final class StagedLoad {
   private static final String COMMIT_POINT_TABLE = "_syncline_commit_point";
@@ -136,7 +137,10 @@ final class StagedLoad {
   private List<Table> selectCopiedTables(Database snapshot) {
     if (!isReplacement) {
       return live.database.callInSnapshot(
-          () -> SnapshotJoin.listCopyableTables(live, snapshot, snapshotCatalog));
+          () ->
+              SnapshotJoin.listCopyableTables(live, snapshot, snapshotCatalog).stream()
+                  .filter(table -> !TableCopier.mustKeepRowids(table, live.database, snapshot))
+                  .toList());
     }
     List<Table> tables = catalog.getLiveTables();
     if (!tables.stream()
@@ -157,10 +161,10 @@ final class StagedLoad {
   private void selectTables(ReplacementTransaction transaction, List<String> mirroredTables) {
     List<String> repeatedTables = new ArrayList<>(List.of(COMMIT_POINT_TABLE, OUTBOX_STATE_TABLE));
     repeatedTables.addAll(StagedReplica.CLOCK_TABLES);
-    catalog.getLiveTables().forEach(table -> repeatedTables.add(table.getName()));
-    FullTextIndexes.listDerivedTables(live.database, catalog).stream()
-        .filter(mirroredTables::contains)
-        .forEach(repeatedTables::add);
+    Set<Integer> triggeredTableIds = live.getTriggeredTableIds();
+    catalog.getLiveTables().stream()
+        .filter(table -> !triggeredTableIds.contains(table.getId()))
+        .forEach(table -> repeatedTables.add(table.getName()));
     transaction.watchTables(
         mirroredTables.stream().filter(name -> !repeatedTables.contains(name)).toList());
     transaction.replaceTables(repeatedTables);

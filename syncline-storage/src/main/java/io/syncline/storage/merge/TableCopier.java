@@ -1,10 +1,14 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +28,8 @@ final class TableCopier implements AutoCloseable {
    */
   private static final int MIN_CLOCK_BYTES_PER_ROW = 4;
 
+  private static final int JOIN_TO_COPY_COST_RATIO = 5;
+
   private final Database database;
   private final AttachedSnapshot attachment;
 
@@ -37,7 +43,39 @@ final class TableCopier implements AutoCloseable {
     return canCopyTable(table, database, snapshot)
         && new RowClockStore(snapshot).getByteCount(table)
             > MIN_CLOCK_BYTES_PER_ROW
-                * database.queryLong("SELECT count(*) FROM snapshot." + quoteName(table));
+                * database.queryLong("SELECT count(*) FROM snapshot." + quoteName(table))
+        && !mustKeepRowids(table, database, snapshot);
+  }
+
+  /**
+   * Returns whether {@code table} has hidden rowids, which a copy would renumber, and {@code
+   * snapshot} has newer edits for too few of its rows to justify that.
+   */
+  static boolean mustKeepRowids(Table table, Database database, Database snapshot) {
+    if (RowidRestorer.findRowidName(database, table).isEmpty()) {
+      return false;
+    }
+    long rowCount = database.queryLong("SELECT count(*) FROM main." + quoteName(table));
+    if (rowCount == 0) {
+      return false;
+    }
+    long maxJoinedRowCount = rowCount / JOIN_TO_COPY_COST_RATIO;
+    long horizonClock = Horizon.readHorizon(database).clock();
+    RowClocks.Cursor ownClocks = new RowClocks(database).openCursor(table);
+    long[] editedRowCount = {0};
+    new RowClocks(snapshot)
+        .forEachClock(
+            table,
+            RowKey.MINIMUM,
+            clock -> {
+              RowState ownClock = ownClocks.findClock(clock.key());
+              if (clock.getMaxClock()
+                  > (ownClock == null ? horizonClock : ownClock.getMaxClock())) {
+                editedRowCount[0]++;
+              }
+              return editedRowCount[0] <= maxJoinedRowCount;
+            });
+    return editedRowCount[0] <= maxJoinedRowCount;
   }
 
   /** Discards this site's edits to {@code tables}; the caller merges them again. */

@@ -34,9 +34,11 @@ public final class SqlTableWriter implements TableWriter {
     }
     RowKey key = operation.key();
     return switch (operation.kind()) {
+      // An INSERT fires BEFORE INSERT triggers even if the key exists.
       case UPSERT ->
-          rows.insertRow(RowState.ofUpdate(key, operation.cells()))
-              || rows.updateRow(key, operation.cells());
+          rows.containsRow(key)
+              ? rows.updateRow(key, operation.cells())
+              : rows.insertRow(RowState.ofUpdate(key, operation.cells()));
       case UPDATE -> rows.updateRow(key, operation.cells());
       case DELETE -> rows.deleteRow(key) || !rows.containsRow(key);
     };

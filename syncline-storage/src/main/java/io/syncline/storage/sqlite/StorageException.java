@@ -15,7 +15,10 @@ public final class StorageException extends SynclineException {
 
   public StorageException(Path file, SQLException cause) {
     super(Text.format("%s: %s%s", file, cause.getMessage(), describeRemedy(cause)), cause);
-    primaryCode = cause.getErrorCode() & 0xFF;
+    primaryCode =
+        isVirtualTableInconsistent(cause)
+            ? SQLiteErrorCode.SQLITE_ERROR.code
+            : cause.getErrorCode() & 0xFF;
     fileName = file.toString();
   }
 
@@ -57,7 +60,16 @@ public final class StorageException extends SynclineException {
     };
   }
 
+  /** A virtual table reports this about its own contents, in a file whose pages are intact. */
+  private static boolean isVirtualTableInconsistent(SQLException cause) {
+    return cause instanceof SQLiteException failure
+        && failure.getResultCode() == SQLiteErrorCode.SQLITE_CORRUPT_VTAB;
+  }
+
   private static String describeRemedy(SQLException cause) {
+    if (isVirtualTableInconsistent(cause)) {
+      return "; a virtual table does not match its content, so rebuild it: for a full-text table NAME, run INSERT INTO NAME(NAME) VALUES ('rebuild')";
+    }
     return switch (SQLiteErrorCode.getErrorCode(cause.getErrorCode() & 0xFF)) {
       case SQLITE_IOERR -> "; check that the disk works and has free space, and retry";
       case SQLITE_FULL -> "; free disk space and retry";
