@@ -5,6 +5,7 @@ import io.syncline.core.batch.Chunk;
 import io.syncline.core.batch.Section;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.storage.row.SpillBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -88,8 +90,19 @@ final class DecodedBatches implements AutoCloseable {
    * restart.
    */
   void foldRows(Catalog catalog, Consumer<TableChanges> consumer) {
-    inputsByTableId.forEach(
-        (tableId, input) -> input.foldRows(catalog.getTable(tableId), maxHeapBytes / 2, consumer));
+    foldRows(listTables(catalog), consumer);
+  }
+
+  /** Folds in the order of {@code tables}, a permutation of {@link #listTables}. */
+  void foldRows(List<Table> tables, Consumer<TableChanges> consumer) {
+    tables.forEach(
+        table ->
+            Objects.requireNonNull(inputsByTableId.get(table.getId()))
+                .foldRows(table, maxHeapBytes / 2, consumer));
+  }
+
+  List<Table> listTables(Catalog catalog) {
+    return inputsByTableId.keySet().stream().map(catalog::getTable).toList();
   }
 
   private int getOrAddIndex(Batch batch) {

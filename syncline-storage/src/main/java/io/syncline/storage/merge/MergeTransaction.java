@@ -5,16 +5,20 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.row.Horizon;
+import io.syncline.storage.schema.definition.TableOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Applies or holds received batches inside one transaction. */
@@ -150,13 +154,29 @@ final class MergeTransaction {
     stores.advanceClock(maxClock);
   }
 
+  /**
+   * Lets a local trigger read the merged rows of its parents and of the tables without triggers.
+   */
+  private List<Table> sortForLocalTriggers(List<Table> tables) {
+    Set<Integer> triggeredTableIds = stores.getTriggeredTableIds();
+    if (triggeredTableIds.isEmpty() || tables.size() < 2) {
+      return tables;
+    }
+    return TableOrder.sortParentsFirst(
+        stores.database,
+        tables.stream()
+            .sorted(Comparator.comparing(table -> triggeredTableIds.contains(table.getId())))
+            .toList(),
+        Table::getName);
+  }
+
   private void writeRows(List<Batch> batches) {
     try (DecodedBatches decoded = stores.createDecodedBatches();
         ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       decoded.selectBatches(batches);
       writer.prepareMerge();
       decoded.foldRows(
-          catalog,
+          sortForLocalTriggers(decoded.listTables(catalog)),
           changes -> {
             writer.writeReceivedRows(changes);
             result.addChangedKeys(changes);

@@ -10,6 +10,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.Diagnostics;
@@ -26,8 +27,11 @@ import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -206,11 +210,12 @@ public final class Adoption {
             source.queryList(
                 "SELECT name FROM pragma_table_list WHERE type = 'shadow'",
                 row -> row.getString(0)));
+    Set<SchemaObject> shippedObjects = selectShippedLocalObjects(objects);
     List<String> failedTables = new ArrayList<>();
     for (SchemaObject object : sortForCreation(objects)) {
       diagnostics.setLocation(object.getKey());
       boolean isSkipped =
-          object.isLocal()
+          (object.isLocal() && !shippedObjects.contains(object))
               || object.name().startsWith("sqlite_")
               || shadowTables.contains(object.name())
               || failedTables.stream().anyMatch(object::belongsTo);
@@ -220,6 +225,39 @@ public final class Adoption {
         failedTables.add(object.name());
       }
     }
+  }
+
+  /**
+   * Returns the local_* triggers that name an unreplicated table, and the local objects that they
+   * need.
+   */
+  private Set<SchemaObject> selectShippedLocalObjects(List<SchemaObject> objects) {
+    List<SchemaObject> localObjects = objects.stream().filter(SchemaObject::isLocal).toList();
+    Deque<SchemaObject> pending = new ArrayDeque<>();
+    for (SchemaObject object : localObjects) {
+      if (object.isTrigger()
+          && unreplicatedTables.stream().anyMatch(name -> containsName(object, name))) {
+        pending.add(object);
+      }
+    }
+    Set<SchemaObject> selected = new HashSet<>();
+    while (!pending.isEmpty()) {
+      SchemaObject object = pending.remove();
+      if (selected.add(object)) {
+        localObjects.stream()
+            .filter(
+                other ->
+                    SqlText.isLocalName(other.tableName())
+                        && containsName(object, other.tableName()))
+            .forEach(pending::add);
+      }
+    }
+    return selected;
+  }
+
+  private static boolean containsName(SchemaObject object, String name) {
+    return object.parseSql().getTokens().stream()
+        .anyMatch(token -> SqlText.isSameName(token.getName(), name));
   }
 
   private static List<SchemaObject> sortForCreation(List<SchemaObject> objects) {
