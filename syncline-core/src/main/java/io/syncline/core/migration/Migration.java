@@ -92,6 +92,18 @@ public final class Migration {
     return steps;
   }
 
+  /** Returns the steps that precede the merge of the residual edits. */
+  public List<MigrationStep> getLeadingSteps() {
+    return steps.stream()
+        .takeWhile(step -> !(step instanceof MigrationStep.ExecuteTrailingSql))
+        .toList();
+  }
+
+  /** Returns the steps that follow the merge of the residual edits. */
+  public List<MigrationStep> getTrailingSteps() {
+    return steps.subList(getLeadingSteps().size(), steps.size());
+  }
+
   public ResidualEffects getResidualEffects() {
     return residualEffects;
   }

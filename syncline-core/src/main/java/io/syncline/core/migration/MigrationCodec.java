@@ -13,6 +13,7 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.migration.MigrationStep.ExecuteSql;
+import io.syncline.core.migration.MigrationStep.ExecuteTrailingSql;
 import io.syncline.core.migration.MigrationStep.RedefineTable;
 import io.syncline.core.migration.ResidualEffects.TableUse;
 import io.syncline.core.row.RowKey;
@@ -27,13 +28,14 @@ import java.util.TreeSet;
 
 /**
  * The byte format of a migration; see also {@code FieldCodec} and {@link CatalogCodec}. Format
- * version 1 has statement texts for steps, and ends after the catalog. Version 2 has no batches.
+ * version 1 has statement texts for steps, and ends after the catalog. Version 2 has no batches and
+ * no isTrailing.
  *
  * <pre>
  * migration  formatVersion, name, createdAtMillis, isAdopted, sourceHash[16], previousHash[16],
  *            list of step, catalog, list of table use, clock, list of (siteId, appliedClock),
  *            list of batch
- * step       id of the redefined table or 0, sql
+ * step       id of the redefined table or 0, sql, isTrailing
  * table use  tableId, list of column id, list of key, hasUnlistedKeys
  * batch      tableId, batch header, hash[16], bodyByteCount, list of block hash[16]
  * </pre>
@@ -80,7 +82,10 @@ final class MigrationCodec {
     List<MigrationStep> steps =
         readList(
             reader,
-            input -> formatVersion == 1 ? new ExecuteSql(readText(input)) : readStep(input));
+            input ->
+                formatVersion == 1
+                    ? new ExecuteSql(readText(input))
+                    : readStep(input, formatVersion));
     Catalog catalog = new CatalogCodec(formatVersion).readCatalog(reader);
     ResidualEffects effects =
         formatVersion == 1 ? ResidualEffects.NONE : readResidualEffects(reader, formatVersion);
@@ -93,11 +98,15 @@ final class MigrationCodec {
   private static void writeStep(ByteWriter writer, MigrationStep step) {
     writer.writeVarint(step instanceof RedefineTable redefinition ? redefinition.tableId() : 0);
     writeText(writer, step.sql());
+    writeFlag(writer, step instanceof ExecuteTrailingSql);
   }
 
-  private static MigrationStep readStep(ByteReader reader) {
+  private static MigrationStep readStep(ByteReader reader, int formatVersion) {
     int tableId = reader.readInt("tableId");
     String sql = readText(reader);
+    if (formatVersion >= 3 && readFlag(reader, "isTrailing")) {
+      return new ExecuteTrailingSql(sql);
+    }
     return tableId == 0 ? new ExecuteSql(sql) : new RedefineTable(tableId, sql);
   }
 

@@ -7,6 +7,9 @@ public sealed interface MigrationStep {
   /** DDL that is already rewritten for replication, or a statement on a local table. */
   record ExecuteSql(String sql) implements MigrationStep {}
 
+  /** SQL that runs after the residual edits are merged. No other kind of step follows it. */
+  record ExecuteTrailingSql(String sql) implements MigrationStep {}
+
   /**
    * Gives a table a new definition with the same key, keeping its rowids, indexes and triggers. A
    * column with an old id keeps its values, and a new one gets its derived or default value.

@@ -6,10 +6,14 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.value.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -19,7 +23,8 @@ import java.util.stream.Stream;
  *
  * <p>A write is ignored if its adjacent values give the same result, and the transform converts no
  * other value either: each gives that result or stays unchanged. So an assignment ignores a write,
- * whereas a recoding or a rounding applies it.
+ * whereas a recoding or a rounding applies it. The second condition may hold for the whole chain of
+ * transforms or for one of its steps.
  */
 public final class IgnoredWrites {
   private static final long DISTANT_OFFSET = 1_000_000_000_000_003L;
@@ -62,13 +67,73 @@ public final class IgnoredWrites {
             .allMatch(
                 probe -> deriveResults(successors, row, write.withValue(probe)).equals(results))
         && !isShownInAnyColumn(row, write)
+        && (streamDistantValues(write)
+                .allMatch(
+                    probe -> {
+                      List<Value> probed = deriveResults(successors, row, write.withValue(probe));
+                      return probed.equals(results)
+                          || probed.stream().anyMatch(result -> isSameValue(result, probe));
+                    })
+            || isReplacedByAnyStep(row, write));
+  }
+
+  /** The result of one derivation, and whether it equals the input that it replaces. */
+  private record StepResult(Value value, boolean isUnchanged) {}
+
+  private boolean isReplacedByAnyStep(RowState row, Cell write) {
+    List<Column> steps =
+        table.getColumns().stream()
+            .filter(column -> lineage.replaces(column.id(), write.columnId()))
+            .toList();
+    Map<Value, List<StepResult>> resultsByProbe = new HashMap<>();
+    return IntStream.range(0, steps.size())
+        .anyMatch(
+            index ->
+                isReplacedByStep(
+                    write,
+                    probe ->
+                        resultsByProbe
+                            .computeIfAbsent(
+                                probe, unused -> deriveSteps(steps, row, write.withValue(probe)))
+                            .get(index)));
+  }
+
+  private boolean isReplacedByStep(Cell write, Function<Value, StepResult> step) {
+    StepResult result = step.apply(write.requireValue());
+    Predicate<Value> hasSameResult = probe -> step.apply(probe).value().equals(result.value());
+    return !result.isUnchanged()
+        && streamAdjacentValues(write.requireValue()).allMatch(hasSameResult)
         && streamDistantValues(write)
             .allMatch(
-                probe -> {
-                  List<Value> probed = deriveResults(successors, row, write.withValue(probe));
-                  return probed.equals(results)
-                      || probed.stream().anyMatch(result -> isSameValue(result, probe));
-                });
+                hasSameResult.or(
+                    probe -> step.apply(probe).isUnchanged() || isClamped(probe, step)));
+  }
+
+  /** Returns whether {@code step} maps all from a numeric bound to {@code probe} to that bound. */
+  private static boolean isClamped(Value probe, Function<Value, StepResult> step) {
+    Value bound = step.apply(probe).value();
+    return probe.toObject() instanceof Number probeNumber
+        && bound.toObject() instanceof Number boundNumber
+        && Math.abs(probeNumber.doubleValue() - boundNumber.doubleValue()) > DISTANT_OFFSET / 2.0
+        && step.apply(bound).value().equals(bound);
+  }
+
+  private List<StepResult> deriveSteps(List<Column> steps, RowState row, Cell write) {
+    List<Value> values = deriveResults(steps, row, write);
+    Map<Integer, Value> valuesByColumnId =
+        new HashMap<>(Map.of(write.columnId(), write.requireValue()));
+    List<StepResult> results = new ArrayList<>();
+    for (Column step : steps) {
+      Value value = values.get(results.size());
+      results.add(
+          new StepResult(
+              value,
+              step.getSources().stream()
+                  .flatMap(source -> Stream.ofNullable(valuesByColumnId.get(source.columnId())))
+                  .anyMatch(input -> isSameValue(value, input))));
+      valuesByColumnId.put(step.id(), value);
+    }
+    return results;
   }
 
   private boolean isShownInAnyColumn(RowState row, Cell write) {

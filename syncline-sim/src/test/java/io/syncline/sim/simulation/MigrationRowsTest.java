@@ -79,11 +79,24 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
   @Test
   void keepsNewerEditsThatPinnedSiteMergedBeforeTheRows() {
     laptop.getReplica().getSchema().setPin(1);
-    publishMigration(MIGRATION);
+    publishMigration("REPLACE INTO job VALUES ('a', 'migrated'), ('d', 'seeded')");
     commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('a', 'd')");
 
     syncDevice(laptop);
     assertThat(readJobs(laptop)).containsExactly("a=newer", "b=new", "c=new");
+
+    laptop.getReplica().getSchema().clearPin();
+    assertJobsEverywhere("a=newer", "b=new", "c=new", "d=newer");
+  }
+
+  @Test
+  void pinnedSiteHoldsNewerWritesOfUpdatedColumn() {
+    laptop.getReplica().getSchema().setPin(1);
+    publishMigration(MIGRATION);
+    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('a', 'd')");
+
+    syncDevice(laptop);
+    assertThat(readJobs(laptop)).containsExactly("a=new", "b=new", "c=new");
 
     laptop.getReplica().getSchema().clearPin();
     assertJobsEverywhere("a=newer", "b=migrated", "d=newer");

@@ -109,6 +109,19 @@ public final class MigrationRunner {
     }
   }
 
+  /** Runs the steps that follow the residual edits of {@code migration}, in their transaction. */
+  public void runTrailingSteps(Migration migration) {
+    if (!migration.getTrailingSteps().isEmpty()) {
+      Catalog catalog = migration.getCatalog();
+      runWithoutCapture(
+          catalog,
+          catalog,
+          () -> migration.getTrailingSteps().forEach(step -> database.executeScript(step.sql())));
+      SchemaTable.reloadSchema(database);
+      checkLocalTriggers(catalog);
+    }
+  }
+
   /** Postpones parsing the capture triggers until the write lock is released. */
   private void loadBaselineTables() {
     database.loadStubSchema();

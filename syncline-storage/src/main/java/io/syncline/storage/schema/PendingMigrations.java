@@ -82,6 +82,7 @@ public final class PendingMigrations {
       List<Batch> batches = new ResidualBlocks(database).openBatches(migration);
       if (!batches.isEmpty()) {
         Objects.requireNonNull(residualMerger, "residualMerger").accept(batches);
+        runner.runTrailingSteps(migration);
       }
       new StagedEdits(database).deleteVersion(migration.getVersion());
     }

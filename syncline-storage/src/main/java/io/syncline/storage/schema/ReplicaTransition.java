@@ -48,7 +48,14 @@ final class ReplicaTransition {
 
     discardedWrites.checkAppliedEdits(previous, migration);
     prepared.ifPresent(tables -> tables.startSteps(migration));
-    StepRunner.runSteps(database, previous, migration, this::recordFailure);
+    StepRunner.runSteps(
+        database,
+        previous,
+        migration,
+        migration.getResidualEffects().batches().isEmpty()
+            ? migration.getSteps()
+            : migration.getLeadingSteps(),
+        this::recordFailure);
     prepared.ifPresent(tables -> tables.finishSteps(migration, this::recordFailure));
     missedEdits.checkSealedBatches(migration);
     new StagedEdits(database)

@@ -129,6 +129,9 @@ class LateEditListingTest {
         "UPDATE customer SET price = 120 WHERE phone = 'old' AND price > 110",
         "UPDATE customer SET price = length(phone) WHERE id = 1; UPDATE customer SET price = price * 100",
         "UPDATE customer SET price = min(price, 120)",
+        "UPDATE customer SET price = max(5, min(price, 120))",
+        "UPDATE customer SET price = 120 WHERE price > 120; UPDATE customer SET price = price * 100",
+        "UPDATE customer SET price = price * 100; UPDATE customer SET price = NULL WHERE price > 12000",
         CREATE_COPY
             + "INSERT INTO copy SELECT id, phone, mobile, iif(id = 1, NULL, price) FROM customer"
             + RENAME_COPY
@@ -144,6 +147,7 @@ class LateEditListingTest {
   @ValueSource(
       strings = {
         "UPDATE customer SET price = price / 100",
+        "UPDATE customer SET price = price / 100; UPDATE customer SET price = price * 100",
         "UPDATE customer SET price = 1 WHERE price = 150",
         "UPDATE customer SET phone = CASE phone WHEN 'old' THEN 'known' ELSE 'other' END"
       })

@@ -92,6 +92,23 @@ class MigrationKeyTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE part RENAME TO item; INSERT INTO item(name) VALUES ('new')",
+        """
+    CREATE TABLE copy(id INTEGER PRIMARY KEY, name TEXT); INSERT INTO copy SELECT * FROM part;
+    INSERT INTO copy(name) VALUES ('new');
+    DROP TABLE part; ALTER TABLE copy RENAME TO part; ALTER TABLE part RENAME TO item"""
+      })
+  void doesNotReuseDeletedKeyUnderAnotherTableName(String sql) {
+    fleet.migrate(
+        "CREATE TABLE part(id INTEGER PRIMARY KEY, name TEXT); INSERT INTO part VALUES (1, 'a'), (2, 'b')");
+    fleet.editRows(fleet.headquarters, "DELETE FROM part WHERE id = 2");
+    fleet.migrate(sql);
+    assertRows("SELECT id FROM item WHERE name = 'new'", "3");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "AUTOINCREMENT"})
   void refilledTableGetsKeysOfPlainSqlite(String keyword) {
     fleet.migrate("CREATE TABLE state(id INTEGER PRIMARY KEY " + keyword + ", name TEXT)");

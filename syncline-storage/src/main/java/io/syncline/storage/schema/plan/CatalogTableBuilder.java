@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A column that is only renamed or reordered keeps its id. The target of a transform gets a new
  * one, and so does each source that is kept, so that only older versions write the id that the
- * transform reads.
+ * transform reads. So does the target of a residual statement, whose newer writes a site on an
+ * older version then holds.
  */
 final class CatalogTableBuilder {
   private final TableLineage lineage;
@@ -125,6 +126,7 @@ final class CatalogTableBuilder {
       if (stored != null
           && (column.isKey()
               || (readerCounts.getOrDefault(stored.id(), 0) == 1
+                  && !lineage.getState(column.name()).isResidual()
                   && stored.strictType() == info.findStrictType(column)
                   && isSameColumn(table, stored, column)))) {
         keepId(stored, column);

@@ -9,6 +9,7 @@ import io.syncline.storage.schema.definition.SchemaObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The statements of a file on local tables, which every site runs as they are written. Those at the
@@ -22,12 +23,13 @@ final class LocalStatements {
   private final TransformTriggers transformTriggers;
   private final LocalDataFlow dataFlow;
   private boolean isLeading = true;
+  private OptionalInt residualIndex = OptionalInt.empty();
 
   LocalStatements(DraftObjects draft, LocalDataFlow dataFlow, Diagnostics diagnostics) {
     this.dataFlow = dataFlow;
     this.draft = draft;
     this.diagnostics = diagnostics;
-    transformTriggers = new TransformTriggers(draft);
+    transformTriggers = new TransformTriggers(draft, trailingEntries);
   }
 
   TransformTriggers getTransformTriggers() {
@@ -42,6 +44,17 @@ final class LocalStatements {
     return trailingEntries;
   }
 
+  /** Returns how many trailing entries precede the last residual statement, if there is one. */
+  OptionalInt getResidualIndex() {
+    return residualIndex;
+  }
+
+  /** Records that {@code statement}, the last one so far, can cause residual edits. */
+  void recordResidualStatement(SqlStatement statement) {
+    residualIndex = OptionalInt.of(trailingEntries.size());
+    transformTriggers.traceResidualStatement(statement);
+  }
+
   /** Records {@code entry}, before the draft runs it, and returns true if sites run it too. */
   boolean recordIfLocal(MigrationScript.Entry entry) {
     SqlStatement statement = entry.parsed();
@@ -52,10 +65,13 @@ final class LocalStatements {
         : writesLocalTable(statement)) {
       (isLeading ? leadingEntries : trailingEntries).add(entry);
       dataFlow.traceLocalStatement(statement, !isLeading);
+      if (statement.getKind().isDefinition()) {
+        transformTriggers.invalidateDefinitions();
+      }
     } else {
       isLeading = false;
       dataFlow.traceReplicatedStatement(statement);
-      transformTriggers.traceStatement(statement, trailingEntries);
+      transformTriggers.traceStatement(statement);
       return false;
     }
     return true;

@@ -4,7 +4,9 @@ import static io.syncline.core.sql.SqlText.foldCase;
 
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,18 +16,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds the DROP TABLE statements that are steps of a rebuild: the file has read the table into
- * another one, and ends with a table under one of its names.
+ * Finds the DROP TABLE statements that are steps of a rebuild: the file copies the table, directly
+ * or through others, into the table that finally has one of its names.
  */
 final class RebuildDrops {
   private final Map<String, TableState> tablesByName = new HashMap<>();
-  private final Set<String> definedNames = new HashSet<>();
   private final Map<Integer, TableState> droppedTablesByIndex = new HashMap<>();
   private int statementIndex;
 
   private static final class TableState {
     final List<String> names = new ArrayList<>();
-    boolean isCopied;
+
+    /** The tables and views that the file fills from this one. */
+    final Set<TableState> copies = new HashSet<>();
   }
 
   private RebuildDrops() {}
@@ -35,48 +38,53 @@ final class RebuildDrops {
     RebuildDrops drops = new RebuildDrops();
     statements.forEachOrdered(drops::addStatement);
     return drops.droppedTablesByIndex.entrySet().stream()
-        .filter(drop -> drop.getValue().isCopied)
-        .filter(drop -> drop.getValue().names.stream().anyMatch(drops.definedNames::contains))
+        .filter(drop -> drops.isRebuilt(drop.getValue()))
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
+  }
+
+  private boolean isRebuilt(TableState table) {
+    Set<TableState> copies = new HashSet<>();
+    Deque<TableState> pendingTables = new ArrayDeque<>(List.of(table));
+    while (!pendingTables.isEmpty()) {
+      pendingTables.remove().copies.stream().filter(copies::add).forEach(pendingTables::add);
+    }
+    return table.names.stream().map(tablesByName::get).anyMatch(copies::contains);
   }
 
   private void addStatement(SqlStatement statement) {
     if (statement.getKind() == StatementKind.DROP_TABLE) {
       droppedTablesByIndex.put(statementIndex, removeTable(statement.getObjectName()));
-    } else if (statement.getKind() == StatementKind.CREATE_TABLE) {
-      markSources(statement);
-      defineTable(statement.getObjectName(), new TableState());
-    } else if (statement.getKind() == StatementKind.CREATE_VIEW
-        || (statement.getKind() == StatementKind.DATA_CHANGE
-            && statement.containsSequence("INTO"))) {
-      markSources(statement);
+    } else if (statement.getKind() == StatementKind.CREATE_TABLE
+        || statement.getKind() == StatementKind.CREATE_VIEW) {
+      markSources(statement, statement.getObjectName());
+    } else if (statement.getKind() == StatementKind.DATA_CHANGE
+        && statement.containsSequence("INTO")) {
+      statement.findWrittenTables().forEach(name -> markSources(statement, name));
     }
     statement
         .findNewTableName()
-        .ifPresent(name -> defineTable(name, removeTable(statement.getObjectName())));
+        .ifPresent(
+            name -> tablesByName.put(foldCase(name), removeTable(statement.getObjectName())));
     statementIndex++;
   }
 
   /** Every name after the first FROM counts as a table that {@code statement} reads. */
-  private void markSources(SqlStatement statement) {
+  private void markSources(SqlStatement statement, String targetName) {
+    TableState target = getTable(targetName);
     statement.getTokens().stream()
         .dropWhile(token -> !token.matches("FROM"))
-        .map(token -> foldCase(token.getName()))
-        .map(name -> tablesByName.computeIfAbsent(name, unused -> new TableState()))
-        .forEach(table -> table.isCopied = true);
+        .forEach(token -> getTable(token.getName()).copies.add(target));
   }
 
-  private void defineTable(String name, TableState table) {
-    tablesByName.put(foldCase(name), table);
-    definedNames.add(foldCase(name));
+  private TableState getTable(String name) {
+    return tablesByName.computeIfAbsent(foldCase(name), unused -> new TableState());
   }
 
   private TableState removeTable(String name) {
     String foldedName = foldCase(name);
     TableState table = tablesByName.getOrDefault(foldedName, new TableState());
     tablesByName.remove(foldedName);
-    definedNames.remove(foldedName);
     table.names.add(foldedName);
     return table;
   }

@@ -111,6 +111,11 @@ final class ResidualFootprint {
       table.markResidualRows();
       if (table.hasDeletedRows()) {
         addAllColumns(table); // An inserted row can replace one with the same key.
+        if (statement.containsSequence("SELECT")) {
+          listColumns(table).stream()
+              .filter(name -> !isKeyColumn(table, name))
+              .forEach(table::markResidual);
+        }
       }
     }
   }

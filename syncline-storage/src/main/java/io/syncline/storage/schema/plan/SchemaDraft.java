@@ -97,6 +97,7 @@ public final class SchemaDraft implements AutoCloseable {
     }
     session.finishScript();
     localDataFlow.checkTrailingReads();
+    localStatements.getTransformTriggers().checkUpdateCoverage(diagnostics);
     SchemaObject.readTemporaryObjects(database).stream()
         .filter(SchemaObject::isTable)
         .map(table -> objects.findLineage(table.name()))
@@ -186,6 +187,10 @@ public final class SchemaDraft implements AutoCloseable {
       diagnostics.addLineEffect(entry.line(), "affects only the keys that this file assigns");
     } else {
       boolean isTransform = dataTracer.traceStatement(entry, session.isEnforcingForeignKeys());
+      // A copy becomes residual if its target does not continue its source.
+      if (!isTransform || entry.parsed().containsSequence("INTO")) {
+        localStatements.recordResidualStatement(entry.parsed());
+      }
       recordEffect(
           entry,
           isTransform ? TRANSFORM_EFFECT : "runs once at headquarters; no late edit can miss it");
@@ -195,6 +200,7 @@ public final class SchemaDraft implements AutoCloseable {
   private void recordEffect(MigrationScript.Entry entry, String effectWithoutFootprint) {
     List<String> tableNames = footprint.drainTableNames();
     if (!tableNames.isEmpty()) {
+      localStatements.recordResidualStatement(entry.parsed());
       dependsOnRows = true;
       diagnostics.addLineEffect(
           entry.line(), "runs once at headquarters; " + describeMissedEdits(tableNames));

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 
 import io.syncline.core.migration.MigrationStep;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.core.schema.VirtualTableRules;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -41,6 +43,8 @@ public final class StepPlanner {
   private final Diagnostics diagnostics;
   private final List<MigrationStep> steps = new ArrayList<>();
   private final Map<String, SchemaObject> targetsByKey = new HashMap<>();
+  private final Set<String> suspendedKeys = new HashSet<>();
+  private boolean isAfterResidualEdits;
 
   /** The steps run on {@code database}, which has the objects of {@code previous} and no rows. */
   public StepPlanner(
@@ -57,6 +61,9 @@ public final class StepPlanner {
     try {
       TableSteps tableSteps = new TableSteps(database, steps, diagnostics);
       ObjectRules rules = new ObjectRules(database, previous, target, diagnostics);
+      SchemaObject.readApplicationObjects(database).stream()
+          .filter(localStatements.getTransformTriggers()::isSuspended)
+          .forEach(trigger -> suspendedKeys.add(trigger.getKey()));
       dropObsoleteObjects(SchemaObject::isLocal);
       localStatements.getLeadingEntries().forEach(this::runLocalStatement);
       diagnostics.setLocation("schema");
@@ -75,7 +82,13 @@ public final class StepPlanner {
         addTransformTriggers(table.table().getId(), transformTriggers);
       }
       createObjects(object -> !object.isTrigger(), rules);
-      localStatements.getTrailingEntries().forEach(this::runLocalStatement);
+      List<MigrationScript.Entry> entries = localStatements.getTrailingEntries();
+      int residualIndex = localStatements.getResidualIndex().orElse(entries.size());
+      entries.subList(0, residualIndex).forEach(this::runLocalStatement);
+      if (localStatements.getResidualIndex().isPresent()) {
+        planResidualEdits(localStatements.getTransformTriggers().listResidualTriggers());
+      }
+      entries.subList(residualIndex, entries.size()).forEach(this::runLocalStatement);
       createObjects(SchemaObject::isTrigger, rules);
       rules.checkSchema();
     } catch (StorageException e) {
@@ -93,14 +106,11 @@ public final class StepPlanner {
         || redefinition.tableId() != tableId) {
       return;
     }
-    String tableName = target.catalog().getTable(tableId).getName();
     for (SchemaObject traced : triggers) {
       if (SchemaObject.find(database, "trigger", traced.name()).isEmpty()
           && traced.parseSql().findWrittenTables().stream()
               .anyMatch(target.catalog()::hasLocalObject)) {
-        Stream.concat(Stream.of(traced), Stream.ofNullable(targetsByKey.get(traced.getKey())))
-            .filter(trigger -> trigger.belongsTo(tableName) && canCompileTrigger(trigger))
-            .findFirst()
+        findCompilableTrigger(traced, table -> table.getId() == tableId)
             .ifPresent(
                 trigger -> {
                   MigrationStep drop = new MigrationStep.ExecuteSql(trigger.getDropSql());
@@ -113,6 +123,56 @@ public final class StepPlanner {
     }
   }
 
+  /**
+   * Makes {@code versions} exist while sites merge the residual edits, and later steps follow that
+   * merge. If a trigger that stays cannot compile without those steps, the merge comes last.
+   */
+  private void planResidualEdits(List<TransformTriggers.TriggerVersion> versions) {
+    List<SchemaObject> localTriggers =
+        SchemaObject.readApplicationObjects(database).stream()
+            .filter(object -> object.isTrigger() && object.isLocal())
+            .toList();
+    if (!ReferenceRules.findBrokenObjects(database, localTriggers).isEmpty()) {
+      return;
+    }
+    List<SchemaObject> missingTriggers = new ArrayList<>();
+    for (TransformTriggers.TriggerVersion version : versions) {
+      if (SchemaObject.find(database, "trigger", version.trigger.name()).isEmpty()) {
+        Optional<SchemaObject> trigger =
+            findCompilableTrigger(
+                version.trigger,
+                table ->
+                    !version.isDropped
+                        || version.originId == 0
+                        || table.getId() == version.originId);
+        if (trigger.isEmpty() && !version.isDropped) {
+          return;
+        }
+        trigger.ifPresent(missingTriggers::add);
+      }
+    }
+    for (SchemaObject trigger : missingTriggers) {
+      executeStep(trigger.getDropSql());
+      executeStep(trigger.sql());
+    }
+    isAfterResidualEdits = true;
+    missingTriggers.forEach(trigger -> executeStep(trigger.getDropSql()));
+  }
+
+  /**
+   * Returns {@code traced}, or else the final trigger of its name, on a table in {@code
+   * tableFilter}.
+   */
+  private Optional<SchemaObject> findCompilableTrigger(
+      SchemaObject traced, Predicate<Table> tableFilter) {
+    return Stream.concat(Stream.of(traced), Stream.ofNullable(targetsByKey.get(traced.getKey())))
+        .filter(
+            trigger ->
+                target.catalog().findLiveTable(trigger.tableName()).filter(tableFilter).isPresent())
+        .filter(this::canCompileTrigger)
+        .findFirst();
+  }
+
   /** SQLite would accept an OF clause that names a missing column. */
   private boolean canCompileTrigger(SchemaObject trigger) {
     TableInfo table = TableInfo.readTable(database, trigger.tableName());
@@ -120,7 +180,8 @@ public final class StepPlanner {
     boolean canCompile = ReferenceRules.findBrokenObjects(database, List.of(trigger)).isEmpty();
     trigger.drop(database);
     return canCompile
-        && UpdateTrigger.parseTrigger(trigger).orElseThrow().columnNames().stream()
+        && UpdateTrigger.parseTrigger(trigger).stream()
+            .flatMap(update -> update.columnNames().stream())
             .allMatch(name -> table.findColumn(name).isPresent());
   }
 
@@ -145,7 +206,9 @@ public final class StepPlanner {
 
   private boolean isCurrent(SchemaObject object) {
     SchemaObject expected = targetsByKey.get(object.getKey());
-    return expected != null && object.hasSameDefinition(expected.sql());
+    return expected != null
+        && !suspendedKeys.contains(object.getKey())
+        && object.hasSameDefinition(expected.sql());
   }
 
   /** Creation order decides the firing order, so only the oldest triggers of a table can stay. */
@@ -216,6 +279,9 @@ public final class StepPlanner {
 
   private void executeStep(String sql) {
     database.executeScript(sql);
-    steps.add(new MigrationStep.ExecuteSql(sql));
+    steps.add(
+        isAfterResidualEdits
+            ? new MigrationStep.ExecuteTrailingSql(sql)
+            : new MigrationStep.ExecuteSql(sql));
   }
 }

@@ -2,73 +2,281 @@ package io.syncline.storage.schema.plan;
 
 import static io.syncline.core.sql.SqlText.foldCase;
 
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
-import io.syncline.core.sql.StatementKind;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.UpdateTrigger;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The local UPDATE triggers that exist while a file writes their table. A site needs them during
- * the table's transforms, also if the file creates, changes or drops them.
+ * Traces which local triggers exist while a file writes their table. A site needs those during the
+ * table's transforms and residual edits, also if the file creates, changes or drops them.
  */
 final class TransformTriggers {
   private final DraftObjects draft;
-  private final Map<String, SchemaObject> triggersByName = new LinkedHashMap<>();
-  private final Set<String> createdNames = new HashSet<>();
+  private final List<MigrationScript.Entry> trailingEntries;
 
-  /** The recorded triggers that the file has not dropped, and whose text a rename can change. */
-  private final Set<String> liveNames = new HashSet<>();
+  /** In the creation order of each name's last version. */
+  private final Map<String, List<TriggerVersion>> versionsByName = new LinkedHashMap<>();
 
-  TransformTriggers(DraftObjects draft) {
+  private final Set<TableWrite> writes = new HashSet<>();
+  private int definitionCount;
+  private int refreshedDefinitionCount = -1;
+
+  /**
+   * The statements that write a table between two definitions.
+   *
+   * @param originId the table's id in the previous version, or 0
+   * @param assignedColumns results of {@link #identifyColumns}; empty without a SET clause
+   */
+  private record TableWrite(
+      int definitionCount, int originId, boolean isCopy, Set<String> assignedColumns) {}
+
+  /** A trigger from its CREATE, or the start of the file, to its DROP. */
+  static final class TriggerVersion {
+    /** The last definition, since renames change the text. */
+    SchemaObject trigger;
+
+    int originId;
+    boolean isDropped;
+    private final boolean isCreatedByFile;
+    private final Set<TableWrite> firingWrites = new HashSet<>();
+    private boolean seesResidualEdits;
+
+    /** The columns of the OF clause, or null unless it is an UPDATE trigger. */
+    private @Nullable Set<String> updateColumns;
+
+    private TriggerVersion(SchemaObject trigger, boolean isCreatedByFile) {
+      this.trigger = trigger;
+      this.isCreatedByFile = isCreatedByFile;
+    }
+
+    private boolean matchesWrite(TableWrite write) {
+      return originId != 0
+          && write.originId() == originId
+          && (updateColumns == null
+              || (updateColumns.isEmpty()
+                  ? !write.assignedColumns().isEmpty()
+                  : !Collections.disjoint(updateColumns, write.assignedColumns())));
+    }
+  }
+
+  /** The caller appends to {@code trailingEntries} as the file proceeds. */
+  TransformTriggers(DraftObjects draft, List<MigrationScript.Entry> trailingEntries) {
     this.draft = draft;
+    this.trailingEntries = trailingEntries;
   }
 
   /** Call for each statement that is not on a local table, before the draft runs it. */
-  void traceStatement(SqlStatement statement, List<MigrationScript.Entry> trailingEntries) {
+  void traceStatement(SqlStatement statement) {
+    refreshDefinitions();
     if (statement.getKind().isDefinition()) {
-      refreshDefinitions();
-      if (statement.getKind() == StatementKind.CREATE_TRIGGER) {
-        createdNames.add(foldCase(statement.getObjectName()));
-      }
-    } else if (statement.containsSequence("UPDATE")) {
-      for (SchemaObject object : SchemaObject.readApplicationObjects(draft.getDatabase())) {
-        if (object.isLocal()
-            && statement.findWrittenTables().stream().anyMatch(object::belongsTo)
-            && UpdateTrigger.parseTrigger(object).isPresent()
-            && !needsTrailingEntry(object, trailingEntries)) {
-          triggersByName.put(foldCase(object.name()), object);
-          liveNames.add(foldCase(object.name()));
-        }
+      definitionCount++;
+      return;
+    }
+    for (String name : statement.findWrittenTables()) {
+      TableLineage table = draft.findLineage(name);
+      if (table != null) {
+        TableWrite write =
+            new TableWrite(
+                definitionCount,
+                getOriginId(table),
+                !table.isOriginal(),
+                identifyColumns(table, StatementReach.findAssignedColumns(statement, draft)));
+        writes.add(write);
+        streamLiveVersions()
+            .filter(version -> version.trigger.belongsTo(name) && version.matchesWrite(write))
+            .filter(version -> version.updateColumns == null || !needsTrailingEntry(version))
+            .forEach(version -> version.firingWrites.add(write));
       }
     }
   }
 
-  /** Returns each trigger's last definition before it was dropped or the file ended. */
-  Collection<SchemaObject> listTriggers() {
+  /** Call for each definition of a local table, which can rename what a trigger uses. */
+  void invalidateDefinitions() {
+    refreshedDefinitionCount = -1;
+  }
+
+  /** Call for each statement that can cause residual edits, after {@link #traceStatement}. */
+  void traceResidualStatement(SqlStatement statement) {
+    if (streamLiveVersions().allMatch(version -> version.seesResidualEdits)) {
+      return;
+    }
+    // A definition has no written tables, although DROP TABLE can cascade.
+    List<String> tableNames =
+        Stream.concat(
+                Stream.of(statement),
+                StatementReach.findIndirectStatements(statement, draft, true).stream())
+            .flatMap(source -> source.findWrittenTables().stream())
+            .toList();
+    streamLiveVersions()
+        .filter(
+            version ->
+                statement.getKind().isDefinition()
+                    || tableNames.stream().anyMatch(version.trigger::belongsTo))
+        .forEach(version -> version.seesResidualEdits = true);
+  }
+
+  /**
+   * Refuses a trigger that exists for only some of the UPDATEs that a site combines into one. Call
+   * after the last statement, and before the methods that return results.
+   */
+  void checkUpdateCoverage(Diagnostics diagnostics) {
     refreshDefinitions();
-    return triggersByName.values();
+    for (SchemaObject trigger : listTriggers()) {
+      List<TableWrite> missedWrites = listMissedWrites(trigger);
+      if (!missedWrites.isEmpty()
+          && writes.stream()
+              .noneMatch(
+                  write -> write.isCopy() && write.originId() == missedWrites.get(0).originId())
+          && trigger.parseSql().findWrittenTables().stream().anyMatch(this::keepsLocalRows)) {
+        diagnostics.setLocation(trigger.getKey());
+        diagnostics.addObstacle(
+            Text.format(
+                "sites run the file's UPDATEs of %s as one, and the trigger exists for only some of them",
+                trigger.tableName()),
+            "split the file where it creates or drops the trigger");
+      }
+    }
+  }
+
+  /** Returns the triggers that the file's UPDATE statements fire. */
+  Collection<SchemaObject> listTriggers() {
+    return listLastVersions(
+            version -> version.updateColumns != null && !version.firingWrites.isEmpty())
+        .stream()
+        .map(version -> version.trigger)
+        .toList();
+  }
+
+  /** Returns the triggers that exist while a residual statement writes their table. */
+  List<TriggerVersion> listResidualTriggers() {
+    return listLastVersions(version -> version.seesResidualEdits);
+  }
+
+  /** Returns whether a site must drop {@code object} even if the file restores its definition. */
+  boolean isSuspended(SchemaObject object) {
+    List<TriggerVersion> versions = getVersions(object);
+    return object.isTrigger()
+        && versions.size() > 1
+        && (versions.size() > 2
+            || !listMissedWrites(object).isEmpty()
+            || usesTrailingTable(object));
+  }
+
+  private List<TableWrite> listMissedWrites(SchemaObject trigger) {
+    List<TriggerVersion> versions = getVersions(trigger);
+    return writes.stream()
+        .filter(write -> versions.stream().anyMatch(version -> version.matchesWrite(write)))
+        .filter(
+            write -> versions.stream().noneMatch(version -> version.firingWrites.contains(write)))
+        .toList();
+  }
+
+  /** Returns whether {@code tableName} is a local table that the file neither drops nor refills. */
+  private boolean keepsLocalRows(String tableName) {
+    return draft.isLocal(tableName)
+        && draft.findObject("table", tableName).isPresent()
+        && trailingEntries.stream()
+            .map(MigrationScript.Entry::parsed)
+            .filter(statement -> statement.containsName(tableName))
+            .flatMap(statement -> statement.getTokens().stream())
+            .noneMatch(token -> token.matches("FROM") || token.text().equals("'rebuild'"));
   }
 
   /** Sites fill the table of such a new trigger after the transforms, from their results. */
-  private boolean needsTrailingEntry(SchemaObject trigger, List<MigrationScript.Entry> entries) {
-    return createdNames.contains(foldCase(trigger.name()))
-        && entries.stream()
-            .flatMap(entry -> entry.parsed().findWrittenTables().stream())
-            .anyMatch(trigger.parseSql()::containsName);
+  private boolean needsTrailingEntry(TriggerVersion version) {
+    TriggerVersion first = getVersions(version.trigger).get(0);
+    return (first.isCreatedByFile || !first.trigger.hasSameDefinition(version.trigger.sql()))
+        && usesTrailingTable(version.trigger);
+  }
+
+  private boolean usesTrailingTable(SchemaObject trigger) {
+    return trailingEntries.stream()
+        .flatMap(entry -> entry.parsed().findWrittenTables().stream())
+        .anyMatch(trigger.parseSql()::containsName);
+  }
+
+  private List<TriggerVersion> getVersions(SchemaObject trigger) {
+    return versionsByName.getOrDefault(foldCase(trigger.name()), List.of());
+  }
+
+  private List<TriggerVersion> listLastVersions(Predicate<TriggerVersion> filter) {
+    return versionsByName.values().stream()
+        .flatMap(
+            versions -> versions.stream().filter(filter).reduce((first, second) -> second).stream())
+        .toList();
+  }
+
+  private Stream<TriggerVersion> streamLiveVersions() {
+    return versionsByName.values().stream()
+        .flatMap(List::stream)
+        .filter(version -> !version.isDropped);
   }
 
   private void refreshDefinitions() {
-    for (String name : List.copyOf(liveNames)) {
-      draft
-          .findObject("trigger", name)
-          .ifPresentOrElse(
-              trigger -> triggersByName.put(name, trigger), () -> liveNames.remove(name));
+    if (refreshedDefinitionCount == definitionCount) {
+      return;
     }
+    refreshedDefinitionCount = definitionCount;
+    Set<TriggerVersion> droppedVersions =
+        streamLiveVersions().collect(Collectors.toCollection(HashSet::new));
+    for (SchemaObject object : SchemaObject.readApplicationObjects(draft.getDatabase())) {
+      TableLineage table = draft.findLineage(object.tableName());
+      if (object.isTrigger() && object.isLocal() && table != null) {
+        TriggerVersion version =
+            getVersions(object).stream()
+                .filter(known -> !known.isDropped)
+                .findFirst()
+                .orElseGet(() -> addVersion(object));
+        droppedVersions.remove(version);
+        version.trigger = object;
+        version.originId = getOriginId(table);
+        version.updateColumns =
+            UpdateTrigger.parseTrigger(object)
+                .map(trigger -> identifyColumns(table, trigger.columnNames()))
+                .orElse(null);
+      }
+    }
+    droppedVersions.forEach(version -> version.isDropped = true);
+  }
+
+  private TriggerVersion addVersion(SchemaObject trigger) {
+    TriggerVersion version = new TriggerVersion(trigger, definitionCount > 0);
+    List<TriggerVersion> versions = new ArrayList<>(getVersions(trigger));
+    versions.add(version);
+    versionsByName.remove(foldCase(trigger.name()));
+    versionsByName.put(foldCase(trigger.name()), versions);
+    return version;
+  }
+
+  private static int getOriginId(TableLineage table) {
+    Table origin = table.getOrigin();
+    return origin == null ? 0 : origin.getId();
+  }
+
+  /** Returns the case-folded names that {@code columnNames} had before the file renamed them. */
+  private static Set<String> identifyColumns(TableLineage table, Collection<String> columnNames) {
+    Set<String> originalNames = new HashSet<>();
+    for (String name : columnNames) {
+      TableLineage.ColumnState state = table.findState(name);
+      Column predecessor = state == null ? null : state.predecessor();
+      originalNames.add(foldCase(predecessor == null ? name : predecessor.name()));
+    }
+    return originalNames;
   }
 }

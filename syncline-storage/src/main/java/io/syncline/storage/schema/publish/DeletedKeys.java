@@ -1,5 +1,6 @@
 package io.syncline.storage.schema.publish;
 
+import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.row.RowKey;
@@ -9,10 +10,13 @@ import io.syncline.storage.capture.KeyLayout;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.plan.MigrationScript;
 import io.syncline.storage.sqlite.Database;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 
 /**
@@ -23,24 +27,51 @@ final class DeletedKeys {
   private final ReplicaSchema replica;
   private final Database database;
   private final Map<String, Long> maxKeysByTable = new HashMap<>();
+  private final Set<Integer> writtenTableIds = new HashSet<>();
 
-  /** {@code replica} has no unsealed edits. */
-  DeletedKeys(ReplicaSchema replica) {
+  /** The case-folded names that the script's renames connect. Those of a group share one set. */
+  private final Map<String, Set<String>> aliasesByName = new HashMap<>();
+
+  /** {@code replica} has no unsealed edits. {@code script} writes {@code writtenTables}. */
+  DeletedKeys(ReplicaSchema replica, MigrationScript script, List<Table> writtenTables) {
     this.replica = replica;
     database = replica.getDatabase();
+    writtenTables.forEach(table -> writtenTableIds.add(table.getId()));
+    script
+        .streamEntries()
+        .map(MigrationScript.Entry::parsed)
+        .forEach(
+            statement ->
+                statement
+                    .findNewTableName()
+                    .ifPresent(name -> addRename(statement.getObjectName(), name)));
   }
 
-  /** Returns the largest deleted INTEGER PRIMARY KEY above the rows of {@code tableName}, or 0. */
+  /**
+   * Returns the largest deleted INTEGER PRIMARY KEY above the rows of the table that {@code
+   * tableName} is or replaces at any point of the script, or 0.
+   */
   long findMaxKey(String tableName) {
     return maxKeysByTable.computeIfAbsent(
         tableName,
         name ->
-            replica
-                .getCatalog()
-                .findLiveTable(name)
+            getAliases(name).stream()
+                .flatMap(alias -> replica.getCatalog().findLiveTable(alias).stream())
+                .filter(table -> writtenTableIds.contains(table.getId()))
                 .filter(table -> TableInfo.readTable(database, table.getName()).hasRowidAlias())
-                .map(this::scanTombstones)
+                .mapToLong(this::scanTombstones)
+                .max()
                 .orElse(0L));
+  }
+
+  private void addRename(String oldName, String newName) {
+    Set<String> aliases = new HashSet<>(getAliases(oldName));
+    aliases.addAll(getAliases(newName));
+    aliases.forEach(name -> aliasesByName.put(name, aliases));
+  }
+
+  private Set<String> getAliases(String name) {
+    return aliasesByName.getOrDefault(foldCase(name), Set.of(foldCase(name)));
   }
 
   private long scanTombstones(Table table) {

@@ -175,13 +175,17 @@ public final class MigrationDryRun implements AutoCloseable {
       PlainScriptRun.runScript(copy, script, draft.getHeader().createdAtMillis(), resultFile);
     }
     copy.addMigration(draft);
+    Migration leadingPart =
+        new Migration(
+            draft.getHeader(), draft.getLeadingSteps(), draft.getCatalog(), ResidualEffects.NONE);
     copy.getRunner()
-        .runInTransaction(() -> copy.getPendingMigrations().runMigrations(List.of(draft)));
+        .runInTransaction(() -> copy.getPendingMigrations().runMigrations(List.of(leadingPart)));
     ResidualEffects effects =
         script == null
             ? new ResidualEffects(
                 List.of(), 0, canMissLateEdits(plan) ? appliedClocks : Map.of(), List.of())
             : applyDifferences(draft, script, amounts);
+    copy.getRunner().runInTransaction(() -> copy.getRunner().runTrailingSteps(draft));
     Migration.Header header = draft.getHeader();
     Hash previousHash =
         results.isEmpty()

@@ -33,9 +33,9 @@ final class PlainScriptRun {
   private final Database database;
   private final KeyRunAllocator keyAllocator;
 
-  private PlainScriptRun(Database database, ReplicaSchema replica) {
+  private PlainScriptRun(Database database, DeletedKeys deletedKeys) {
     this.database = database;
-    keyAllocator = new KeyRunAllocator(database, new DeletedKeys(replica));
+    keyAllocator = new KeyRunAllocator(database, deletedKeys);
   }
 
   /**
@@ -49,9 +49,12 @@ final class PlainScriptRun {
         Database database = Database.open(resultFile, Clock.SYSTEM)) {
       timeFunctions.installOn(database, script.sql());
       database.executeScript("PRAGMA synchronous = OFF");
-      PlainScriptRun run = new PlainScriptRun(database, replica);
+      MigrationScript statements = new MigrationScript(script.sql());
+      PlainScriptRun run =
+          new PlainScriptRun(
+              database, new DeletedKeys(replica, statements, script.writtenTables()));
       database.runInTransaction(() -> run.restoreDeclaredSchema(replica.getCatalog(), script));
-      run.runStatements(new MigrationScript(script.sql()));
+      run.runStatements(statements);
     }
   }
 

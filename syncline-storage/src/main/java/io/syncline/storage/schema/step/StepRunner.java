@@ -8,6 +8,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -22,16 +23,20 @@ public final class StepRunner {
 
   /** Moves {@code database}, which has the schema of {@code previous}, to the next version. */
   public static void runSteps(Database database, Catalog previous, Migration migration) {
-    runSteps(database, previous, migration, (table, column, key) -> {});
+    runSteps(database, previous, migration, migration.getSteps(), (table, column, key) -> {});
   }
 
-  /** Also reports failed expressions to {@code listener}. */
+  /** Runs only {@code steps}, and reports failed expressions to {@code listener}. */
   public static void runSteps(
-      Database database, Catalog previous, Migration migration, FailureListener listener) {
+      Database database,
+      Catalog previous,
+      Migration migration,
+      List<MigrationStep> steps,
+      FailureListener listener) {
     Catalog catalog = migration.getCatalog();
     Map<Integer, TableRedefinition> redefinitions =
         TableRedefinition.prepareTables(database, previous, migration);
-    for (MigrationStep step : migration.getSteps()) {
+    for (MigrationStep step : steps) {
       if (step instanceof RedefineTable redefinition) {
         TableRedefinition table = Objects.requireNonNull(redefinitions.get(redefinition.tableId()));
         table.redefineTable(step.sql(), listener);
