@@ -109,6 +109,15 @@ public final class Table {
     return column.addedVersion() > createdVersion;
   }
 
+  /** Returns whether row clocks still have a cell for each column of the older {@code previous}. */
+  public boolean keepsClocksOf(Table previous) {
+    return !isDropped()
+        && previous.getCellColumns().stream()
+            .allMatch(
+                column ->
+                    !getColumn(column.id()).isDropped() || getLineage().isSource(column.id()));
+  }
+
   /** Returns whether copying a row of the older version {@code previous} gives it its key. */
   public boolean hasKeyValuesOf(Table previous) {
     return keyColumns.stream()

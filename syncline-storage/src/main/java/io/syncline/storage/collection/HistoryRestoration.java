@@ -296,13 +296,7 @@ public final class HistoryRestoration {
     Catalog sourceCatalog = schema.findMigration(sourceVersion).orElseThrow().getCatalog();
     Set<Integer> tableIds = new HashSet<>();
     for (Table table : schema.getCatalog().getLiveTables()) {
-      Table later = sourceCatalog.getTable(table.getId());
-      if (later.isDropped()
-          || table.getCellColumns().stream()
-              .anyMatch(
-                  column ->
-                      later.getColumn(column.id()).isDropped()
-                          && !later.getLineage().isSource(column.id()))) {
+      if (!sourceCatalog.getTable(table.getId()).keepsClocksOf(table)) {
         tableIds.add(table.getId());
       }
     }

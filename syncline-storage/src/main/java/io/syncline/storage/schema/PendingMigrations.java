@@ -5,9 +5,11 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
@@ -136,6 +138,13 @@ public final class PendingMigrations {
   }
 
   private boolean tryGroup(List<Migration> group) {
+    if (needsClocksBeyondPin(group.get(0))) {
+      storeFailure(
+          Text.format(
+              "migration %s needs row clocks that this site has collected and cannot fetch while it is pinned; run `syncline unpin`",
+              group.get(0)));
+      return false;
+    }
     Runnable transaction = () -> runner.runInTransaction(() -> runIfNext(group));
     long startNanos = clock.getMonotonicNanos();
     try {
@@ -161,6 +170,23 @@ public final class PendingMigrations {
       }
       return false;
     }
+  }
+
+  /** Returns whether the pin would keep residual edits of {@code migration} in the quarantine. */
+  private boolean needsClocksBeyondPin(Migration migration) {
+    if (getTargetVersion() == schema.getLatestVersion()) {
+      return false;
+    }
+    return migration.getResidualEffects().batches().stream()
+        .filter(batch -> batch.header().minClock() < Horizon.readHorizon(database).clock())
+        .map(batch -> getTableAt(getTargetVersion(), batch.tableId()))
+        .filter(table -> !table.isDropped() && table.getCreatedVersion() < migration.getVersion())
+        .anyMatch(
+            table -> !getTableAt(schema.getLatestVersion(), table.getId()).keepsClocksOf(table));
+  }
+
+  private Table getTableAt(int version, int tableId) {
+    return store.findMigration(version).orElseThrow().getCatalog().getTable(tableId);
   }
 
   /** Another process may have migrated, or set a pin, before this one had the lock. */
@@ -190,6 +216,10 @@ public final class PendingMigrations {
                     "migration %s failed on this site: %s. Correct or drop the object that causes this; the",
                     migration, cause)
                 + " next sync tries again";
+    storeFailure(failure);
+  }
+
+  private void storeFailure(String failure) {
     if (!state.findFailure().equals(Optional.of(failure))) {
       state.setFailure(failure);
     }
