@@ -7,7 +7,7 @@ made an hour later.
 
 **Cause.** Only the refusal of a depot that its peers had verified in this process was stored.
 
-**Fix.** A refusal is final if the depot's uptime continues a confirmed time. Any other is stored with a reading of the depot's clock and
+**Fix.** A refusal is final if the depot is verified and its uptime continues a confirmed time. Any other is stored with a reading of the depot's clock and
 uptime (`ProvisionalRefusals`). The next Welcome has another reading, which shows whether the depot's clock stepped. If the depot has
 rebooted again, or the device goes to another depot, nothing decides it, and the refusal counts only if the depot was verified.
 

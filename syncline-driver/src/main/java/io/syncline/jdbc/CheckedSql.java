@@ -1,7 +1,18 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.Token;
+import java.util.List;
+
 /** One statement that the driver permits, and what it needs from the transaction. */
 record CheckedSql(String text, Access access) {
+  /** Returns the case-folded name in SAVEPOINT, RELEASE or ROLLBACK TO. */
+  String getSavepointName() {
+    List<Token> tokens = SqlStatement.parse(text).getTokens();
+    return SqlText.foldCase(tokens.get(tokens.size() - 1).getName());
+  }
+
   /** A statement's effect on the transaction. */
   enum Access {
     /** Needs no transaction: a query without a table. */

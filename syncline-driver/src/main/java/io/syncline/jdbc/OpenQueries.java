@@ -96,6 +96,16 @@ final class OpenQueries {
     return detachedQueries.size() > previousCount;
   }
 
+  /** Ends the queries that a cancellation has interrupted. Until then every statement fails. */
+  synchronized void abortQueries() throws SQLException {
+    for (Map.Entry<CoreStatement, Query> query : attachedQueries.entrySet()) {
+      if (isUnfinished(query.getValue())) {
+        query.getKey().pointer.close();
+      }
+    }
+    attachedQueries.clear();
+  }
+
   synchronized void closeBuffer() throws SQLException {
     try (buffer) {
       for (CoreStatement statement : List.copyOf(detachedQueries.keySet())) {

@@ -6,6 +6,7 @@ import io.syncline.storage.capture.Capture;
 import io.syncline.storage.outbox.Outbox;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -23,9 +24,13 @@ import org.sqlite.jdbc4.JDBC4PreparedStatement;
  * compared with what the application expects before each statement.
  */
 final class TransactionControl {
+  /** An open result of DatabaseMetaData keeps a cancellation in force. */
+  private static final int MAX_ATTEMPT_COUNT = 1_000;
+
   private final DB database;
   private final SafeStmtPtr beginStatement;
   private final SafeStmtPtr commitStatement;
+  private final SafeStmtPtr rollbackStatement;
   private final SharedSite site;
   private final OpenQueries openQueries;
   private final WalRestartControl restarts;
@@ -36,9 +41,10 @@ final class TransactionControl {
   /** Whether that transaction began with the write lock. */
   private boolean isImmediate;
 
-  /** Whether SAVEPOINT began it, so that the application ends it without ROLLBACK. */
-  private boolean isBegunBySavepoint;
+  /** The savepoint that began it, if any, with which the application ends it without ROLLBACK. */
+  private @Nullable String outermostSavepoint;
 
+  private boolean isRollbackPending;
   private boolean isAutoCommit = true;
   private boolean isReadOnly;
   private boolean hasOtherDatabase;
@@ -50,6 +56,7 @@ final class TransactionControl {
     database = connection.getDatabase();
     beginStatement = new JDBC4PreparedStatement(connection, "BEGIN").pointer;
     commitStatement = new JDBC4PreparedStatement(connection, "COMMIT").pointer;
+    rollbackStatement = new JDBC4PreparedStatement(connection, "ROLLBACK").pointer;
     this.site = site;
     this.openQueries = openQueries;
     restarts =
@@ -134,9 +141,9 @@ final class TransactionControl {
   }
 
   void rollbackTransaction() throws SQLException {
-    if (isInTransaction()) {
-      database._exec("ROLLBACK");
-    }
+    isRollbackPending = true;
+    tryStatement(rollbackStatement);
+    isRollbackPending = false;
     isTransactionExpected = false;
     endRestartProtection();
   }
@@ -152,7 +159,7 @@ final class TransactionControl {
     Access access = sql.access();
     while (true) {
       try {
-        prepareTransaction(access);
+        prepareTransaction(sql);
         if (access == Access.WRITE && !isTransactionExpected && !hasOtherDatabase) {
           return callInOwnTransaction(statement);
         }
@@ -192,11 +199,12 @@ final class TransactionControl {
         failure.getResultCode());
   }
 
-  private void prepareTransaction(Access access) throws SQLException {
-    reconcileState(access);
+  private void prepareTransaction(CheckedSql sql) throws SQLException {
+    Access access = sql.access();
+    reconcileState(sql);
     if (!isTransactionExpected) {
       isImmediate = false;
-      isBegunBySavepoint = access == Access.SAVEPOINT;
+      outermostSavepoint = access == Access.SAVEPOINT ? sql.getSavepointName() : null;
     }
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
@@ -241,7 +249,11 @@ final class TransactionControl {
     }
   }
 
-  private void reconcileState(Access access) throws SQLException {
+  private void reconcileState(CheckedSql sql) throws SQLException {
+    Access access = sql.access();
+    if (isRollbackPending) {
+      rollbackTransaction();
+    }
     if (isInTransaction() == isTransactionExpected) {
       return;
     } else if (!isTransactionExpected) {
@@ -252,7 +264,8 @@ final class TransactionControl {
     } else if (isAutoCommit
         && (access == Access.BEGIN
             || access == Access.BEGIN_DEFERRED
-            || (access == Access.END_SAVEPOINT && isBegunBySavepoint))) {
+            || (access == Access.END_SAVEPOINT
+                && sql.getSavepointName().equals(outermostSavepoint)))) {
       isTransactionExpected = false;
     } else {
       throw new SQLTransactionRollbackException(
@@ -287,10 +300,17 @@ final class TransactionControl {
     return !tryStatement(beginStatement) || !tryStatement(commitStatement);
   }
 
-  /** Returns false for SQLITE_ERROR, and throws for any other failure. */
+  /** Ignores a cancellation, returns false for SQLITE_ERROR, and throws for any other failure. */
   private boolean tryStatement(SafeStmtPtr statement) throws SQLException {
-    int resultCode = statement.safeRunInt(DB::step);
-    statement.safeRunInt(DB::reset);
+    int resultCode;
+    for (int attemptCount = 1; ; attemptCount++) {
+      resultCode = statement.safeRunInt(DB::step);
+      statement.safeRunInt(DB::reset);
+      if (resultCode != Codes.SQLITE_INTERRUPT || attemptCount == MAX_ATTEMPT_COUNT) {
+        break;
+      }
+      openQueries.abortQueries();
+    }
     if (resultCode != Codes.SQLITE_DONE && resultCode != Codes.SQLITE_ERROR) {
       database.throwex(resultCode);
     }

@@ -59,6 +59,9 @@ public final class SqlExecutor {
     try {
       trailingStatements.forEach(this::executeStatement);
     } catch (SynclineException exception) {
+      if (rollBackOpenTransaction()) {
+        throw exception;
+      }
       throw new SynclineException(
           exception.getMessage()
               + "; the statements before it are committed, so do not run them again",

@@ -108,7 +108,10 @@ public final class ConvertedKeyRepair {
     clocks.flushBlocks();
     List<Value> formatted = ConvertedKeys.formatKey(table, row.key().getValues());
     Optional<List<Value>> stored = findStoredKey(table, formatted);
-    if (!row.isVisible() && stored.isPresent()) {
+    if (!row.isVisible()
+        && (stored.isPresent()
+            || (clocks.findClock(table, key) == null
+                && !hasOnlyUsualSpellings(table, row.key().getValues())))) {
       return Optional.empty();
     }
     List<Value> values =
@@ -127,6 +130,28 @@ public final class ConvertedKeyRepair {
         new RowState(RowKey.of(table, values), row.insertTime(), row.deleteTime(), cells));
   }
 
+  /**
+   * Returns whether the columns that have a number in {@code key} store numbers, none like '007'.
+   */
+  private boolean hasOnlyUsualSpellings(Table table, List<Value> key) {
+    return isStored(table)
+        && IntStream.range(0, key.size())
+            .filter(index -> ConvertedKeys.isNumber(key.get(index)))
+            .mapToObj(index -> SqlText.quoteIdentifier(table.getKeyColumns().get(index).name()))
+            .allMatch(
+                name ->
+                    database.queryLong(
+                            Text.format(
+                                "SELECT min(%1$s || '' = CAST(%1$s AS NUMERIC) || '') FROM %2$s WHERE %1$s = CAST(%1$s AS NUMERIC)",
+                                name, SqlText.quoteIdentifier(table.getName())))
+                        == 1);
+  }
+
+  private boolean isStored(Table table) {
+    return !table.isDropped()
+        && database.queryLong("SELECT count(*) FROM pragma_table_info(?)", table.getName()) > 0;
+  }
+
   /** A number in {@code key} matches every spelling of it. */
   private Optional<List<Value>> findStoredKey(Table table, List<Value> key) {
     List<String> names =
@@ -143,8 +168,7 @@ public final class ConvertedKeyRepair {
                             ? " = CAST(? AS NUMERIC)"
                             : " = ?"))
             .collect(Collectors.joining(" AND "));
-    if (table.isDropped()
-        || database.queryLong("SELECT count(*) FROM pragma_table_info(?)", table.getName()) == 0) {
+    if (!isStored(table)) {
       return Optional.empty();
     }
     return database.queryFirst(

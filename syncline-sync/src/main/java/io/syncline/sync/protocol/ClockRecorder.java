@@ -90,12 +90,13 @@ public final class ClockRecorder {
   }
 
   /**
-   * A refusal is final if the depot's uptime continues a confirmed time, and otherwise provisional.
+   * A refusal is final if the depot is verified and its uptime continues a confirmed time, and
+   * otherwise provisional.
    */
   public CompletableFuture<Boolean> recordRefusal(ClockSkewException skew) {
     boolean isSteady = skew.getPeerContinuity() == ClockContinuity.STEADY;
     ClockSample depotSample = skew.getPeerSample();
-    if (isSteady || depotSample == null) {
+    if ((isSteady && skew.isPeerVerified()) || depotSample == null) {
       return recordRefusal(skew.getOffsetMillis(), isSteady || skew.isPeerVerified());
     }
     ClockStepDetector steps = new ClockStepDetector(clock);
@@ -105,7 +106,7 @@ public final class ClockRecorder {
             opened
                 .getOutbox()
                 .recordProvisionalRefusal(
-                    skew.getOffsetMillis(), skew.isPeerVerified(), depotSample);
+                    skew.getOffsetMillis(), isSteady || skew.isPeerVerified(), depotSample);
           }
         });
   }
