@@ -2,7 +2,13 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.row.RowOperation;
+import io.syncline.storage.row.SqlTableWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +94,7 @@ class LocalTriggerMergeTest {
   }
 
   @Test
-  void firesNoInsertTriggerForReplacedRow() {
+  void firesNoInsertTriggerForUpsertOfStoredRow() {
     createReplicas("(id INTEGER PRIMARY KEY, part, note, amount)");
     insertRows();
     fleet.executeSql(
@@ -97,7 +103,17 @@ class LocalTriggerMergeTest {
         CREATE TABLE local_event(id);
         CREATE TRIGGER local_insert BEFORE INSERT ON job BEGIN INSERT INTO local_event VALUES (NEW.id); END""");
 
-    mergeEdits("REPLACE INTO job SELECT id + 1, part, 'closed', amount FROM job");
+    // A merge upserts a replaced row that has no row clock, such as an adopted one.
+    Table table = receiver.getSchema().getCatalog().findLiveTable("job").orElseThrow();
+    try (SqlTableWriter writer = new SqlTableWriter(receiver.getDatabase(), table)) {
+      for (int id : List.of(600, 601)) {
+        RowKey key = RowKey.of(table, List.of(Value.ofInteger(id)));
+        assertThat(
+                writer.writeRow(
+                    RowState.ofUpdate(key, List.of()), RowOperation.ofUpsert(key, List.of())))
+            .isTrue();
+      }
+    }
 
     assertThat(ReplicaFixture.queryRows(receiver, "SELECT id FROM local_event"))
         .containsExactly("601");
