@@ -12,3 +12,6 @@ aborts the staged load.
 **Cost.** As for local1.
 
 **Test.** `SnapshotLocalObjectsTest`, `repro/storage/snapshot_fires_delete_trigger.py`.
+
+A rebuild from a snapshot made the same mistake: `TableReplacer` deleted and inserted each changed row. It now updates
+the row (`LocalTriggerMergeTest`).

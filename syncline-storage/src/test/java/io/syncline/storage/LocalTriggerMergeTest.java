@@ -119,6 +119,27 @@ class LocalTriggerMergeTest {
         .containsExactly("601");
   }
 
+  @Test
+  void firesDeleteTriggerOnlyForDeletedRowInRebuild() {
+    createReplicas("(id INTEGER PRIMARY KEY, part, note, amount)");
+    insertRows();
+    fleet.executeSql(
+        receiver,
+        """
+        CREATE TABLE local_event(id);
+        CREATE TRIGGER local_delete AFTER DELETE ON job BEGIN INSERT INTO local_event VALUES (OLD.id); END""");
+    fleet.commitBatch(
+        author, "UPDATE job SET amount = 0.0 WHERE id = 1; DELETE FROM job WHERE id = 2");
+    Path snapshot = directory.resolve("snapshot.db");
+    author.writeSnapshot(snapshot);
+
+    receiver.rebuildFromSnapshot(snapshot, () -> {});
+
+    assertThat(receiver.computeDigest().hash()).isEqualTo(author.computeDigest().hash());
+    assertThat(ReplicaFixture.queryRows(receiver, "SELECT id FROM local_event"))
+        .containsExactly("2");
+  }
+
   private void createReplicas(String definition) {
     fleet = new ReplicaFixture(directory);
     fleet.publishMigration("CREATE TABLE job" + definition);

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Makes a table equal to the one in the attached database {@code snapshot}. It deletes and inserts
- * only the rows that differ.
+ * Makes a table equal to the one in the attached database {@code snapshot}. It writes only the rows
+ * that differ.
  */
 final class TableReplacer {
   private final Database database;
@@ -43,9 +43,20 @@ final class TableReplacer {
             .collect(Collectors.joining(" AND "));
     changeRows(
         Text.format(
-            "DELETE FROM main.%1$s AS own WHERE NOT EXISTS (SELECT 1 FROM snapshot.%1$s AS other WHERE %2$s AND %3$s)",
-            name, isSameKey, formatEquality()),
+            "DELETE FROM main.%1$s AS own WHERE NOT EXISTS (SELECT 1 FROM snapshot.%1$s AS other WHERE %2$s)",
+            name, isSameKey),
         result);
+    if (!table.getCellColumns().isEmpty()) {
+      String assignments =
+          table.getCellColumns().stream()
+              .map(column -> Text.format("%1$s = other.%1$s", quoteName(column)))
+              .collect(Collectors.joining(", "));
+      changeRows(
+          Text.format(
+              "UPDATE main.%1$s AS own SET %2$s FROM snapshot.%1$s AS other WHERE %3$s AND NOT %4$s",
+              name, assignments, isSameKey, formatEquality()),
+          result);
+    }
     changeRows(
         Text.format(
             "INSERT INTO main.%1$s(%2$s) SELECT %2$s FROM snapshot.%1$s AS other WHERE NOT EXISTS (SELECT 1 FROM main.%1$s AS own WHERE %3$s)",
