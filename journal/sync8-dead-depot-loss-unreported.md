@@ -8,6 +8,6 @@
 
 **Fix.** The streams of a revoked depot count as lost.
 
-**Cost.** None.
+**Cost.** The report can be false, if the edits have reached the fleet in another stream (sync39).
 
 **Tests.** `repro/replication/dead_depot_loss_unreported.py`.

@@ -68,7 +68,7 @@ final class ReplicaUpgrade {
   private static void extendVersion2(Database database, Clock clock) {
     ReplicaFormat.recordFormat(database);
     HeldBatches.extendTable(database);
-    SkippedEntries.markIfSuspected(database);
+    SkippedEntries.markReplica(database);
     ResidualBlocks.extendTable(database);
     StateViews.createViews(database);
     Differences.createView(database);

@@ -9,8 +9,12 @@ import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A device has the only copy of edits from an isolated depot, which dies and is revoked. */
 class RemovedEditsTest extends SimulatedFleetTestBase {
@@ -83,6 +87,76 @@ class RemovedEditsTest extends SimulatedFleetTestBase {
     assertThat(readJobs(device)).contains("a=done");
   }
 
+  @Test
+  void releasesNoValueOfAnotherAuthor() {
+    commitSql(author, "INSERT INTO job VALUES ('d', 'inserted')");
+    syncDevice(author, depot);
+    commitSql(depot, "UPDATE job SET state = 'unverified' WHERE id = 'd'");
+    syncDevice(device, depot);
+    deleteDeviceLog();
+    revokeDepot();
+    rebuildDevice();
+
+    assertThat(releaseEdits(siteId -> siteId == author.getReplica().getSiteId())).isOne();
+
+    assertThat(queryStrings(headquarters, "SELECT id FROM job WHERE state IS NOT 'unverified'"))
+        .contains("d");
+    syncDevice(author, headquarters);
+    syncDevice(device, headquarters);
+    for (SimulatedSite site : List.of(headquarters, author, device)) {
+      assertThat(readJobs(site)).contains("d=inserted");
+    }
+  }
+
+  @Test
+  void listsWritesOfATransformedColumnWithoutTheLog() {
+    commitSql(
+        depot,
+        "UPDATE job SET state = 'updated' WHERE id = 'a'; INSERT INTO job VALUES ('d', 'inserted')");
+    syncDevice(device, depot);
+    deleteDeviceLog();
+    revokeDepot();
+    for (String expression : List.of("replace(state, 'ed', 'ing')", "replace(state, 't', 'T')")) {
+      fleet.awaitResult(
+          fleet.publishMigration(headquarters, replica -> "UPDATE job SET state = " + expression));
+    }
+
+    rebuildDevice();
+
+    assertThat(releaseEdits()).isEqualTo(2);
+    assertThat(readJobs(device)).containsExactly("a=updaTing", "b=new", "c=new", "d=inserTing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 70", "true, 1"})
+  void listsAnEditWhoseRestoredAuthorHasWrittenAgain(boolean isLogLost, int batchCount) {
+    Path image = directory.resolve("image");
+    author.writeImage(image);
+    commitSql(author, "INSERT INTO job VALUES ('d', 'inserted')");
+    syncDevice(author, depot);
+    syncDevice(device, depot);
+    if (isLogLost) {
+      deleteDeviceLog();
+    }
+    revokeDepot();
+    fleet.stopSite(author);
+    author.restoreImage(image);
+    fleet.startSite(author);
+    for (int index = 0; index < batchCount; index++) {
+      commitSql(
+          author,
+          "REPLACE INTO job VALUES ('a', 'old'); UPDATE job SET state = 'new' WHERE id = 'a'");
+      syncDevice(author, headquarters);
+    }
+
+    rebuildDevice();
+    commitSql(author, "UPDATE job SET state = 'later' WHERE id = 'a'");
+    syncDevice(author, headquarters);
+
+    assertThat(releaseEdits()).isOne();
+    assertThat(readJobs(device)).contains("a=later", "d=inserted");
+  }
+
   private void deleteDeviceLog() {
     fleet.stopSite(device);
     DatabaseFiles.deleteDatabase(device.getDirectory().resolve("log.db"));
@@ -105,14 +179,20 @@ class RemovedEditsTest extends SimulatedFleetTestBase {
   }
 
   private long releaseEdits() {
+    long editCount = releaseEdits(siteId -> true);
+    settleFleet();
+    return editCount;
+  }
+
+  private long releaseEdits(IntPredicate isReleasedAuthor) {
     Replica replica = headquarters.getReplica();
     long editCount =
         new UnverifiedBatches(replica.getDatabase())
             .releaseBatches(
-                siteId -> true,
+                isReleasedAuthor,
                 new UnverifiedBatches.Sender(
                     replica.getSiteId(), replica.getSchema(), headquarters.getHost()));
-    settleFleet();
+    fleet.getScheduler().runFor(10_000);
     return editCount;
   }
 }

@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.security.Role;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A site whose applied vector covers an entry that release 0.2.0 did not merge. */
 class SkippedEntriesTest extends SimulatedFleetTestBase {
   @ParameterizedTest
-  @EnumSource(names = {"DEVICE", "DEPOT"})
-  void regainsTheEntryAfterTheUpgrade(Role role) {
+  @CsvSource({"DEVICE, true", "DEPOT, true", "DEVICE, false", "DEPOT, false"})
+  void regainsTheEntryAfterTheUpgrade(Role role, boolean isHeldAtUpgrade) {
     SimulatedSite headquarters = fleet.createHeadquarters(JOB_SCHEMA);
     commitSql(headquarters, "INSERT INTO job VALUES ('a', 'new')");
     SimulatedSite site = fleet.addSite("site", role);
@@ -20,12 +21,14 @@ class SkippedEntriesTest extends SimulatedFleetTestBase {
         .getDatabase()
         .execute("UPDATE _syncline_vector SET end_offset = end_offset + 1");
     commitSql(headquarters, "INSERT INTO job VALUES ('b', 'skipped')");
-    commitSql(headquarters, "INSERT INTO job VALUES ('c', 'held')");
+    if (isHeldAtUpgrade) {
+      commitSql(headquarters, "INSERT INTO job VALUES ('c', 'held')");
+    }
     if (!site.isDepot()) {
       syncDevice(site);
     }
     assertThat(queryStrings(site, "SELECT reason FROM syncline_quarantine"))
-        .containsExactly("predecessor");
+        .isEqualTo(isHeldAtUpgrade ? List.of("predecessor") : List.of());
 
     fleet.stopSite(site);
     site.getReplica()
@@ -33,6 +36,13 @@ class SkippedEntriesTest extends SimulatedFleetTestBase {
         .execute("UPDATE _syncline_meta SET value = 2 WHERE name = 'format_version'");
     site.closeReplica();
     fleet.startSite(site);
+    if (!isHeldAtUpgrade) {
+      if (!site.isDepot()) {
+        syncDevice(site);
+      }
+      fleet.getScheduler().runFor(10_000);
+      commitSql(headquarters, "INSERT INTO job VALUES ('c', 'held')");
+    }
 
     settleFleet();
     assertThat(readJobs(site)).containsExactly("a=new", "b=skipped", "c=held");

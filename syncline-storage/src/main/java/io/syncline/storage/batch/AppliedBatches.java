@@ -265,7 +265,7 @@ public final class AppliedBatches {
     chains.forEach(this::writeChain);
   }
 
-  private boolean isSkipped(int siteId, Hash hash) {
+  boolean isSkipped(int siteId, Hash hash) {
     return database.queryLong(
             "SELECT 1 FROM _syncline_skipped WHERE site_id = ? AND hash = ?", siteId, hash)
         != 0;

@@ -8,10 +8,13 @@ import io.syncline.core.batch.Envelope;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.SchemaHistory;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
  * The batches for which only a revoked depot vouches. A device that has one reports it in an {@link
@@ -73,7 +76,9 @@ public final class UnverifiedBatches {
           long editCount = 0;
           for (Batch batch : listBatches()) {
             if (isReleasedAuthor.test(batch.header().siteId())) {
-              recordApplied(List.of(sealEnvelope(new Envelope(true, batch), sender)));
+              recordApplied(
+                  List.of(sealEnvelope(new Envelope(true, batch), sender)),
+                  sender.schema().getCatalog());
               editCount += batch.header().editCount();
             }
           }
@@ -82,47 +87,64 @@ public final class UnverifiedBatches {
   }
 
   /** Opens the envelopes among {@code batches}, and stops listing the batches themselves. */
-  public void recordApplied(List<Batch> batches) {
-    batches.stream().filter(Batch::isEnvelope).map(Envelope::decode).forEach(this::openEnvelope);
+  public void recordApplied(List<Batch> batches, Catalog catalog) {
+    batches.stream()
+        .filter(Batch::isEnvelope)
+        .map(Envelope::decode)
+        .forEach(envelope -> openEnvelope(envelope, catalog, batches));
     if (database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_unverified)") != 0) {
       batches.forEach(this::removeBatch);
+      Set<Integer> authorIds =
+          batches.stream().map(batch -> batch.header().siteId()).collect(Collectors.toSet());
       database
           .queryList(
               "SELECT header, hash FROM _syncline_unverified WHERE sequence = 1", bodies::mapBatch)
           .stream()
-          .filter(batch -> isReconstructed(batch) && isApplied(batch))
+          .filter(batch -> isReconstructed(batch) && authorIds.contains(batch.header().siteId()))
+          .filter(batch -> isApplied(batch, catalog, batches))
           .forEach(this::removeBatch);
     }
   }
 
   /**
-   * Adds the batches that {@code snapshot} lists. Call it after its applied batches are recorded.
+   * Adds the batches that {@code snapshot} lists. Call it after its rows and applied batches are
+   * merged.
    */
-  public void copyFrom(Database snapshot) {
+  public void copyFrom(Database snapshot, Catalog catalog) {
     new UnverifiedBatches(snapshot).listBatches().forEach(this::addBatch);
-    listBatches().stream().filter(this::isApplied).forEach(this::removeBatch);
+    listBatches().stream().filter(batch -> isApplied(batch, catalog)).forEach(this::removeBatch);
   }
 
-  /** Returns whether this file has applied {@code batch} or a later one of its author. */
-  public boolean isApplied(Batch batch) {
+  /** Returns whether this file, which has {@code catalog}, has the writes of {@code batch}. */
+  public boolean isApplied(Batch batch, Catalog catalog) {
+    return isApplied(batch, catalog, List.of());
+  }
+
+  /** {@code mergingBatches} are recorded as applied, but the row clocks may not show them yet. */
+  private boolean isApplied(Batch batch, Catalog catalog, List<Batch> mergingBatches) {
     AppliedBatches applied = new AppliedBatches(database);
     BatchHeader header = batch.header();
-    return isReconstructed(batch)
-        ? header.maxClock() <= applied.getMaxClock(header.siteId())
-        : applied.isChainApplied(header.siteId(), batch.toChainHead());
+    boolean isCovered =
+        isReconstructed(batch)
+            ? header.maxClock() <= applied.getMaxClock(header.siteId())
+            : applied.isChainApplied(header.siteId(), batch.toChainHead());
+    return applied.isApplied(batch)
+        || applied.isSkipped(header.siteId(), batch.hash())
+        || (isCovered
+            && !new MissingWrites(database, catalog).hasMissingWrite(batch, mergingBatches));
   }
 
   public static boolean isReconstructed(Batch batch) {
     return batch.header().getPredecessorHead().equals(RECONSTRUCTED_HEAD);
   }
 
-  private void openEnvelope(Envelope envelope) {
+  private void openEnvelope(Envelope envelope, Catalog catalog, List<Batch> mergingBatches) {
     Batch batch = envelope.batch();
     if (envelope.isRelease()) {
       new HeldBatches(database)
           .holdBatch(batch, !new AppliedBatches(database).isPredecessorApplied(batch.header()));
       removeBatch(batch);
-    } else if (!isApplied(batch)) {
+    } else if (!isApplied(batch, catalog, mergingBatches)) {
       addBatch(batch);
     }
   }

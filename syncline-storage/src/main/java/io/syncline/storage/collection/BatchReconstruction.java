@@ -6,142 +6,207 @@ import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.row.RowValues;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes merged writes whose batches the site no longer has, from its rows and their clocks. Each
- * write keeps its author and timestamp. Use an instance once, on one snapshot.
+ * Encodes merged writes whose batches the site no longer has, from its rows and their clocks. Use
+ * an instance once, on one snapshot.
  */
 public final class BatchReconstruction {
   private static final long MAX_BUFFERED_BYTES = 8 << 20;
 
   private final Database database;
   private final Catalog catalog;
-  private final long schemaHash;
-  private final Predicate<Timestamp> isSelected;
+  private final ReplicaSchema schema;
+  private final BiFunction<Table, RowState, Predicate<Timestamp>> selector;
   private final Consumer<Batch> consumer;
-  private final Map<Integer, OpenBatch> batchesBySiteId = new TreeMap<>();
+  private final Map<BatchKey, OpenBatch> openBatches = new LinkedHashMap<>();
   private long bufferedByteCount;
 
   private record OpenBatch(BatchBuilder builder, ByteWriter body) {}
 
+  private record BatchKey(int siteId, int schemaVersion) {}
+
+  /** {@code selector} returns, for a row clock, which of its writes to encode. */
   public BatchReconstruction(
       Database database,
       ReplicaSchema schema,
-      Predicate<Timestamp> isSelected,
+      BiFunction<Table, RowState, Predicate<Timestamp>> selector,
       Consumer<Batch> consumer) {
     this.database = database;
-    this.isSelected =
-        isSelected.and(time -> time.siteId() != 0 && time.siteId() != Migration.RESIDUAL_SITE_ID);
+    this.selector = selector;
+    this.schema = schema;
     this.consumer = consumer;
     catalog = schema.getCatalog();
-    schemaHash = schema.getSchemaHash(catalog.getVersion());
   }
 
   public void encodeBatches() {
     try (RowStateReader states = new RowStateReader(database)) {
       for (Table table : catalog.getLiveTables()) {
-        new RowClocks(database)
-            .forEachClock(
-                table,
-                clock -> {
-                  for (int siteId : listAuthorIds(clock)) {
-                    addEdit(
-                        siteId,
-                        table,
-                        selectWrites(table, states.readState(table, clock.key()), siteId));
-                  }
-                });
+        new RowClocks(database).forEachClock(table, clock -> encodeRow(table, clock, states));
       }
     }
     flushBatches();
   }
 
-  private List<Integer> listAuthorIds(RowState row) {
+  public static List<Timestamp> listWriteTimes(RowState row) {
     return Stream.concat(
             Stream.of(row.insertTime(), row.deleteTime()),
             row.cells().stream().map(Cell::timestamp))
         .filter(Objects::nonNull)
-        .filter(isSelected)
-        .map(Timestamp::siteId)
         .distinct()
         .toList();
   }
 
-  /** An INSERT needs every column. Where a later write has replaced one, that write wins again. */
-  private RowState selectWrites(Table table, RowState row, int siteId) {
-    Timestamp insertTime = row.isVisible() ? selectTime(row.insertTime(), siteId) : null;
-    List<Cell> cells = new ArrayList<>();
-    RowState live =
-        row.withCells(
-            row.cells().stream()
-                .filter(cell -> !table.getColumn(cell.columnId()).isDropped())
-                .toList());
-    for (Cell cell : RowValues.addDefaults(table, live)) {
-      Timestamp time = selectTime(cell.timestamp(), siteId);
-      time = time != null ? time : insertTime;
-      if (time != null) {
-        cells.add(
-            new Cell(
-                cell.columnId(),
-                insertTime != null && insertTime.isAfter(time) ? insertTime : time,
-                cell.value()));
+  private void encodeRow(Table table, RowState clock, RowStateReader states) {
+    Set<Timestamp> selectedTimes =
+        listWriteTimes(clock).stream()
+            .filter(time -> time.siteId() != 0 && time.siteId() != Migration.RESIDUAL_SITE_ID)
+            .filter(selector.apply(table, clock))
+            .collect(Collectors.toSet());
+    if (selectedTimes.isEmpty()) {
+      return;
+    }
+    RowState row = states.readState(table, clock.key());
+    Map<BatchKey, RowState> edits = new LinkedHashMap<>();
+    Timestamp insertTime = row.insertTime();
+    int version = catalog.getVersion();
+    if (insertTime != null && row.isVisible() && selectedTimes.contains(insertTime)) {
+      version = findInsertVersion(table, row, insertTime);
+      RowState insert = reconstructInsert(table, row, insertTime, version);
+      edits.put(new BatchKey(insertTime.siteId(), version), insert);
+    }
+    Timestamp deleteTime = row.deleteTime();
+    if (deleteTime != null && selectedTimes.contains(deleteTime)) {
+      edits.merge(
+          new BatchKey(deleteTime.siteId(), version),
+          RowState.ofDelete(row.key(), deleteTime),
+          RowState::join);
+    }
+    for (Cell cell : row.cells()) {
+      if (selectedTimes.contains(cell.timestamp()) && hasWrittenValue(table, row, cell)) {
+        Column column = table.getColumn(cell.columnId());
+        int cellVersion =
+            cell.timestamp().equals(insertTime) && isWritableAt(column, cell, version)
+                ? version
+                : Math.min(catalog.getVersion(), column.droppedVersion() - 1);
+        edits.merge(
+            new BatchKey(cell.timestamp().siteId(), cellVersion),
+            RowState.ofUpdate(
+                row.key(), List.of(new Cell(cell.columnId(), cell.timestamp(), cell.value()))),
+            RowState::join);
       }
     }
-    return new RowState(row.key(), insertTime, selectTime(row.deleteTime(), siteId), cells);
+    edits.forEach((key, edit) -> addEdit(key, table, edit));
   }
 
-  private @Nullable Timestamp selectTime(@Nullable Timestamp time, int siteId) {
-    return time != null && time.siteId() == siteId && isSelected.test(time) ? time : null;
+  /**
+   * Returns the latest schema version that has no derived column which the INSERT did not write.
+   */
+  private int findInsertVersion(Table table, RowState row, Timestamp insertTime) {
+    int minVersion =
+        Math.max(table.getCreatedVersion(), KeyVersions.findRequiredVersion(table, row.key()));
+    Predicate<Column> isDerived =
+        column -> {
+          Cell cell = row.findCell(column.id());
+          return column.derivation() != null
+              && (cell == null || insertTime.isAfter(cell.timestamp()));
+        };
+    int version = catalog.getVersion();
+    while (version > minVersion && table.getCellColumnsAt(version).stream().anyMatch(isDerived)) {
+      version--;
+    }
+    return version;
   }
 
-  private void addEdit(int siteId, Table table, RowState edit) {
+  /**
+   * An INSERT needs every column. One that a later write has replaced gets its fallback value, and
+   * the INSERT is then dated one tick earlier, so that the original wins if its author sends it.
+   */
+  private static RowState reconstructInsert(
+      Table table, RowState row, Timestamp insertTime, int version) {
+    Map<Integer, Value> values = new LinkedHashMap<>();
+    boolean isExact = true;
+    for (Column column : table.getCellColumnsAt(version)) {
+      Cell cell = row.findCell(column.id());
+      if (cell != null
+          && (table.getKeyColumns().contains(column)
+              || (!cell.timestamp().isAfter(insertTime)
+                  && hasWrittenValue(table, row, cell)
+                  && isWritableAt(column, cell, version)))) {
+        values.put(column.id(), cell.requireValue());
+      } else {
+        values.put(column.id(), column.getFallbackValue());
+        isExact = false;
+      }
+    }
+    Timestamp earlierTime = new Timestamp(insertTime.clock() - 1, insertTime.siteId());
+    Timestamp time = isExact || !earlierTime.isAfter(row.deleteTime()) ? insertTime : earlierTime;
+    List<Cell> cells = new ArrayList<>();
+    values.forEach((columnId, value) -> cells.add(new Cell(columnId, time, value)));
+    return RowState.ofInsert(row.key(), time, cells);
+  }
+
+  /** Returns false if the table shows a value that is derived from a later write instead. */
+  private static boolean hasWrittenValue(Table table, RowState row, Cell cell) {
+    return table.getColumn(cell.columnId()).derivation() == null
+        || !RowDeriver.isOverridden(table.getLineage(), row, cell);
+  }
+
+  private static boolean isWritableAt(Column column, Cell cell, int version) {
+    return column.existsAt(version)
+        && (column.isNullableAt(version) || !cell.requireValue().equals(Value.NULL));
+  }
+
+  private void addEdit(BatchKey key, Table table, RowState edit) {
     if (edit.getMaxClock() == 0) {
       return;
     }
-    batchesBySiteId
-        .computeIfAbsent(siteId, unused -> openBatch())
-        .builder
-        .addEdit(table.getId(), edit);
+    openBatches.computeIfAbsent(key, this::openBatch).builder.addEdit(table.getId(), edit);
     bufferedByteCount += edit.estimateHeapBytes();
     if (bufferedByteCount >= MAX_BUFFERED_BYTES) {
       flushBatches();
     }
   }
 
-  private OpenBatch openBatch() {
+  private OpenBatch openBatch(BatchKey key) {
     ByteWriter body = new ByteWriter();
-    return new OpenBatch(new BatchBuilder(catalog, catalog.getVersion(), body::writeBytes), body);
+    return new OpenBatch(new BatchBuilder(catalog, key.schemaVersion(), body::writeBytes), body);
   }
 
   private void flushBatches() {
-    batchesBySiteId.forEach(
-        (siteId, batch) ->
+    openBatches.forEach(
+        (key, batch) ->
             consumer.accept(
                 batch.builder.buildBatch(
-                    siteId,
+                    key.siteId(),
                     UnverifiedBatches.RECONSTRUCTED_HEAD,
-                    schemaHash,
+                    schema.getSchemaHash(key.schemaVersion()),
                     () -> ByteSource.of(batch.body.toByteArray()))));
-    batchesBySiteId.clear();
+    openBatches.clear();
     bufferedByteCount = 0;
   }
 }

@@ -139,7 +139,7 @@ final class MergeTransaction {
   void recordBatches(List<Batch> batches) {
     stores.missed.checkBatches(batches, stores.schema);
     stores.applied.recordApplied(batches);
-    new UnverifiedBatches(stores.database).recordApplied(batches);
+    new UnverifiedBatches(stores.database).recordApplied(batches, catalog);
     new CollectionCuts(stores.database).recordApplied(batches);
     boolean hasHeldBatches = !stores.held.isEmpty();
     long maxClock = 0;

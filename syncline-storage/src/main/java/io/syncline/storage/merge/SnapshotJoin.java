@@ -295,7 +295,7 @@ final class SnapshotJoin {
   void mergeBatchRecords() {
     stores.applied.copyFrom(snapshot);
     stores.dropped.copyFrom(snapshot);
-    new UnverifiedBatches(stores.database).copyFrom(snapshot);
+    new UnverifiedBatches(stores.database).copyFrom(snapshot, catalog);
     stores.advanceClock(Merger.readMaxClock(snapshot));
     mergeQuarantines();
   }

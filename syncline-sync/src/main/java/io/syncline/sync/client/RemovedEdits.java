@@ -4,10 +4,12 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.MissingWrites;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.BatchReconstruction;
 import io.syncline.storage.log.BatchCursor;
@@ -16,6 +18,7 @@ import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.FleetView;
 import java.util.HashMap;
@@ -36,6 +39,7 @@ final class RemovedEdits {
 
   private final Replica replica;
   private final Database snapshot;
+  private final Catalog snapshotCatalog;
   private final UnverifiedBatches unverified;
   private final UnverifiedBatches.Sender sender;
 
@@ -47,6 +51,7 @@ final class RemovedEdits {
   RemovedEdits(Replica replica, Database snapshot, Clock clock) {
     this.replica = replica;
     this.snapshot = snapshot;
+    snapshotCatalog = new ReplicaSchema(snapshot, replica.getSiteId(), clock).getCatalog();
     unverified = new UnverifiedBatches(replica.getDatabase());
     sender = new UnverifiedBatches.Sender(replica.getSiteId(), replica.getSchema(), clock);
   }
@@ -97,13 +102,21 @@ final class RemovedEdits {
         .filter(batch -> !UnverifiedBatches.isReconstructed(batch))
         .forEach(this::recordBatch);
     Map<Integer, Long> snapshotClocks = new AppliedBatches(snapshot).getMaxClocks();
+    MissingWrites missingWrites = new MissingWrites(snapshot, snapshotCatalog);
     try (Database previous = Database.openReadOnly(replica.getDatabase().getFile())) {
       BatchReconstruction reconstruction =
           new BatchReconstruction(
               previous,
               replica.getSchema(),
-              time ->
-                  time.clock() > snapshotClocks.getOrDefault(time.siteId(), 0L) && !isKnown(time),
+              (table, row) -> {
+                List<Timestamp> missingTimes =
+                    BatchReconstruction.listWriteTimes(
+                        missingWrites.selectMissingWrites(table.getId(), row));
+                return time ->
+                    (time.clock() > snapshotClocks.getOrDefault(time.siteId(), 0L)
+                            || missingTimes.contains(time))
+                        && !isKnown(time);
+              },
               this::reportBatch);
       previous.callInSnapshot(
           () -> {
@@ -117,7 +130,7 @@ final class RemovedEdits {
     try {
       if (!replica.getSealedBatches().containsBatch(batch)
           && !new HeldBatches(snapshot).contains(batch.hash())
-          && !new UnverifiedBatches(snapshot).isApplied(batch)) {
+          && !new UnverifiedBatches(snapshot).isApplied(batch, snapshotCatalog)) {
         unverified.reportBatch(batch, sender);
       }
     } catch (MalformedDataException e) {

@@ -29,6 +29,7 @@ final class GapRecovery {
   private final Supplier<CompletableFuture<Runnable>> sealPreparation;
   private final Runnable truncationListener;
   private boolean isWorking;
+  private boolean isSkippedEntryCheckDue;
   private boolean mayHaveSkippedEntries;
   private boolean isLogBehindReplica = true;
   private int delayHeartbeatCount;
@@ -52,6 +53,9 @@ final class GapRecovery {
 
   void runHeartbeat() {
     delayHeartbeatCount = Math.max(0, delayHeartbeatCount - 1);
+    if (isSkippedEntryCheckDue && !isWorking) {
+      readSkippedEntries();
+    }
     fillGaps();
   }
 
@@ -90,11 +94,22 @@ final class GapRecovery {
     }
   }
 
-  /** Call it once, when the depot starts. */
+  /** Call it when the depot starts. Heartbeats repeat it while the replica is marked. */
   void readSkippedEntries() {
+    record MarkState(boolean isMarked, boolean isConfirmed) {}
+    isSkippedEntryCheckDue = false;
     Futures.handleOutcome(
-        services.getReplica().submit(replica -> SkippedEntries.isMarked(replica.getDatabase())),
-        isMarked -> mayHaveSkippedEntries = isMarked,
+        services
+            .getReplica()
+            .submit(
+                replica ->
+                    new MarkState(
+                        SkippedEntries.isMarked(replica.getDatabase()),
+                        SkippedEntries.confirmMark(replica.getDatabase()))),
+        state -> {
+          isSkippedEntryCheckDue = state.isMarked();
+          mayHaveSkippedEntries = state.isConfirmed();
+        },
         failure -> LOGGER.debug("cannot check for skipped entries", failure));
   }
 
