@@ -2,7 +2,7 @@
 """B2, P7: two valid edits of one row converge, and their authors' later edits arrive.
 
 --generated uses a STRICT table's generated column instead of a partial index.
---migrate creates the table in a migration.
+--adopt creates the table before `init`, which refuses it, instead of in a migration.
 """
 
 import sys
@@ -18,13 +18,14 @@ GENERATED_SQL = """CREATE TABLE report(id INTEGER PRIMARY KEY, hours REAL, rate 
 
 
 def merge_valid_edits(fleet: Fleet, is_control: bool) -> None:
-    report_sql, uses_migration = GENERATED_SQL if "--generated" in sys.argv else INDEX_SQL, "--migrate" in sys.argv
+    report_sql, uses_migration = GENERATED_SQL if "--generated" in sys.argv else INDEX_SQL, "--adopt" not in sys.argv
     try:
         fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY);" + ("" if uses_migration else report_sql))
         if uses_migration:
             fleet.publish_migration(report_sql)
     except SetupError as error:
-        if "raises an error on some values" in str(error) or "the STRICT type" in str(error):
+        allows_refusal = not uses_migration or report_sql == GENERATED_SQL  # The default case must reach the merge.
+        if allows_refusal and ("raises an error on some values" in str(error) or "the STRICT type" in str(error)):
             return  # A refusal of the schema keeps the promise.
         raise
     fleet.execute_sql(

@@ -91,6 +91,30 @@ public final class ExpressionRewrites {
     return editor.getSql();
   }
 
+  /**
+   * Returns {@code sql}, a CREATE TABLE, without STRICT if the type of a generated column can
+   * reject a merged combination of valid values. The affinities stay the same.
+   */
+  public static String removeFallibleStrictOption(String sql) {
+    SqlStatement statement = SqlStatement.parse(sql);
+    TokenCursor cursor = statement.skipObjectName();
+    cursor.readGroup();
+    List<Token> options = cursor.getRemainingTokens();
+    TableDefinition table = TableDefinition.parse(sql);
+    if (options.stream().noneMatch(token -> token.matches("STRICT"))
+        || !new ExpressionRules(table).canMergeViolateGeneratedType()) {
+      return sql;
+    }
+    TokenEditor editor = new TokenEditor(statement);
+    options.stream()
+        .filter(token -> token.matchesAny("STRICT", ","))
+        .forEach(token -> editor.replaceToken(token, " "));
+    table.columns().stream()
+        .filter(column -> column.getDeclaredType().equals("any"))
+        .forEach(column -> editor.replaceToken(column.tokens().get(1), " BLOB "));
+    return editor.getSql();
+  }
+
   private static void normalizeZero(TokenEditor editor, ExpressionNode node) {
     if (node.hasOperation(
             "case",

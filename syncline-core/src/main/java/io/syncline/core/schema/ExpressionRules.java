@@ -1,13 +1,16 @@
 package io.syncline.core.schema;
 
 import io.syncline.core.schema.ExpressionTypes.ResultType;
+import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.ExpressionNode;
 import io.syncline.core.sql.IndexDefinition;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
 import io.syncline.core.value.Value.StorageClass;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,14 +22,22 @@ public final class ExpressionRules {
       " raises an error on some values, so the result depends on a site's rows";
 
   private final TableDefinition table;
-  private final Map<String, String> declaredTypes;
   private final ExpressionTypes types;
 
   /** {@code declaredTypes} maps the name of each column to its type, both case-folded. */
   public ExpressionRules(TableDefinition table, Map<String, String> declaredTypes) {
     this.table = table;
-    this.declaredTypes = declaredTypes;
     types = new ExpressionTypes(table, declaredTypes);
+  }
+
+  /** Takes the declared types from the text of {@code table}. */
+  public ExpressionRules(TableDefinition table) {
+    this(
+        table,
+        table.columns().stream()
+            .collect(
+                Collectors.toMap(
+                    column -> SqlText.foldCase(column.name()), ColumnDefinition::getDeclaredType)));
   }
 
   /** Returns why the entries of {@code index} can differ between SQLite versions. */
@@ -92,6 +103,24 @@ public final class ExpressionRules {
     };
   }
 
+  /** Returns whether, in a STRICT table, a generated column's type can reject a merged row. */
+  boolean canMergeViolateGeneratedType() {
+    return table.columns().stream()
+        .filter(column -> !column.getDeclaredType().equals("any"))
+        .map(column -> SqlText.foldCase(column.name()))
+        .anyMatch(
+            name ->
+                types.findGeneratedExpression(name).stream()
+                    .map(ExpressionNode::tokens)
+                    .anyMatch(
+                        expression ->
+                            countStoredInputs(expression) > 1
+                                && canViolateType(
+                                    expression,
+                                    StorageClass.valueOf(types.getColumnAffinity(name).name()),
+                                    true)));
+  }
+
   /** Returns the number of stored columns that {@code expression} depends on. */
   public long countStoredInputs(List<Token> expression) {
     return countStoredInputs(expression, List.of());
@@ -136,10 +165,7 @@ public final class ExpressionRules {
         .ifPresent(
             expression -> {
               check.checkTree(expression, false);
-              if (Affinity.ofDeclaredType(declaredTypes.getOrDefault(name, ""), false)
-                  == Affinity.TEXT) {
-                check.checkTextConversion(expression);
-              }
+              check.checkAffinityConversion(expression, types.getColumnAffinity(name));
             });
   }
 }

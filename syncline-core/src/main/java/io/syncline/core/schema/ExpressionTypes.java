@@ -56,6 +56,21 @@ final class ExpressionTypes {
         .map(generated -> ExpressionNode.parseTokens(generated.operand()));
   }
 
+  /** Returns the affinity of the case-folded {@code columnName}; ANY counts as no declared type. */
+  Affinity getColumnAffinity(String columnName) {
+    return Affinity.ofDeclaredType(declaredTypes.getOrDefault(columnName, ""), true);
+  }
+
+  /** Returns the affinity that {@code node} has in a comparison. */
+  Optional<Affinity> findAffinity(ExpressionNode node) {
+    return switch (node.operation()) {
+      case ExpressionNode.COLUMN -> Optional.of(getColumnAffinity(node.getColumnName()));
+      case "cast" -> Optional.of(getCastAffinity(node));
+      case "collate" -> findAffinity(node.getOperand(0));
+      default -> Optional.empty();
+    };
+  }
+
   static Affinity getCastAffinity(ExpressionNode cast) {
     String type = cast.getCastType();
     return type.isEmpty() ? Affinity.NUMERIC : Affinity.ofDeclaredType(type, false);

@@ -5,6 +5,7 @@ import io.syncline.core.sql.ExpressionNode;
 import io.syncline.core.sql.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The allowlist of operations whose results are equal in SQLite 3.40 and the bundled version.
@@ -22,8 +23,8 @@ final class VersionDependence {
   private static final String ABBREVIATED_JSON_PATH =
       "\\d{1,9}|'\\[\\d{1,9}\\]'|'[A-Za-z_@][\\w @:-]*'";
   private static final String PRINTF_FORMAT =
-      "'(?:[^%]|%%|%[-+0,]*\\d{0,3}(?:\\.\\d{1,3})?[dixXs])*+'";
-  private static final String TIME_FORMAT = "'(?:[^%]|%[%dHjmMSwWY])*+'";
+      "'(?:[^%']|''|%%|%[-+0,]*\\d{0,3}(?:\\.\\d{1,3})?[dixXs])*+'";
+  private static final String TIME_FORMAT = "'(?:[^%']|''|%[%dHjmMSwWY])*+'";
 
   private final ExpressionTypes types;
   private final String object;
@@ -50,7 +51,72 @@ final class VersionDependence {
     }
   }
 
-  void checkTextConversion(ExpressionNode operand) {
+  /** Checks the conversion of {@code value} by a column of {@code affinity}. */
+  void checkAffinityConversion(ExpressionNode value, Affinity affinity) {
+    switch (affinity) {
+      case TEXT -> checkTextConversion(value);
+      case INTEGER, REAL, NUMERIC ->
+          requireCondition(
+              !canReturnDecimalText(value),
+              "converting text to a column's numeric type",
+              "declare that column TEXT, or write CAST(... AS INTEGER) around the text, or "
+                  + VIEW_FIX);
+      case BLOB -> {}
+    }
+  }
+
+  /** Returns whether {@code node} can return text that the versions parse to different numbers. */
+  private boolean canReturnDecimalText(ExpressionNode node) {
+    if (!types.canReturn(node, ResultType.TEXT)) {
+      return false;
+    }
+    return switch (node.operation()) {
+      case ExpressionNode.LITERAL ->
+          LiteralRules.isRoundedDifferently(node.tokens().get(0).getName().strip());
+      case "date", "time", "datetime", "typeof", "json_type" -> false;
+      case "strftime" -> !node.getOperand(0).matchesLiteral("[^.eE]*");
+      case "case", "coalesce", "ifnull", "min", "max" ->
+          IntStream.range(0, node.operands().size())
+              .filter(index -> !node.isCaseCondition(index))
+              .anyMatch(index -> canReturnDecimalText(node.getOperand(index)));
+      default -> !types.canReturn(node, ResultType.UNDECLARED);
+    };
+  }
+
+  /** Only the first condition of {@code CASE base WHEN} has the base as an operand. */
+  private void checkCaseComparisons(ExpressionNode node) {
+    ExpressionNode first = node.getOperand(0);
+    for (int index = 2; first.hasOperation("in") && node.isCaseCondition(index); index += 2) {
+      ExpressionNode condition = node.getOperand(index);
+      if (condition.hasOperation("in") && condition.operands().size() == 1) {
+        checkComparison(first.getOperand(0), condition.getOperand(0));
+      }
+    }
+  }
+
+  private void checkComparison(ExpressionNode left, ExpressionNode right) {
+    if (left.hasOperation(ExpressionNode.ROW) && right.hasOperation(ExpressionNode.ROW)) {
+      IntStream.range(0, Math.min(left.operands().size(), right.operands().size()))
+          .forEach(index -> checkComparison(left.getOperand(index), right.getOperand(index)));
+    } else {
+      checkComparedOperand(left, right);
+      checkComparedOperand(right, left);
+    }
+  }
+
+  /** A comparison can apply the affinity of {@code other} to {@code operand}. */
+  private void checkComparedOperand(ExpressionNode operand, ExpressionNode other) {
+    types
+        .findAffinity(other)
+        .filter(
+            affinity ->
+                affinity == Affinity.TEXT
+                    ? types.findAffinity(operand).isEmpty()
+                    : types.canReturn(other, ResultType.REAL))
+        .ifPresent(affinity -> checkAffinityConversion(operand, affinity));
+  }
+
+  private void checkTextConversion(ExpressionNode operand) {
     if (types.canReturn(operand, ResultType.REAL)) {
       obstacles.add(
           new Obstacle(
@@ -68,9 +134,12 @@ final class VersionDependence {
   private void checkOperation(ExpressionNode node, boolean isCondition) {
     List<ExpressionNode> operands = node.operands();
     switch (node.operation()) {
-      case ExpressionNode.COLUMN, ExpressionNode.ROW, "case", "collate", "and", "or", "not" -> {}
-      case "=", "==", "!=", "<>", "<", "<=", ">", ">=", "is", "isnull", "notnull", "in" -> {}
-      case "between", "&", "|", "~", "<<", ">>", "char", "coalesce", "ifnull", "nullif" -> {}
+      case ExpressionNode.COLUMN, ExpressionNode.ROW, "collate", "and", "or", "not" -> {}
+      case "=", "==", "!=", "<>", "<", "<=", ">", ">=", "is", "in", "between" ->
+          operands.stream().skip(1).forEach(right -> checkComparison(node.getOperand(0), right));
+      case "case" -> checkCaseComparisons(node);
+      case "isnull", "notnull" -> {}
+      case "&", "|", "~", "<<", ">>", "char", "coalesce", "ifnull", "nullif" -> {}
       case "likelihood", "likely", "unlikely", "max", "min", "pi", "sign", "typeof", "%" -> {}
       case ExpressionNode.LITERAL -> checkLiteral(node.tokens().get(0));
       case "+",

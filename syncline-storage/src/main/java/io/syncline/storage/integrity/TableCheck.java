@@ -1,7 +1,7 @@
 package io.syncline.storage.integrity;
 
 import io.syncline.core.sql.SqlText;
-import io.syncline.storage.schema.definition.ComputedValueRules;
+import io.syncline.storage.schema.definition.VersionDependentIndexes;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class TableCheck {
       List<String> exemptIndexes =
           defects.isEmpty()
               ? List.of()
-              : ComputedValueRules.listVersionDependentIndexes(database, tableName);
+              : VersionDependentIndexes.listExemptIndexes(database, tableName);
       return defects.stream()
           .filter(defect -> exemptIndexes.stream().noneMatch(name -> isEntryMismatch(defect, name)))
           .findFirst();

@@ -102,7 +102,7 @@ final class MergeConnection implements AutoCloseable {
         () -> {
           triggerFilter.hideTriggers();
           new Metadata(database).addToCounter(TRANSACTION_COUNT, 1);
-          T value = work.get();
+          T value = triggerFilter.callIgnoringMissingEntries(work);
           triggerFilter.checkTriggersHidden();
           return value;
         });

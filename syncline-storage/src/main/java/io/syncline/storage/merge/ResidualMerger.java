@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.schema.definition.VersionDependentIndexes;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.wal.WriteScheduler;
@@ -26,7 +27,9 @@ public final class ResidualMerger {
     MergeConnection connection = MergeConnection.joinTransaction(database);
     MergeTransaction transaction =
         new MergeTransaction(new MergeStores(connection, settings, null));
-    transaction.applyBatches(transaction.selectApplicableBatches(batches, siteId -> {}));
+    VersionDependentIndexes.runIgnoringMissingEntries(
+        database,
+        () -> transaction.applyBatches(transaction.selectApplicableBatches(batches, siteId -> {})));
     connection.checkTriggersHidden();
     SchemaTable.reloadSchema(database);
     return transaction.getResult();

@@ -17,7 +17,7 @@ import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableWriter;
-import io.syncline.storage.schema.definition.ComputedValueRules;
+import io.syncline.storage.schema.definition.VersionDependentIndexes;
 import io.syncline.storage.sqlite.Database;
 import java.util.Arrays;
 import java.util.List;
@@ -66,7 +66,7 @@ public final class RowRepairer {
         false,
         () -> {
           List<String> exemptIndexes =
-              ComputedValueRules.listVersionDependentIndexes(database, tableName);
+              VersionDependentIndexes.listExemptIndexes(database, tableName);
           database
               .queryList(
                   "SELECT name FROM pragma_index_list(?, 'main')",

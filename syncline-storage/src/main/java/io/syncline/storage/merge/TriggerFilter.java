@@ -1,10 +1,14 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.schema.ExpressionRewrites;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.VersionDependentIndexes;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Keeps one connection from firing any trigger of a replicated table, except those named {@code
@@ -23,6 +27,7 @@ final class TriggerFilter {
   private final Database database;
   private final boolean hidesAutoincrement;
   private long filteredSchemaCookie = -1;
+  private boolean hasVersionDependentPartialIndex;
 
   TriggerFilter(Database database, boolean hidesAutoincrement) {
     this.hidesAutoincrement = hidesAutoincrement;
@@ -64,6 +69,12 @@ final class TriggerFilter {
     }
   }
 
+  /** Calls {@code work}, which writes rows, after {@link #hideTriggers}. */
+  <T> T callIgnoringMissingEntries(Supplier<T> work) {
+    return VersionDependentIndexes.callIgnoringMissingEntries(
+        database, hasVersionDependentPartialIndex, work);
+  }
+
   /** Call it last in each write transaction. */
   void checkTriggersHidden() {
     if (areTriggersActive()) {
@@ -75,14 +86,19 @@ final class TriggerFilter {
     return database.execute("UPDATE _syncline_trigger_probe SET value = 0") == 0;
   }
 
-  /** Also hides what only local writes need: the empty guard indexes and AUTOINCREMENT. */
+  /**
+   * Also hides what only local writes need: the empty guard indexes, AUTOINCREMENT, and a STRICT
+   * option that a merged row can violate in a generated column. BatchValidator checks the other
+   * columns' types.
+   */
   private void loadFilteredSchema() {
     database.executeScript("SAVEPOINT hide");
     try {
       database.loadStubSchema();
       if (hidesAutoincrement) {
-        removeAutoincrement();
+        rewriteTables("%AUTOINCREMENT%", TriggerFilter::removeAutoincrement);
       }
+      rewriteTables("%AS%STRICT%", ExpressionRewrites::removeFallibleStrictOption);
       database.executeScript(
           Text.format(
               "DELETE FROM sqlite_schema WHERE (type = 'trigger' AND %s) OR (type = 'index' AND name GLOB '_syncline_*_guard_*')",
@@ -92,15 +108,17 @@ final class TriggerFilter {
     }
     database.executeScript("SELECT 1 FROM _syncline_trigger_probe; ROLLBACK TO hide; RELEASE hide");
     checkTriggersHidden();
+    hasVersionDependentPartialIndex = VersionDependentIndexes.hasPartialIndex(database);
     filteredSchemaCookie = database.readSchemaCookie();
   }
 
-  private void removeAutoincrement() {
+  private void rewriteTables(String sqlPattern, UnaryOperator<String> rewriter) {
     database
         .queryList(
-            "SELECT rowid, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%AUTOINCREMENT%' AND "
+            "SELECT rowid, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE ? AND "
                 + IS_REPLICATED,
-            row -> Map.entry(row.getLong(0), removeAutoincrement(row.getString(1))))
+            row -> Map.entry(row.getLong(0), rewriter.apply(row.getString(1))),
+            sqlPattern)
         .forEach(
             table ->
                 database.execute(

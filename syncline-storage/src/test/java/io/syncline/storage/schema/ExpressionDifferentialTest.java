@@ -59,6 +59,26 @@ class ExpressionDifferentialTest {
           iif(json_valid(s), json_type(s, '$[#-1]'), 0); iif(json_valid(s), json_array_length(s), 0)\
           """
               .split(";\\s+", -1));
+
+  /** The operations that docs/schema.md lists as accepted, on inputs for which they cannot fail. */
+  private static final List<String> DOCUMENTED_EXPRESSIONS =
+      List.of(
+          """
+          i < r; s = 'a'; s IS NOT b; i IN (1, 3); r BETWEEN 0 AND 1; i AND r OR NOT i; ~i & 6 | i << 1 >> 2;
+          CASE s WHEN '' THEN r END; iif(i, r, s); coalesce(i, s); ifnull(r, b); nullif(s, ''); min(i, r);
+          max(i, s); typeof(r); CAST(s AS INTEGER); i + r - i * r / 2 % 7; abs(r); sign(r); round(r); ceil(r);
+          floor(r); trunc(r); mod(r, 2); sqrt(r); pi(); degrees(r); radians(r); s || i; s LIKE 'a%';
+          s GLOB '*1*'; lower(s); upper(s); trim(s); ltrim(s); rtrim(s); length(s); instr(s, '-');
+          replace(s, '-', ''); substr(s, 2, 3); hex(s); quote(s); char(65); unicode(s); printf('WO-%d', i);
+          printf('%x', i); printf('%s', s); format('it''s %05d%%', i); printf('%,d %+.3d %X %5.3s', i, i, i, s);
+          date(i, 'unixepoch'); time(i, 'unixepoch'); datetime(i, 'unixepoch');
+          strftime('%Y-%m-%d %H:%M:%S %j %w %W %%', i, 'unixepoch'); iif(json_valid(s), json(s), 0);
+          iif(json_valid(s), s -> 'a', 0); iif(json_valid(s), s ->> '$.a.b', 0);
+          iif(json_valid(s), json_extract(s, '$[0]'), 0); iif(json_valid(s), json_type(s, '$.a'), 0);
+          iif(json_valid(s), json_array_length(s, '$'), 0)\
+          """
+              .split(";\\s+", -1));
+
   private static final Pattern PLACEHOLDER = Pattern.compile("\\?");
   private static final String PYTHON_CLIENT =
       """
@@ -91,7 +111,12 @@ class ExpressionDifferentialTest {
               + "; CREATE TABLE result(id, row_id, expected, PRIMARY KEY(id, row_id)) WITHOUT ROWID;"
               + ROWS_SQL);
       database.runInTransaction(
-          () -> expressions.forEach(sql -> evaluateIfAccepted(database, sql, queries)));
+          () -> {
+            for (String sql : DOCUMENTED_EXPRESSIONS) {
+              assertThat(evaluateIfAccepted(database, sql, queries)).as("accepts %s", sql).isTrue();
+            }
+            expressions.forEach(sql -> evaluateIfAccepted(database, sql, queries));
+          });
     }
     assertThat(queries).hasSizeGreaterThan(1000);
     queries.add("SELECT 'completed';");
@@ -111,15 +136,18 @@ class ExpressionDifferentialTest {
                 match -> Matcher.quoteReplacement(generateExpression(random.nextInt(depth))));
   }
 
-  /** Stores the results of {@code sql}, and adds a query that returns a row where they differ. */
-  private void evaluateIfAccepted(Database database, String sql, List<String> queries) {
+  /**
+   * Stores the results of {@code sql}, and adds a query that returns a row where they differ.
+   * Returns whether the rules accept it.
+   */
+  private boolean evaluateIfAccepted(Database database, String sql, List<String> queries) {
     IndexDefinition index =
         IndexDefinition.parse(SqlStatement.parse("CREATE INDEX x ON t((" + sql + "))"));
     List<Token> term = index.terms().get(0);
     boolean hasOlderRows = !sql.matches("\\w+\\([^(>]*i, 'unixepoch'\\)");
     if (!rules.findVersionDependence("x", index).isEmpty()
         || !rules.findFallibleOperations("x", term, List.of(), hasOlderRows).isEmpty()) {
-      return;
+      return false;
     }
     int id = queries.size();
     database.executeScript(Text.format("INSERT INTO result SELECT %d, rowid, %s FROM t", id, sql));
@@ -139,6 +167,7 @@ class ExpressionDifferentialTest {
             "SELECT printf('%%s: %%s, expected %%s', '%1$s', quote(%2$s), quote(expected)) FROM result JOIN t ON t.rowid = row_id"
                 + " WHERE id = %3$d AND (+expected COLLATE BINARY IS NOT +(%2$s) OR typeof(expected) <> typeof(%2$s)) LIMIT 1;",
             sql.replace("'", "''"), sql, id));
+    return true;
   }
 
   private static String runClient(Path script, String... command) throws IOException {

@@ -118,6 +118,13 @@ class MigrationRefusalTest {
           CREATE INDEX i ON job(rate * 1.13374838) => the literal 1.13374838
           CREATE INDEX i ON job(id) WHERE rate NOT LIKE '%5' => real number to text
           CREATE INDEX i ON line(sqrt(n) || '') => real number to text
+          ALTER TABLE job ADD c REAL AS (trim(hours)) => a column's numeric type
+          ALTER TABLE job ADD c INT AS (coalesce(hours, 0)) => a column's numeric type
+          ALTER TABLE job ADD c DECIMAL AS (iif(rate, '1.13374838', 0)) => a column's numeric type
+          CREATE INDEX i ON job(id) WHERE rate BETWEEN 1 AND hours => a column's numeric type
+          CREATE INDEX i ON job(id) WHERE (id, hours) > (1, rate) => a column's numeric type
+          CREATE INDEX i ON job(id) WHERE hours COLLATE NOCASE IN ('a', rate * 3) => real number to text
+          CREATE INDEX i ON job(CASE hours WHEN 'a' THEN 1 WHEN rate * 3 THEN 2 END) => real number to text
           CREATE INDEX i ON job(code LIKE doc) => literal pattern
           CREATE INDEX i ON job(doc ->> 'a' ->> 'b') => '$.a.b'
           ALTER TABLE job ADD c AS (CASE WHEN json_valid(doc) THEN json_type(json_extract(doc, '$.a')) END) => a site's rows
@@ -153,6 +160,8 @@ class MigrationRefusalTest {
         "ALTER TABLE job ADD kind TEXT AS (typeof(rate) || CAST(rate AS INTEGER) || iif(rate, 1, 2))",
         "CREATE INDEX i ON job(round(rate * 100) / 100, substr(code, instr(code, '@') + 1))",
         "CREATE INDEX i ON job(doc -> 'a' ->> 'b')",
+        "CREATE INDEX i ON job(id) WHERE rate <> '' AND rate > '1.5' AND hours = 1 AND code <> id",
+        "ALTER TABLE line ADD c INT AS (CASE WHEN n THEN '1' ELSE CAST(note AS INTEGER) END)",
         "CREATE TABLE t(id TEXT PRIMARY KEY, a INT, b INT, c AS (a * abs(b)))",
         "CREATE TABLE t(id TEXT PRIMARY KEY, a INT, b INT, c INT AS (a * b) STORED, d REAL AS (c / 2.0)) STRICT",
         "CREATE TABLE t(id TEXT PRIMARY KEY, a TEXT, b INT); CREATE INDEX i ON t(a ->> 'x') WHERE b",
@@ -187,6 +196,34 @@ class MigrationRefusalTest {
             + "; INSERT INTO s SELECT id, a FROM t; DROP TABLE t; ALTER TABLE s RENAME TO t";
     assertThatThrownBy(() -> MigrationPlanner.planNext(history, sql, Clock.SYSTEM))
         .hasMessageContaining("can fail on older or merged rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          a INT => a REAL => (a || 'x') => real number to text
+          a BOOLEAN => a DECIMAL => (id) WHERE a LIKE '1%' => real number to text
+          a BOOLEAN, c TEXT AS (a) => a DECIMAL, c TEXT AS (a) => (id) => real number to text
+          a INT, c AS (a) => a INT, c AS (a / 3.0) => (lower(c)) => real number to text
+          a REAL => a TEXT => (a * 2) => text to a real number
+          a REAL => a INT => (abs(a)) => max(x, -x)
+          """)
+  void refusesRebuildThatRetypesInputOfUnchangedExpression(
+      String olderColumns, String newColumns, String indexTerms, String expectedText) {
+    String indexSql = "; CREATE INDEX i ON t" + indexTerms;
+    List<Migration> history =
+        CatalogDerivationTest.planMigrations(
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, " + olderColumns + ")" + indexSql);
+    String sql =
+        "CREATE TABLE s(id INTEGER PRIMARY KEY, "
+            + newColumns
+            + "); INSERT INTO s SELECT id, a FROM t; DROP TABLE t; ALTER TABLE s RENAME TO t"
+            + indexSql;
+    assertThatThrownBy(() -> MigrationPlanner.planNext(history, sql, Clock.SYSTEM))
+        .hasMessageContaining(expectedText);
   }
 
   @Test

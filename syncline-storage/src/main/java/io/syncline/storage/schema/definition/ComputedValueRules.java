@@ -36,6 +36,12 @@ public final class ComputedValueRules {
                     Collectors.toMap(column -> foldCase(column.name()), ColumnInfo::declaredType)));
   }
 
+  /** Creates the rules for a {@code definition} that no database has. */
+  public ComputedValueRules(TableDefinition definition) {
+    this.definition = definition;
+    rules = new ExpressionRules(definition);
+  }
+
   /**
    * Returns a warning for each obstacle in replicated tables, their indexes, and virtual tables.
    */

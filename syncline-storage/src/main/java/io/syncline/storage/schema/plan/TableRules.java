@@ -4,6 +4,8 @@ import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.ExpressionRewrites;
+import io.syncline.core.schema.Obstacle;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.ExpressionNode;
@@ -26,6 +28,7 @@ import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the key, the columns and the indexes of one table of a draft. */
@@ -61,10 +64,35 @@ final class TableRules {
     if (table.hasRowidAlias()) {
       checkKeyBounds(olderDefinition == null);
     }
+    if (olderDefinition != null) {
+      checkRetainedIndexes(olderDefinition);
+    }
   }
 
-  /** Returns the parts of {@code table} that decide which rows the generated column accepts. */
-  private static List<Object> describeGeneratedColumn(TableDefinition table, String columnName) {
+  /** An unchanged index can read a column whose type or generated expression has changed. */
+  private void checkRetainedIndexes(TableDefinition olderDefinition) {
+    for (SchemaObject object : SchemaObject.readApplicationObjects(database)) {
+      if (object.isIndex() && object.belongsTo(table.name())) {
+        IndexDefinition index = IndexDefinition.parse(object.parseSql());
+        addNewObstacles(olderDefinition, rules -> rules.checkIndex(object.getKey(), index, true));
+      }
+    }
+  }
+
+  /** Adds the obstacles of {@code check} that it does not find in {@code olderDefinition}. */
+  private void addNewObstacles(
+      TableDefinition olderDefinition, Function<ComputedValueRules, List<Obstacle>> check) {
+    List<Obstacle> obstacles = new ArrayList<>(check.apply(computedValueRules));
+    if (!obstacles.isEmpty()) {
+      obstacles.removeAll(check.apply(new ComputedValueRules(olderDefinition)));
+      diagnostics.addObstacles(obstacles);
+    }
+  }
+
+  /** Returns the parts of {@code declared} that decide which rows the generated column accepts. */
+  private static List<Object> describeGeneratedColumn(TableDefinition declared, String columnName) {
+    TableDefinition table =
+        TableDefinition.parse(ExpressionRewrites.normalizeStoredZeros(declared.sql()));
     ColumnDefinition column = table.findColumn(columnName).orElse(null);
     if (column == null || !column.hasConstraint(Constraint.Kind.GENERATED)) {
       return List.of();
@@ -197,6 +225,9 @@ final class TableRules {
       diagnostics.addObstacles(
           computedValueRules.checkColumn(
               diagnostics.getLocation(), column, olderDefinition != null));
+    } else {
+      addNewObstacles(
+          olderDefinition, rules -> rules.checkColumn(diagnostics.getLocation(), column, true));
     }
   }
 }

@@ -19,6 +19,7 @@ import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.schema.definition.UpdateTrigger;
+import io.syncline.storage.schema.definition.VersionDependentIndexes;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.SqliteEvaluator;
@@ -146,7 +147,8 @@ public final class TableRedefinition {
       values.stageValues(evaluated, deriver);
     }
     if (target.canReadRecordsOf(stored)) {
-      storeImplicitDefaults(stored, target);
+      VersionDependentIndexes.runIgnoringMissingEntries(
+          database, () -> storeImplicitDefaults(stored, target));
       SchemaTable.editRows(
           database,
           () ->
@@ -154,11 +156,12 @@ public final class TableRedefinition {
                   "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
                   target.definition().sql(),
                   table.getName()));
-      updateColumns(
+      List<Column> changedColumns =
           table.getLiveColumns().stream()
               .filter(column -> !hasFinalValues(column, target))
-              .toList(),
-          localTriggers);
+              .toList();
+      VersionDependentIndexes.runIgnoringMissingEntries(
+          database, () -> updateColumns(changedColumns, localTriggers));
     } else if (localTriggers.isEmpty()) {
       copyTable(stored, target);
     } else {
