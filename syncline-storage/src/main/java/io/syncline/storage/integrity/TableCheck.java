@@ -36,7 +36,11 @@ public final class TableCheck {
               : VersionDependentIndexes.listExemptIndexes(database, tableName);
       return defects.stream()
           .filter(defect -> exemptIndexes.stream().noneMatch(name -> isEntryMismatch(defect, name)))
-          .findFirst();
+          .findFirst()
+          .or(
+              () ->
+                  VersionDependentIndexes.findIndexWithStaleEntry(database, tableName)
+                      .map(name -> "an entry matches no row in index " + name));
     } catch (StorageException e) {
       if (e.isCorrupt()) {
         return Optional.of("table " + tableName + " is malformed");

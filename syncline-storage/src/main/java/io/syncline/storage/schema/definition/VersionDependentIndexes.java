@@ -9,6 +9,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -65,6 +66,19 @@ public final class VersionDependentIndexes {
     return ComputedValueRules.listVersionDependentIndexes(database, tableName).stream()
         .filter(indexName -> !hasStaleEntry(database, tableName, indexName))
         .toList();
+  }
+
+  /** Returns a partial index with an entry that matches no row; integrity_check misses those. */
+  public static Optional<String> findIndexWithStaleEntry(Database database, String tableName) {
+    if (database.queryLong(
+            "SELECT count(*) FROM pragma_index_list(?, 'main') WHERE partial AND name NOT GLOB '_syncline_*'",
+            tableName)
+        == 0) {
+      return Optional.empty();
+    }
+    return ComputedValueRules.listVersionDependentIndexes(database, tableName).stream()
+        .filter(indexName -> hasStaleEntry(database, tableName, indexName))
+        .findFirst();
   }
 
   /**
