@@ -39,7 +39,10 @@ final class SqlGenerator {
             chooseOne("", "COLLATE NOCASE", "NOT NULL DEFAULT 'a'"),
             chooseOne("", generateUnique("")),
             chooseOne("", "NOT NULL ON CONFLICT IGNORE"),
-            chooseOne("", "", ", g INT AS (c || length(b)) " + chooseOne("", "STORED") + " UNIQUE"),
+            chooseOne(
+                "",
+                "",
+                ", g INT AS (CAST(c || length(b) AS INT)) " + chooseOne("", "STORED") + " UNIQUE"),
             hasRowidKey ? "" : ", PRIMARY KEY(" + keyColumns + ")" + keyAction,
             chooseOne("", ", " + generateUnique("(c, b COLLATE NOCASE)"))
                 + chooseOne("", ", CHECK (site)", ", CHECK (coalesce(site, a, b, c))"),
