@@ -123,15 +123,16 @@ public final class ContentScanner {
       List<Value> keyValues = new ArrayList<>();
       while (byteCount < maxByteCount && rows.step()) {
         keyValues.clear();
-        writer.clear();
+        ContentHash content = new ContentHash();
         for (int index = 0; index < columns.size(); index++) {
           if (index < keyColumns.size()) {
             keyValues.add(rows.getValue(index));
           } else {
             ValueCodec.writeValue(rows.getValue(index), writer);
+            content.drainWriter(writer);
           }
         }
-        addEntry(table, RowKey.of(table, keyValues), writer.toByteArray());
+        addEntry(table, RowKey.of(table, keyValues), content);
       }
     }
   }
@@ -168,7 +169,7 @@ public final class ContentScanner {
               }
               RowState uncollected = RowContents.selectUncollected(table, clock, collectedClock);
               if (uncollected.getMaxClock() > 0) {
-                addEntry(table, clock.key(), RowContents.encodeState(uncollected));
+                addEntry(table, clock.key(), RowContents.hashState(uncollected));
               } else {
                 lastKey = clock.key();
                 byteCount += ENTRY_OVERHEAD_BYTES;
@@ -177,12 +178,12 @@ public final class ContentScanner {
             });
   }
 
-  private void addEntry(Table table, RowKey key, byte[] content) {
+  private void addEntry(Table table, RowKey key, ContentHash content) {
     RowReference row = new RowReference(table.getId(), key);
     long rowHash = row.computeHash();
-    consumer.accept(new Entry(row, rowHash, ContentHash.computeHash(content, rowHash)));
+    consumer.accept(new Entry(row, rowHash, content.finishHash(rowHash)));
     lastKey = key;
-    byteCount += (long) ENTRY_OVERHEAD_BYTES + key.getBytes().length + content.length;
+    byteCount += (long) ENTRY_OVERHEAD_BYTES + key.getBytes().length + content.getByteCount();
   }
 
   private static String quoteName(Column column) {
@@ -205,26 +206,34 @@ public final class ContentScanner {
       long byteLimit,
       Consumer<Set<RowReference>> consumer) {
     ScanPosition position = start;
-    for (long remaining = byteLimit;
-        remaining > 0 && !position.equals(ScanPosition.END);
-        remaining -= PART_BYTES) {
-      Set<Entry> entries = new HashSet<>();
-      ScanPosition end =
-          new ContentScanner(database, Long.MAX_VALUE, entries::add)
-              .scanRange(catalog, position, ScanPosition.END, PART_BYTES);
+    long remaining = byteLimit;
+    while (remaining > 0 && !position.equals(ScanPosition.END)) {
+      Part part = scanPart(database, catalog, position, ScanPosition.END, PART_BYTES);
+      Part otherPart = scanPart(other, catalog, position, part.end(), 2L * PART_BYTES);
+      ScanPosition end = otherPart.end();
+      if (!end.equals(part.end())) {
+        part = scanPart(database, catalog, position, end, Long.MAX_VALUE);
+      }
+      remaining -= part.byteCount();
       Set<RowReference> rows = new TreeSet<>();
-      new ContentScanner(
-              other,
-              Long.MAX_VALUE,
-              entry -> {
-                if (!entries.remove(entry)) {
-                  rows.add(entry.row());
-                }
-              })
-          .scanRange(catalog, position, end, Long.MAX_VALUE);
-      entries.forEach(entry -> rows.add(entry.row()));
+      for (Entry entry : otherPart.entries()) {
+        if (!part.entries().remove(entry)) {
+          rows.add(entry.row());
+        }
+      }
+      part.entries().forEach(entry -> rows.add(entry.row()));
       consumer.accept(rows);
       position = end;
     }
+  }
+
+  private record Part(Set<Entry> entries, ScanPosition end, long byteCount) {}
+
+  private static Part scanPart(
+      Database database, Catalog catalog, ScanPosition start, ScanPosition end, long byteLimit) {
+    Set<Entry> entries = new HashSet<>();
+    ContentScanner scanner = new ContentScanner(database, Long.MAX_VALUE, entries::add);
+    ScanPosition reached = scanner.scanRange(catalog, start, end, byteLimit);
+    return new Part(entries, reached, scanner.getByteCount());
   }
 }

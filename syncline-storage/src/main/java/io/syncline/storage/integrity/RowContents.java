@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,7 @@ public final class RowContents {
   }
 
   public long computeHash() {
-    return ContentHash.computeHash(encodeState(state), isConsistent ? 0 : 1);
+    return hashState(state).finishHash(isConsistent ? 0 : 1);
   }
 
   /**
@@ -132,8 +134,14 @@ public final class RowContents {
         cells);
   }
 
+  static ContentHash hashState(RowState state) {
+    ContentHash hash = new ContentHash();
+    hash.drainWriter(encodeState(state, hash::drainWriter));
+    return hash;
+  }
+
   /** Omits the key and the replaced times, which depend on how batches were folded. */
-  static byte[] encodeState(RowState state) {
+  private static ByteWriter encodeState(RowState state, Consumer<ByteWriter> onValueWritten) {
     ByteWriter writer = new ByteWriter();
     writeTimestamp(state.insertTime(), null, writer);
     writeTimestamp(state.deleteTime(), null, writer);
@@ -144,9 +152,10 @@ public final class RowContents {
       previous = cell.timestamp();
       if (cell.value() != null) {
         ValueCodec.writeValue(cell.value(), writer);
+        onValueWritten.accept(writer);
       }
     }
-    return writer.toByteArray();
+    return writer;
   }
 
   private static List<Cell> selectCells(Table table, RowState row, long collectedClock) {
@@ -175,7 +184,16 @@ public final class RowContents {
   }
 
   private static boolean isSameState(RowState left, RowState right) {
-    return Arrays.equals(encodeState(left), encodeState(right));
+    return Arrays.equals(encodeTimestamps(left), encodeTimestamps(right))
+        && listValues(left).equals(listValues(right));
+  }
+
+  private static byte[] encodeTimestamps(RowState state) {
+    return encodeState(removeValues(state), writer -> {}).toByteArray();
+  }
+
+  private static List<Optional<Value>> listValues(RowState state) {
+    return state.cells().stream().map(cell -> Optional.ofNullable(cell.value())).toList();
   }
 
   private static void writeTimestamp(

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCursor {
   private static final int READ_BYTES = 256 << 10;
 
-  /** The part of a batch beyond this size is not kept in memory but read again when needed. */
-  private static final long MAX_BUFFERED_BATCH_BYTES = 16 << 20;
+  /**
+   * For the incomplete batches of all streams together. Further fragments are read again when
+   * needed.
+   */
+  private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
   private final LogReader reader;
   private final Queue<StreamPosition> streams =
@@ -28,6 +31,7 @@ public final class BatchCursor {
           Comparator.<StreamPosition>comparingLong(stream -> stream.arrivalIndex)
               .thenComparingLong(stream -> stream.remaining.streamId()));
   private final Deque<LoggedBatch> readyBatches = new ArrayDeque<>();
+  private long bufferedByteCount;
 
   BatchCursor(LogReader reader, List<Interval> intervals) {
     this.reader = reader;
@@ -69,7 +73,7 @@ public final class BatchCursor {
       Entry entry = range.entries().get((int) (offset - range.startOffset()));
       if (entry.isWholeBatch()) {
         readyBatches.add(new LoggedBatch(streamId, offset + 1, ByteSource.of(entry.getData())));
-        stream.partialBatch = null;
+        releasePartialBatch(stream);
       } else {
         consumeFragment(stream, offset, entry);
       }
@@ -80,14 +84,25 @@ public final class BatchCursor {
 
   private void consumeFragment(StreamPosition stream, long offset, Entry entry) {
     long streamId = stream.remaining.streamId();
-    PartialBatch batch = entry.isFirst() ? new PartialBatch(streamId, offset) : stream.partialBatch;
-    stream.partialBatch = entry.isLast() ? null : batch;
+    if (entry.isFirst()) {
+      releasePartialBatch(stream);
+      stream.partialBatch = new PartialBatch(streamId, offset);
+    }
+    PartialBatch batch = stream.partialBatch;
     if (batch != null) {
       batch.addFragment(entry.getData());
       if (entry.isLast()) {
+        releasePartialBatch(stream);
         ByteSource encoded = new FragmentedBytes(batch.endPositions, batch::loadFragment);
         readyBatches.add(new LoggedBatch(streamId, offset + 1, encoded));
       }
+    }
+  }
+
+  private void releasePartialBatch(StreamPosition stream) {
+    if (stream.partialBatch != null) {
+      stream.partialBatch.bufferedFragments.forEach(data -> bufferedByteCount -= data.length);
+      stream.partialBatch = null;
     }
   }
 
@@ -116,7 +131,9 @@ public final class BatchCursor {
     void addFragment(byte[] data) {
       byteCount += data.length;
       endPositions.add(byteCount);
-      if (byteCount <= MAX_BUFFERED_BATCH_BYTES) {
+      if (bufferedFragments.size() == endPositions.size() - 1
+          && bufferedByteCount + data.length <= MAX_BUFFERED_BYTES) {
+        bufferedByteCount += data.length;
         bufferedFragments.add(data);
       }
     }

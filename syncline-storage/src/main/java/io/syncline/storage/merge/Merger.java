@@ -8,8 +8,8 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.PageWriter;
-import io.syncline.storage.page.PlanTooLargeException;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.page.file.PlanTooLargeException;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.ShadowedRows;
@@ -229,8 +229,8 @@ public final class Merger implements AutoCloseable {
             "the edits cannot apply yet",
             result);
       }
+      applicable.forEach(PlanMemory::checkSectionSizes);
       try (DecodedBatches decoded = stores.createDecodedBatches()) {
-
         applicable.forEach(decoded::addBatch); // Overlaps the previous merge's checkpoint.
         updateUnsealedIndex();
         WalManager walManager = scheduler.getWalManager();

@@ -12,7 +12,8 @@ import java.util.Map;
 
 /**
  * Fits page merges into the heap. The page writer keeps the plan of a table only while it works on
- * it, so a commit is limited by its largest table, and by the row clocks of all its edits.
+ * it, so a commit is limited by its largest table, and by the row clocks of all its edits. These
+ * estimates only size the attempts; the page writer aborts one that really holds too much.
  */
 final class PlanMemory {
   private static final long MAX_PLAN_BYTES =
@@ -20,6 +21,9 @@ final class PlanMemory {
 
   /** For the tables that are planned at once. The rest is for what a commit keeps of each edit. */
   private static final long MAX_GROUP_BYTES = MAX_PLAN_BYTES * 3 / 4;
+
+  /** Twice the target size of a chunk, which only a large row exceeds. */
+  private static final long MAX_SECTION_BYTES = 8 << 20;
 
   private static final long PLAN_BYTES_PER_ROW = 256;
   private static final long RETAINED_BYTES_PER_EDIT = 24;
@@ -44,6 +48,16 @@ final class PlanMemory {
   static void checkInternalRowCount(long rowCount) {
     if (rowCount > MAX_INTERNAL_ROW_COUNT) {
       throw new TooManyRowsException();
+    }
+  }
+
+  /** Aborts before several threads each decode a large row. */
+  static void checkSectionSizes(Batch batch) {
+    if (batch.header().decodedByteCount() > MAX_SECTION_BYTES
+        && batch.readSectionSizes().stream()
+            .anyMatch(section -> section.byteCount() > MAX_SECTION_BYTES)) {
+      throw new PageWriteAbortedException(
+          "a section of a batch exceeds " + MAX_SECTION_BYTES + " bytes");
     }
   }
 

@@ -1,8 +1,8 @@
 package io.syncline.storage.page;
 
 import io.syncline.core.value.Value;
+import io.syncline.storage.page.btree.HeapBudget;
 import io.syncline.storage.page.btree.RecordBuilder;
-import io.syncline.storage.page.btree.TreeScan;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +90,7 @@ final class CopiedRow extends RowImage {
       long outputSize = 0;
       for (int index = 0; index < functionOutputs.length; index++) {
         outputSize += outputs.get(index).getByteCount();
-        TreeScan.checkRecordSize(outputSize);
+        HeapBudget.checkRecordSize(outputSize);
         values[functionOutputs[index]] =
             layout.convertValue(functionOutputs[index], outputs.get(index));
       }

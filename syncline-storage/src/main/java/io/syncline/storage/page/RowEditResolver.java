@@ -2,6 +2,7 @@ package io.syncline.storage.page;
 
 import io.syncline.core.value.Value;
 import io.syncline.storage.page.btree.EditResolver;
+import io.syncline.storage.page.btree.HeapBudget;
 import io.syncline.storage.page.btree.RecordBuilder;
 import io.syncline.storage.page.btree.TreeKey;
 import java.util.ArrayList;
@@ -64,14 +65,17 @@ final class RowEditResolver implements EditResolver<RowEdit>, RowEditor {
       editedRow.completeRow(!isStored);
     }
     IndexEdit indexEdits = null;
+    long entryByteCount = 0;
     for (IndexPlan index : indexPlans) {
       if (isStored != isPresent
           || (isPresent && editedRow.isAnyChanged(index.layout.inputColumns()))) {
-        indexEdits =
-            index.prependEdits(
-                isStored ? storedRow.buildIndexEntry(index.layout, builder) : null,
-                isPresent ? editedRow.buildIndexEntry(index.layout, builder) : null,
-                indexEdits);
+        byte[] oldEntry = isStored ? storedRow.buildIndexEntry(index.layout, builder) : null;
+        byte[] newEntry = isPresent ? editedRow.buildIndexEntry(index.layout, builder) : null;
+        entryByteCount +=
+            Math.max(
+                oldEntry == null ? 0 : oldEntry.length, newEntry == null ? 0 : newEntry.length);
+        HeapBudget.checkRecordSize(entryByteCount);
+        indexEdits = index.prependEdits(oldEntry, newEntry, indexEdits);
       }
     }
     edit.replaceIndexEdits(indexEdits);

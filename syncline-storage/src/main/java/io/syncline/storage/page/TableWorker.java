@@ -2,6 +2,7 @@ package io.syncline.storage.page;
 
 import io.syncline.storage.page.btree.PageOwners;
 import io.syncline.storage.page.btree.ReleasedPlan;
+import io.syncline.storage.page.file.PlanTooLargeException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -49,7 +50,9 @@ final class TableWorker {
     private synchronized void requireRows(long count) {
       requiredRowCount += count;
       if (requiredRowCount > Math.max(count, 2 * maxRowCount)) {
-        throw new PlanTooLargeException(requiredRowCount);
+        throw new PlanTooLargeException(
+            "the tables that clients are writing have too many planned rows: rowCount="
+                + requiredRowCount);
       }
     }
   }

@@ -112,11 +112,12 @@ public record Digest(
                 "SELECT %s FROM %s AS t",
                 String.join(", ", names), SqlText.quoteIdentifier(table.getName())))) {
       for (; rows.step(); rowCount++) {
-        writer.clear();
         for (int index = 0; index < names.size(); index++) {
+          writer.clear();
           ValueCodec.writeValue(rows.getValue(index), writer);
+          digest.update(writer.openRange(0, writer.getSize()).getBuffer(), 0, writer.getSize());
         }
-        Hash rowHash = Hash.fromBytes(digest.digest(writer.toByteArray()));
+        Hash rowHash = Hash.fromBytes(digest.digest());
         high += rowHash.high();
         low += rowHash.low();
       }

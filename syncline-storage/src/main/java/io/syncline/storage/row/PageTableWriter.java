@@ -12,6 +12,7 @@ import io.syncline.storage.page.PageTransaction;
 import io.syncline.storage.page.RowChanges;
 import io.syncline.storage.page.RowEditor;
 import io.syncline.storage.page.RowReader;
+import io.syncline.storage.page.btree.HeapBudget;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import java.util.HashMap;
 import java.util.List;
@@ -121,6 +122,7 @@ public final class PageTableWriter implements TableWriter, RowChanges {
   @Override
   @SuppressWarnings("EnumOrdinal") // The records never leave the process.
   public boolean writeRow(RowState change, @Nullable RowOperation operation) {
+    HeapBudget.checkRecordSize(change.estimateHeapBytes());
     ByteWriter record = records.startRecord();
     record.writeSizedBytes(change.key().getBytes());
     record.writeByte(operation == null ? NO_OPERATION : operation.kind().ordinal());

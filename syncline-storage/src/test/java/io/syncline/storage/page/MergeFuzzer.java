@@ -9,6 +9,7 @@ import io.syncline.storage.page.ObservedFile.Step;
 import io.syncline.storage.page.RowOperations.Operation;
 import io.syncline.storage.page.file.PageCommit;
 import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.page.file.PlanTooLargeException;
 import io.syncline.storage.page.file.WalSettings;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;

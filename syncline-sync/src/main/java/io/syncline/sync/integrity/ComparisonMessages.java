@@ -3,12 +3,14 @@ package io.syncline.sync.integrity;
 import com.google.protobuf.ByteString;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.sync.protocol.wire.ComparedRow;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts rows to and from the messages of a comparison. */
@@ -45,6 +47,11 @@ final class ComparisonMessages {
     ComparedRow.Builder row =
         encodeReference(version.getReference())
             .setContentHash(version.toContents(collectedClock).computeHash());
+    List<Value> values = version.values();
+    if (values != null
+        && values.stream().mapToLong(Value::getByteCount).sum() > MAX_VERSION_BYTES) {
+      return row;
+    }
     byte[] encoded = version.encode();
     return encoded.length > MAX_VERSION_BYTES ? row : row.setVersion(ByteString.copyFrom(encoded));
   }

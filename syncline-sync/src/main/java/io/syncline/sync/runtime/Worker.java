@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs blocking tasks one at a time, in order, and delivers their outcomes on the event loop. */
 public final class Worker implements Executor {
@@ -27,17 +28,42 @@ public final class Worker implements Executor {
 
   /** Runs {@code task}, then exactly one of the two callbacks on the event loop. */
   public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    Outcome<T> outcome = new Outcome<>();
+    // Allocated beforehand, because the task can fail by exhausting the heap.
+    Runnable callback = () -> outcome.runCallback(onSuccess, onFailure);
     serialExecutor.execute(
         () -> {
-          Runnable callback;
+          outcome.runTask(task);
           try {
-            T result = task.get();
-            callback = () -> onSuccess.accept(result);
-          } catch (RuntimeException | Error failure) {
-            callback = () -> onFailure.accept(failure);
+            eventLoop.execute(callback);
+          } catch (OutOfMemoryError e) {
+            // The collector's overhead limit can fail one more allocation after the task has ended.
+            eventLoop.execute(callback);
           }
-          eventLoop.execute(callback);
         });
+  }
+
+  private static final class Outcome<T> {
+    @SuppressWarnings("NullAway.Init") // Set unless failure is.
+    private T result;
+
+    private @Nullable Throwable failure;
+
+    void runTask(Supplier<T> task) {
+      try {
+        result = task.get();
+      } catch (RuntimeException | Error e) {
+        failure = e;
+      }
+    }
+
+    void runCallback(Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+      if (failure == null) {
+        onSuccess.accept(result);
+      } else {
+        onFailure.accept(failure);
+      }
+    }
   }
 
   /** Runs {@code task} and returns a future that completes on the event loop. */

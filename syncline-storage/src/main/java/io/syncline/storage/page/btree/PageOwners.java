@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class PageOwners {
   private static final int BLOCK_SIZE = 4096;
 
+  final HeapBudget heapBudget = new HeapBudget();
   private final PageStore store;
   private volatile Block[] blocks = new Block[0];
 

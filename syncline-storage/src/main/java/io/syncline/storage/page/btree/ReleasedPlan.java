@@ -20,6 +20,7 @@ public final class ReleasedPlan {
     List<Runnable> listeners = new ArrayList<>();
     plans.forEach(plan -> listeners.add(plan.discardListener));
     owners.transferPages(listeners, rewrite);
+    plans.forEach(plan -> owners.heapBudget.releaseTree(plan.getTree()));
   }
 
   /** Returns false, after reverting the pages, if they depend on {@code changedPages}. */

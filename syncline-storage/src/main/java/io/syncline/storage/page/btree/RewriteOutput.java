@@ -15,6 +15,7 @@ final class RewriteOutput {
   private static final byte[] NO_PAYLOAD = new byte[0];
   private static final IntList NO_PAGES = new IntList();
 
+  private final Tree tree;
   private final PageStore store;
   private final TreeFormat format;
   private final PageOwners owners;
@@ -29,6 +30,7 @@ final class RewriteOutput {
   private Rewrite rewrite;
 
   RewriteOutput(Tree tree, PageOwners owners, Runnable discardListener) {
+    this.tree = tree;
     store = tree.store;
     format = tree.format;
     this.owners = owners;
@@ -160,6 +162,7 @@ final class RewriteOutput {
     }
     Rewrite finished = rewrite;
     finished.setOwnedPages(ownedPages);
+    owners.heapBudget.addRewrite(tree, finished);
     ownedPages.clearValues();
     sparePages.clearValues();
     reusedCount = 0;

@@ -2,6 +2,7 @@ package io.syncline.storage.page.btree;
 
 import io.syncline.storage.page.file.PageStore;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One B-tree during one transaction, with the pages that its cursors have read. Thread-safe. */
@@ -10,6 +11,10 @@ public final class Tree {
   final int rootPageNumber;
   final TreeFormat format;
   final @Nullable KeyOrder keyOrder;
+
+  /** This tree's part of the {@link HeapBudget}. */
+  final AtomicLong plannedByteCount = new AtomicLong();
+
   private final BitSet readPages = new BitSet();
 
   /** Describes an index B-tree, or a table B-tree if {@code keyOrder} is null. */

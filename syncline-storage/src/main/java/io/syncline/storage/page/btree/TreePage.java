@@ -141,6 +141,7 @@ final class TreePage {
     if (format.getOverflowPageCount(payloadSize) >= store.getPageCount()) {
       throw createError("payloadSize=", payloadSize);
     }
+    HeapBudget.checkRecordSize(payloadSize);
     byte[] payload = new byte[payloadSize];
     int copiedSize = format.getLocalSize(payloadSize);
     System.arraycopy(bytes, getPayloadOffset(cellOffset), payload, 0, copiedSize);

@@ -49,6 +49,7 @@ public final class TreePlan<E extends TreeEdit> {
 
   /** Adds {@code edit}, which replaces an earlier one with an equal key. */
   public synchronized void addEdit(E edit) {
+    owners.heapBudget.addEdit(tree, edit);
     addedEdits.add(edit);
   }
 

@@ -21,10 +21,6 @@ public final class TreeScan {
   /** The entries of changed pages are compared on the heap and under the write lock. */
   private static final int MAX_CHANGED_SIZE = 32 << 20;
 
-  /** Each of up to nine threads holds about six copies of the record that it visits. */
-  private static final long MAX_RECORD_SIZE =
-      Math.min(2 << 20, Runtime.getRuntime().maxMemory() / 200);
-
   private final Tree tree;
   private final BitSet treePages = new BitSet();
   private final Map<Integer, int[]> childrenByPage = new HashMap<>();
@@ -69,16 +65,6 @@ public final class TreeScan {
       level = nextLevel.toArray();
     }
     entryPages = pages.toArray();
-  }
-
-  /**
-   * Aborts the transaction if parallel visitors cannot each hold a record of {@code size} bytes.
-   */
-  public static void checkRecordSize(long size) {
-    if (size > MAX_RECORD_SIZE) {
-      throw new PageWriteAbortedException(
-          "a row has " + size + " bytes, and the limit of a parallel copy is " + MAX_RECORD_SIZE);
-    }
   }
 
   public int getPageCount() {
@@ -172,7 +158,6 @@ public final class TreeScan {
       if (size <= tree.format.maxLocalSize) {
         visitor.visitEntry(rowid, page.bytes, page.getPayloadOffset(cellOffset), size);
       } else {
-        checkRecordSize(size);
         visitor.visitEntry(rowid, page.readPayload(cellOffset, overflowPages), 0, size);
       }
     }
