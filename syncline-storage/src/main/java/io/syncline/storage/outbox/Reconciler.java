@@ -10,10 +10,12 @@ import io.syncline.storage.capture.CapturedTable;
 import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
+import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ final class Reconciler {
   private final Catalog catalog;
   private final long afterSequence;
   private final @Nullable EditAppender appender;
+  private final Map<String, Boolean> hasIntactCaptureByTable = new HashMap<>();
 
   /** Without an {@code appender}, repairs are only counted. */
   Reconciler(
@@ -158,13 +161,10 @@ final class Reconciler {
       throw e;
     }
     if (stored.isEmpty()) {
-      if (expected.isExpectedToExist()) {
-        appendEdit(RecordKind.DELETE_END, table, key, List.of());
-      }
-      return expected.isExpectedToExist();
+      return expected.isExpectedToExist()
+          && tryAppendEdit(RecordKind.DELETE_END, table, key, List.of());
     } else if (expected.isInsertMissing()) {
-      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
-      return true;
+      return tryAppendEdit(RecordKind.INSERT_END, table, key, stored.get());
     }
     List<ColumnValue> unrecordedValues = expected.findUnrecordedValues(stored.get());
     if (unrecordedValues.isEmpty()) {
@@ -176,12 +176,9 @@ final class Reconciler {
             .anyMatch(
                 column ->
                     unrecordedValues.stream().anyMatch(value -> value.columnId() == column.id()));
-    if (isKeyRespelled) {
-      appendEdit(RecordKind.INSERT_END, table, key, stored.get());
-    } else {
-      appendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
-    }
-    return true;
+    return isKeyRespelled
+        ? tryAppendEdit(RecordKind.INSERT_END, table, key, stored.get())
+        : tryAppendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
   }
 
   private static List<ColumnValue> readCells(Table table, Statement row) {
@@ -192,9 +189,16 @@ final class Reconciler {
     return values;
   }
 
-  private void appendEdit(RecordKind kind, Table table, List<Value> key, List<ColumnValue> values) {
+  /** Returns false if DDL outside a migration can have caused the difference. */
+  private boolean tryAppendEdit(
+      RecordKind kind, Table table, List<Value> key, List<ColumnValue> values) {
+    if (!hasIntactCaptureByTable.computeIfAbsent(
+        table.getName(), new SchemaBaseline(database)::hasIntactCapture)) {
+      return false;
+    }
     if (appender != null) {
       appender.appendEdit(kind, table, key, values);
     }
+    return true;
   }
 }

@@ -47,6 +47,7 @@ final class OutboxRecovery {
 
   /** Takes a replica without unsealed edits that has the copy's sealed batches, or null. */
   void recoverEdits(@Nullable Database reference) {
+    copy.markRenamedTablesDamaged();
     long intactSequence = database.callInTransaction(this::clearDamagedWrites);
     long lastSequence = outbox.getLastSequence();
     if (intactSequence != NO_DAMAGE) {
@@ -55,6 +56,9 @@ final class OutboxRecovery {
               .noneMatch(table -> copy.isAnyDamaged(table.getName()));
       if (!areTablesComplete || !tryRepair(reference, /* comparesAllTables= */ true)) {
         database.runInTransaction(() -> truncateAtCommitPoint(intactSequence));
+      } else {
+        report.addLoss(
+            "the times of the edits that were recorded again from the tables (they now have the present time, and local_superseded_* keeps those that another site's write replaced)");
       }
     } else if (schema.findDrift().isEmpty()) {
       database.runInTransaction(() -> outbox.reconcileRows(schema.getCatalog()));
@@ -81,7 +85,7 @@ final class OutboxRecovery {
    * one, or {@link #NO_DAMAGE}.
    */
   private long clearDamagedWrites() {
-    if (copy.isAnyDamaged("_syncline_commit_point")) {
+    if (copy.isAnyDamaged("_syncline_commit_point") && !tryRecreateCommitPoint()) {
       // A record cannot be decoded without the schema version of its commit point.
       boolean hasRecords = !outbox.isEmpty() || copy.isAnyDamaged(OutboxSql.TABLE);
       clearRecords(Long.MIN_VALUE, Long.MAX_VALUE);
@@ -115,6 +119,28 @@ final class OutboxRecovery {
     // The writes that are recorded again belong to the transactions after the damage.
     outbox.joinTransactionsAfter(intactSequence);
     return intactSequence;
+  }
+
+  /**
+   * Each merge and migration reconciles the outbox first. So if no record is reconciled, all were
+   * written under the present clock and schema version.
+   */
+  private boolean tryRecreateCommitPoint() {
+    if (copy.isAnyDamaged(
+            OutboxSql.TABLE, "_syncline_outbox_state", "_syncline_migration", "_syncline_meta")
+        || database.queryLong(
+                "SELECT 1"
+                    + START_RECORDS
+                    + " AND sequence <= (SELECT reconciled_sequence FROM _syncline_outbox_state)")
+            != 0) {
+      return false;
+    }
+    database.execute("DELETE FROM _syncline_commit_point");
+    database.execute(
+        "INSERT INTO _syncline_commit_point VALUES (0, ?, ?)",
+        Merger.readMaxClock(database),
+        schema.getVersion());
+    return true;
   }
 
   /** Takes the readable sequences around a gap. Returns the sequence before the cleared records. */

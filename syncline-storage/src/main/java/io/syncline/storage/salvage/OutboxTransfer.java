@@ -29,15 +29,7 @@ final class OutboxTransfer {
   static boolean appendRecords(Replica target) {
     Database database = target.getDatabase();
     Outbox outbox = target.getOutbox();
-    Optional<Long> commonSequence =
-        database.queryFirst(
-            Text.format(
-                """
-                SELECT sequence - 1 FROM source._syncline_outbox AS record WHERE %1$s AND (%2$s) IS NOT (
-                  SELECT %2$s FROM main._syncline_outbox WHERE sequence = record.sequence)
-                ORDER BY sequence""",
-                RecordKind.IS_START_SQL, RECORD_COLUMNS),
-            row -> row.getLong(0));
+    Optional<Long> commonSequence = findCommonSequence(database);
     if (commonSequence.isEmpty()) {
       return false;
     }
@@ -76,5 +68,37 @@ final class OutboxTransfer {
     outbox.recordSchemaVersion(target.getSchema().getVersion());
     outbox.recordReceivedClock(Merger.readMaxClock(database));
     return true;
+  }
+
+  /**
+   * Returns whether {@code source} has a record that precedes one of the target in both sequence
+   * and wall time, as a file that is older than its backup can. Timestamps increase along an
+   * outbox, so appending that record would give it a later time.
+   */
+  static boolean hasEarlierRecord(Database database) {
+    return findCommonSequence(database)
+        .filter(
+            sequence ->
+                database.queryLong(
+                        Text.format(
+                            """
+            SELECT 1 FROM main._syncline_outbox WHERE sequence > ?1 AND %s
+              AND v0 > (SELECT v0 FROM source._syncline_outbox WHERE sequence = ?1 + 1)""",
+                            RecordKind.IS_START_SQL),
+                        sequence)
+                    != 0)
+        .isPresent();
+  }
+
+  /** Returns the sequence before the first write that only {@code source} has. */
+  private static Optional<Long> findCommonSequence(Database database) {
+    return database.queryFirst(
+        Text.format(
+            """
+                SELECT sequence - 1 FROM source._syncline_outbox AS record WHERE %1$s AND (%2$s) IS NOT (
+                  SELECT %2$s FROM main._syncline_outbox WHERE sequence = record.sequence)
+                ORDER BY sequence""",
+            RecordKind.IS_START_SQL, RECORD_COLUMNS),
+        row -> row.getLong(0));
   }
 }

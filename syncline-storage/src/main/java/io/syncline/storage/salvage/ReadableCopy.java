@@ -1,5 +1,6 @@
 package io.syncline.storage.salvage;
 
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
@@ -87,6 +88,15 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
 
   boolean isAnyDamaged(String... tableNames) {
     return Stream.of(tableNames).anyMatch(damagedTables::contains);
+  }
+
+  /** Adds the published name of each damaged table that a client has renamed. */
+  void markRenamedTablesDamaged() {
+    damagedTables.addAll(
+        replica.getSchema().getCatalog().getLiveTables().stream()
+            .map(Table::getName)
+            .filter(name -> isAnyDamaged(replica.getSchema().findPresentName(name)))
+            .toList());
   }
 
   boolean hasAllRowClocks() {

@@ -2,12 +2,15 @@ package io.syncline.storage.salvage;
 
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.storage.page.file.UnreadablePages;
 import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,15 +50,29 @@ final class ReadableRows {
         Text.format(
             "INSERT OR IGNORE INTO %s(%s) VALUES (?%s)",
             SqlText.quoteIdentifier(tableName), columnList, ", ?".repeat(names.size() - 1));
+    AtomicBoolean hasSkippedRow = new AtomicBoolean();
     ReadableRows rows =
         new ReadableRows(
             source,
             tableName,
             columnList,
-            row ->
-                target.execute(
-                    insertSql, IntStream.range(0, names.size()).mapToObj(row::getValue).toArray()));
-    return rowidName.isPresent() ? rows.scanByRowid(rowidName.get()) : rows.scanByKey(table.key());
+            row -> {
+              List<Value> values =
+                  IntStream.range(0, names.size()).mapToObj(row::getValue).toList();
+              if (values.stream().anyMatch(ReadableRows::isUnreadable)) {
+                hasSkippedRow.set(true);
+              } else {
+                target.execute(insertSql, values.toArray());
+              }
+            });
+    boolean isComplete =
+        rowidName.isPresent() ? rows.scanByRowid(rowidName.get()) : rows.scanByKey(table.key());
+    return isComplete && !hasSkippedRow.get();
+  }
+
+  private static boolean isUnreadable(Value value) {
+    return value instanceof Value.BytesValue bytes
+        && UnreadablePages.containsMarker(bytes.getBytes());
   }
 
   /** Returns a name of the table's rowid that no column hides, unless it has no rowid. */

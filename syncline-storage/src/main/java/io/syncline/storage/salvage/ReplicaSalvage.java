@@ -23,7 +23,8 @@ import java.util.function.Function;
 /**
  * Carries what only a site's previous {@code data.db} holds over to the replica that replaces it.
  * The previous file can be corrupt or of an earlier format, and is not written. Unsealed edits stay
- * unsealed, so the ordinary seal checks their clock.
+ * unsealed, so the ordinary seal checks their clock. Those of a backup are sealed here if the
+ * previous file has earlier ones.
  */
 public final class ReplicaSalvage {
   private static final String UNSENT_EDITS = "the unsent edits";
@@ -234,6 +235,9 @@ public final class ReplicaSalvage {
     // A record that cannot be decoded would stop every seal of the target.
     try (EditCursor edits = copy.replica().getOutbox().readEdits(copySchema.getCatalog())) {
       edits.forEachRemaining(edit -> {});
+    }
+    if (OutboxTransfer.hasEarlierRecord(target.getDatabase())) {
+      target.sealEdits();
     }
     boolean hasEdits =
         target.getDatabase().callInTransaction(() -> OutboxTransfer.appendRecords(target));

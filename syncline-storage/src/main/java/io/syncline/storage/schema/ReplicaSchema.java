@@ -190,6 +190,11 @@ public final class ReplicaSchema implements SchemaHistory {
     return new BrokenLocalObjects(this).listMergeTriggerNames();
   }
 
+  /** Returns the name that the replicated table {@code tableName} has after any drift. */
+  public String findPresentName(String tableName) {
+    return inspectSchema().findPresentName(tableName);
+  }
+
   /** Returns why drift makes the outbox unfit for sealing until a repair, if it does. */
   public Optional<String> findSealObstacle() {
     return sealObstacles.findObstacle();

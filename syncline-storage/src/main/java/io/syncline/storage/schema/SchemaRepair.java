@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -265,7 +266,10 @@ public final class SchemaRepair {
                                 && (inspection.mayBeDropped(table)
                                     || inspection.isRenamed(table.getName())),
                             inspection.isRenamed(table.getName()),
-                            cascades.listCascadeColumns(table))));
+                            cascades.listCascadeColumns(table),
+                            Optional.ofNullable(restorations.get(table))
+                                .map(TableRestoration::getDriftedDefaults)
+                                .orElse(Map.of()))));
     publishedObjects.stream()
         .filter(object -> !object.isTrigger())
         .forEach(object -> restoreObject(object, inspection));

@@ -5,6 +5,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,13 +31,15 @@ final class SuspectedLoss {
    * @param isRecreated whether another table has taken its name
    * @param hasRenamedOriginal whether the replicated table still exists under another name
    * @param cascadeColumns the foreign key columns through which a DROP TABLE reached it
+   * @param driftedDefaults the defaults of its columns in the changed definition
    */
   record Cause(
       boolean isRedefined,
       boolean isRecreated,
       boolean hasRenamedOriginal,
-      List<Column> cascadeColumns) {
-    static final Cause NONE = new Cause(false, false, false, List.of());
+      List<Column> cascadeColumns,
+      Map<Column, Value> driftedDefaults) {
+    static final Cause NONE = new Cause(false, false, false, List.of(), Map.of());
   }
 
   SuspectedLoss(Table table, Cause cause) {
@@ -115,9 +118,10 @@ final class SuspectedLoss {
         && clearedCounts[index] > retainedCounts[index];
   }
 
-  private static boolean isInitialValue(Column column, Value value) {
+  private boolean isInitialValue(Column column, Value value) {
     return value.equals(Value.NULL)
         || value.equals(column.defaultValue())
+        || value.equals(cause.driftedDefaults.get(column))
         || value.equals(TableRestoration.createPlaceholder(column));
   }
 }

@@ -6,12 +6,14 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
+import io.syncline.storage.sqlite.Affinities;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class TableRestoration {
   private final SchemaObject definition;
   private final TableInfo expected;
   private final List<String> report;
+  private final Map<Column, Value> driftedDefaults = new HashMap<>();
 
   /**
    * Replicated data that DDL removed and that only a reference can supply.
@@ -114,6 +117,7 @@ final class TableRestoration {
       report.add("restored table " + table.getName() + " from the reference");
       return Loss.WHOLE_TABLE;
     }
+    table.getCellColumns().forEach(this::readDriftedDefault);
     String copyName = SchemaObject.findUnusedName(database, "local_recovered_" + table.getName());
     // The legacy rename leaves other tables' foreign keys pointing at the original name.
     database.executeScript(
@@ -152,6 +156,35 @@ final class TableRestoration {
             + table.getName()
             + (hasExtraColumns ? "; " + copyName + " keeps its added columns" : ""));
     return loss;
+  }
+
+  /** Returns the defaults that the columns had before {@link #rebuildTable}. */
+  Map<Column, Value> getDriftedDefaults() {
+    return driftedDefaults;
+  }
+
+  private void readDriftedDefault(Column column) {
+    Optional<String> defaultSql =
+        database.queryFirst(
+            "SELECT dflt_value FROM pragma_table_info(?) WHERE name = ? COLLATE NOCASE AND dflt_value NOT NULL",
+            row -> row.getString(0),
+            table.getName(),
+            column.name());
+    if (defaultSql.isEmpty()) {
+      return;
+    }
+    Value value;
+    try {
+      value =
+          database.queryFirst("SELECT " + defaultSql.get(), row -> row.getValue(0)).orElseThrow();
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      // SQLite takes an identifier after DEFAULT as text.
+      value = Value.ofText(Tokenizer.tokenize(defaultSql.get()).get(0).getName());
+    }
+    driftedDefaults.put(column, Affinities.convertValue(database, value, column.affinity()));
   }
 
   private Loss findLoss(TableInfo present) {

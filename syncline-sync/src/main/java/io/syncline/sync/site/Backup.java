@@ -120,11 +120,11 @@ public final class Backup {
     List<Path> databases = new ArrayList<>(layout.getSqliteFiles());
     Collections.reverse(databases);
     databases.forEach(replacement::lockDatabase);
-    SiteLayout previous = replacement.copyLockedDatabases();
-    Files.copy(layout.getIdentityFile(), previous.getIdentityFile());
-    keepSignedRecords(previous, staged, clock);
     ReplacedFiles replaced =
         new ReplacedFiles(layout.findUnusedDirectory("replaced"), new ArrayList<>());
+    SiteLayout previous = replacement.copyLockedDatabases(replaced.losses());
+    Files.copy(layout.getIdentityFile(), previous.getIdentityFile());
+    keepSignedRecords(previous, staged, clock);
     if (DatabaseFiles.hasContent(previous.getDatabaseFile())) {
       try (Replica replica = Replica.open(staged.getDatabaseFile(), clock)) {
         replaced
@@ -207,6 +207,8 @@ public final class Backup {
     try (ControlStore current = ControlStore.open(layout.getControlFile(), identity, clock);
         ControlStore restored = ControlStore.open(staged.getControlFile(), identity, clock)) {
       restored.copyUnorderedRecords(current);
+      // A repeated restore needs them to migrate the backup to the version of the unsent edits.
+      current.exportResidualBlocks().forEachRemaining(restored::importRecords);
     } catch (SynclineException e) {
       LoggerFactory.getLogger(Backup.class)
           .warn(

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -52,11 +53,17 @@ final class SiteReplacement implements AutoCloseable {
     return replacementsByFile.computeIfAbsent(file, DatabaseReplacement::new);
   }
 
-  /** Copies the locked databases into the scratch directory, and returns the layout of the copy. */
-  SiteLayout copyLockedDatabases() throws IOException {
+  /**
+   * Copies the locked databases into the scratch directory, and returns the layout of the copy.
+   *
+   * @param losses gets descriptions of the transactions that the copy lacks
+   */
+  SiteLayout copyLockedDatabases(List<String> losses) throws IOException {
     Path directory = Files.createDirectory(scratchDirectory.resolve("previous"));
-    for (DatabaseReplacement replacement : replacementsByFile.values()) {
-      replacement.copyInto(directory);
+    for (Map.Entry<Path, DatabaseReplacement> entry : replacementsByFile.entrySet()) {
+      if (!entry.getValue().copyInto(directory)) {
+        losses.add("any transaction after the unreadable part of " + entry.getKey() + "-wal");
+      }
     }
     return new SiteLayout(directory);
   }

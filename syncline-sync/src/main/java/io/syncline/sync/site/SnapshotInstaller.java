@@ -12,6 +12,7 @@ import io.syncline.sync.files.FileFailures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,16 +61,16 @@ public final class SnapshotInstaller {
       Clock clock)
       throws IOException {
     DatabaseReplacement database = replacement.lockDatabase(layout.getDatabaseFile());
-    SiteLayout previous = replacement.copyLockedDatabases();
+    List<String> losses = new ArrayList<>();
+    SiteLayout previous = replacement.copyLockedDatabases(losses);
     Path directory = layout.findUnusedDirectory("corrupt");
-    List<String> losses;
     try (Replica replica = Replica.open(snapshotFile, clock)) {
-      losses =
+      losses.addAll(
           ReplicaSalvage.copyIntoSnapshot(
               previous.getDatabaseFile(),
               replica,
               replacement.getScratchDirectory(),
-              store::findResidualBlock);
+              store::findResidualBlock));
       FileWarnings.recordReplacementLosses(
           replica.getDatabase(), directory, losses, clock.getEpochMillis());
     }

@@ -1,0 +1,11 @@
+# A second restore redates edits
+
+Found by an independent, model-run test of the fixes to `restore` and `repair`. After an older and then a newer backup were
+restored, old edits overwrote later ones. No release had it.
+
+**Cause.** The older records were appended after the backup's, and timestamps increase along an outbox.
+
+**Fix.** If a carried record precedes one of the backup in sequence and wall time, the backup's outbox is sealed first. Cost: that
+seal has no clock check.
+
+**Tests.** `repro/operations/second_restore_redates_edits.py`.
