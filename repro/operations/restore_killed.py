@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, run_scenario
+from fleet import Fleet, check_equal, run_scenario
 from kill_injection import kill_command_at
 from support import JOB_SQL
 
@@ -22,12 +22,17 @@ def repeat_killed_restore(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SQL)
     fleet.add_devices("a", "b")
     backup_file = fleet.root / "a.backup"
+    fleet.execute_sql("a", "CREATE TABLE local_note(body TEXT); INSERT INTO local_note VALUES ('backup')")
     fleet.run_command("backup", "a", backup_file)
     for index, kill_point in enumerate(KILL_POINTS):
-        fleet.execute_sql("a", f"INSERT INTO job VALUES ({100 + index}, 'unsent', 0)")
+        fleet.execute_sql("a", f"INSERT INTO job VALUES ({100 + index}, 'unsent', 0); DELETE FROM local_note")
         if not is_control:
             kill_command_at(fleet, kill_point, "restore", "a", backup_file)  # The trigger.
         fleet.run_command("restore", "a", backup_file)
+        check_equal(fleet.query_rows("a", "SELECT body FROM local_note"), [("backup",)], "a: local_note")
+    fleet.run_command("sync", "a/replaced-1")
+    fleet.sync_device("b")
+    check_equal(fleet.query_rows("b", "SELECT id FROM job WHERE state = 'unsent'"), [(100,)], "b: rows of replaced-1")
     fleet.sync_all()
     fleet.check_all_devices("SELECT count(*) FROM job WHERE state = 'unsent'", [(len(KILL_POINTS),)])
 

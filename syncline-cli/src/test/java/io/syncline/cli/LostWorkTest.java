@@ -66,11 +66,15 @@ class LostWorkTest {
   @Test
   void exportsEditsOfTheDirectoryThatARestoreReplaced() throws IOException {
     String backupFile = root.resolve("ana.backup").toString();
+    fleet.runCommand("sql", "ana", "CREATE TABLE local_note AS SELECT 'saved' AS body");
     fleet.runCommand("backup", "ana", backupFile);
+    fleet.runCommand("sql", "ana", "DELETE FROM local_note");
     fleet.runCommand("sql", "ana", "DELETE FROM job; INSERT INTO job(hours) VALUES (0.1)");
     String expectedDigest = fleet.readDigest("ana");
     assertThat(fleet.runCommand("restore", "ana", backupFile).standardError())
         .contains(root.resolve("ana/replaced-1").toString());
+    assertThat(fleet.runCommand("sql", "ana", "SELECT body FROM local_note").standardOutput())
+        .contains("saved");
     Path file = root.resolve("unsent.sql");
 
     fleet.runCommand("export", "ana/replaced-1", file.toString());

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -125,6 +127,11 @@ class RowRecoveryPropertyTest {
       return fleet.repairDevice(reference);
     } catch (SynclineException e) {
       assertThat(e).hasMessageContaining("newer reference");
+      try (Database refused = Database.openReadOnly(reference)) {
+        Map<Integer, Long> referenceClocks = new AppliedBatches(refused).getMaxClocks();
+        assertThat(new AppliedBatches(fleet.device.getDatabase()).getMaxClocks().entrySet())
+            .anyMatch(site -> site.getValue() > referenceClocks.getOrDefault(site.getKey(), 0L));
+      }
       assertThat(fleet.device.getSchema().findDrift()).isNotEmpty();
       SchemaRepairTest.sendEdits(fleet.device, fleet.depot);
       SchemaRepairTest.sendEdits(fleet.otherDevice, fleet.depot);

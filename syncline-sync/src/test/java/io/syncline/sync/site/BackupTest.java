@@ -89,11 +89,15 @@ class BackupTest extends ControlFleetTestBase {
 
   @Test
   void restoresOverStoppedSiteAndKeepsUnsentEditsAndReplacedFiles() {
+    headquarters.executeSql("CREATE TABLE local_note AS SELECT 1 AS id");
+    Backup.createBackup(headquarters.site, backupFile);
+    headquarters.executeSql("DELETE FROM local_note");
     headquarters.executeSql("INSERT INTO job VALUES (2, NULL)");
     assertThatThrownBy(() -> fleet.restoreNode(backupFile, "hq")).hasMessageContaining("in use");
     fleet.closeNode(headquarters);
-    assertThat(fleet.restoreNode(backupFile, "hq").queryLong("SELECT count(*) FROM job"))
-        .isEqualTo(2);
+    ControlNode restored = fleet.restoreNode(backupFile, "hq");
+    assertThat(restored.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
+    assertThat(restored.queryLong("SELECT count(*) FROM local_note")).isEqualTo(1);
     ControlNode replaced = fleet.openNode(root.resolve("hq/replaced-1"), fleet.clock);
     assertThat(replaced.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
   }
