@@ -35,6 +35,45 @@ class JoinedLocalObjectsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "(id INTEGER PRIMARY KEY, parent_id, name)",
+        "(id INT NOT NULL UNIQUE, parent_id, name)",
+        "(id INT, parent_id, name, PRIMARY KEY(id DESC)) WITHOUT ROWID"
+      })
+  void findsReferencedRowsAndCountsChildrenOnce(String definition) {
+    try (ReplicaFixture fleet = new ReplicaFixture(directory)) {
+      fleet.publishMigration("CREATE TABLE asset" + definition);
+      fleet.publishMigration(
+          """
+          CREATE TABLE owner(id INTEGER PRIMARY KEY, name);
+          CREATE TABLE part(id INTEGER PRIMARY KEY, asset_id REFERENCES asset(id));
+          CREATE TABLE local_summary(id, parent_name NOT NULL, owner_name NOT NULL, part_count);
+          CREATE TRIGGER local_asset AFTER INSERT ON asset WHEN NEW.parent_id IS NOT NULL BEGIN
+            INSERT INTO local_summary VALUES (NEW.id, (SELECT name FROM asset WHERE id = NEW.parent_id),
+              (SELECT name FROM owner), (SELECT count(*) FROM part WHERE asset_id = NEW.id)); END;
+          CREATE TRIGGER local_part AFTER INSERT ON part BEGIN
+            UPDATE local_summary SET part_count = part_count + 1 WHERE id = NEW.asset_id; END;
+          CREATE TRIGGER local_owner AFTER INSERT ON owner BEGIN SELECT 1; END""");
+      Replica author = fleet.createReplica();
+      fleet.commitBatch(
+          author,
+          """
+          INSERT INTO owner VALUES (1, 'mill');
+          INSERT INTO asset VALUES (9, NULL, 'boiler'), (2, 9, 'valve');
+          INSERT INTO part VALUES (1, 2)""");
+
+      Replica joined = fleet.joinFrom(author);
+
+      for (String table : List.of("local_summary", "asset", "part", "owner")) {
+        String sql = "SELECT * FROM " + table + " ORDER BY 1";
+        assertThat(queryRows(joined, sql)).as(sql).isNotEmpty().isEqualTo(queryRows(author, sql));
+      }
+      assertThat(joined.sealEdits()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "(id INTEGER PRIMARY KEY, note TEXT, label AS (note || id) STORED)",
         "(id TEXT NOT NULL UNIQUE, note)",
         "(id TEXT PRIMARY KEY, note) WITHOUT ROWID"

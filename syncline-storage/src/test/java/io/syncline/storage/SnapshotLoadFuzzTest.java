@@ -66,11 +66,24 @@ class SnapshotLoadFuzzTest {
   private Random random;
   private int concurrentSaveCount;
 
+  /** The tables that the client writes during the load. Only asset can have local triggers. */
+  private List<String> savedTables = TABLES;
+
   /** A transaction that the client committed at {@code epochMillis}. */
   private record Save(long epochMillis, String sql) {}
 
   @Test
   void equalsSqlLoadAfterSameSaves() throws IOException {
+    runSeeds();
+  }
+
+  @Test
+  void stagesFullTextIndexBesideSavesToOtherTables() throws IOException {
+    savedTables = List.of("job", "part");
+    runSeeds();
+  }
+
+  private void runSeeds() throws IOException {
     int seedCount = Integer.getInteger("snapshots.seedCount", 10);
     int firstSeed = Integer.getInteger("snapshots.firstSeed", 0);
     for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
@@ -93,8 +106,9 @@ class SnapshotLoadFuzzTest {
     Replica depot = fleet.createReplica();
     Replica laptop = fleet.createReplica();
     Replica other = fleet.createReplica();
-    boolean isReplacement = random.nextInt(4) == 0;
-    boolean hasFullTextIndex = !isReplacement && random.nextBoolean();
+    boolean requiresFullTextIndex = !savedTables.contains("asset");
+    boolean isReplacement = !requiresFullTextIndex && random.nextInt(4) == 0;
+    boolean hasFullTextIndex = requiresFullTextIndex || (!isReplacement && random.nextBoolean());
     fleet.executeSql(
         laptop, "CREATE TABLE local_draft(body); CREATE INDEX local_note ON job(note)");
     if (hasFullTextIndex) {
@@ -136,6 +150,13 @@ class SnapshotLoadFuzzTest {
       loader.accept(oracle);
       // In replace mode, SQL seals the saves first, so its batches differ.
       compareReplicas(laptop, oracle, isReplacement ? QUERIES.subList(0, 4) : QUERIES);
+      if (hasFullTextIndex) {
+        String sql =
+            "SELECT asset.id, hit.state FROM local_search('s* OR new') hit LEFT JOIN asset ON asset.rowid = hit.rowid ORDER BY 1";
+        assertThat(ReplicaFixture.queryRows(laptop, sql))
+            .isNotEmpty()
+            .isEqualTo(ReplicaFixture.queryRows(oracle, sql));
+      }
     }
     assertThat(ReplicaFixture.queryRows(laptop, "PRAGMA integrity_check")).containsExactly("'ok'");
     if (hasFullTextIndex) {
@@ -187,10 +208,10 @@ class SnapshotLoadFuzzTest {
     try (SavingClient client = new SavingClient(file);
         Replica replica = Replica.open(file, client).setWriterMode(WriterMode.PAGE)) {
       loader.accept(replica.setExecutors(new StorageExecutors(client, 1, Runnable::run)));
-      // Each save writes the table that has the local triggers.
+      // Only a save to the table that has the local triggers aborts the staged load.
       assertThat(client.hasSeenStagedCommit)
           .as("loaded without the SQL fallback")
-          .isEqualTo(!hasLocalTriggers || client.saves.isEmpty());
+          .isEqualTo(!hasLocalTriggers || !savedTables.contains("asset") || client.saves.isEmpty());
       client.rowidsByKey.forEach(
           (key, rowid) ->
               assertThat(
@@ -225,7 +246,7 @@ class SnapshotLoadFuzzTest {
         return;
       }
       fleet.advanceClock(1_000);
-      String sql = createTransaction();
+      String sql = createTransaction(savedTables);
       try {
         database.executeScript(sql);
       } catch (StorageException e) {
@@ -264,8 +285,12 @@ class SnapshotLoadFuzzTest {
     }
   }
 
-  /** Returns edits of contended rows, and an insert whose key names the present time. */
   private String createTransaction() {
+    return createTransaction(TABLES);
+  }
+
+  /** Returns edits of contended rows, and an insert whose key names the present time. */
+  private String createTransaction(List<String> tables) {
     List<String> statements = new ArrayList<>(List.of("BEGIN IMMEDIATE"));
     for (int count = random.nextInt(25); count >= 0; count--) {
       String template =
@@ -279,13 +304,15 @@ class SnapshotLoadFuzzTest {
       statements.add(
           Text.format(
               template,
-              TABLES.get(random.nextInt(TABLES.size())),
+              tables.get(random.nextInt(tables.size())),
               1 + random.nextInt(12),
               random.nextInt(1000),
               random.nextInt(random.nextBoolean() ? 20 : 9000)));
     }
     statements.add(
-        "INSERT INTO asset(id, state) VALUES ('new" + fleet.getEpochMillis() + "', 'new'); COMMIT");
+        Text.format(
+            "INSERT INTO %s(id, state) VALUES ('new%d', 'new'); COMMIT",
+            tables.contains("asset") ? "asset" : "part", fleet.getEpochMillis()));
     return String.join("; ", statements);
   }
 }

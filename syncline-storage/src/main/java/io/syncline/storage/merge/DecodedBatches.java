@@ -101,6 +101,10 @@ final class DecodedBatches implements AutoCloseable {
                 .foldRows(table, maxHeapBytes / 2, consumer));
   }
 
+  boolean hasDeletes(Table table) {
+    return Objects.requireNonNull(inputsByTableId.get(table.getId())).hasDeletes(table);
+  }
+
   List<Table> listTables(Catalog catalog) {
     return inputsByTableId.keySet().stream().map(catalog::getTable).toList();
   }

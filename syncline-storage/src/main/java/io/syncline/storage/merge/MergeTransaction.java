@@ -156,18 +156,32 @@ final class MergeTransaction {
 
   /**
    * Lets a local trigger read the merged rows of its parents and of the tables without triggers.
+   * Keeps the creation order if sorting would move a delete before a trigger that may read the row.
    */
-  private List<Table> sortForLocalTriggers(List<Table> tables) {
+  private List<Table> sortForLocalTriggers(DecodedBatches decoded) {
+    List<Table> tables = decoded.listTables(catalog);
     Set<Integer> triggeredTableIds = stores.getTriggeredTableIds();
     if (triggeredTableIds.isEmpty() || tables.size() < 2) {
       return tables;
     }
-    return TableOrder.sortParentsFirst(
-        stores.database,
-        tables.stream()
-            .sorted(Comparator.comparing(table -> triggeredTableIds.contains(table.getId())))
-            .toList(),
-        Table::getName);
+    List<Table> sortedTables =
+        TableOrder.sortParentsFirst(
+            stores.database,
+            tables.stream()
+                .sorted(Comparator.comparing(table -> triggeredTableIds.contains(table.getId())))
+                .toList(),
+            Table::getName);
+    int minLaterTriggeredId = Integer.MAX_VALUE;
+    for (int index = sortedTables.size() - 1; index >= 0; index--) {
+      Table table = sortedTables.get(index);
+      if (table.getId() > minLaterTriggeredId && decoded.hasDeletes(table)) {
+        return tables;
+      }
+      if (triggeredTableIds.contains(table.getId())) {
+        minLaterTriggeredId = Math.min(minLaterTriggeredId, table.getId());
+      }
+    }
+    return sortedTables;
   }
 
   private void writeRows(List<Batch> batches) {
@@ -176,7 +190,7 @@ final class MergeTransaction {
       decoded.selectBatches(batches);
       writer.prepareMerge();
       decoded.foldRows(
-          sortForLocalTriggers(decoded.listTables(catalog)),
+          sortForLocalTriggers(decoded),
           changes -> {
             writer.writeReceivedRows(changes);
             result.addChangedKeys(changes);

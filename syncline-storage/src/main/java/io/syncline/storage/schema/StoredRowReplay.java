@@ -10,22 +10,24 @@ import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.schema.definition.TableOrder;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Fires new local triggers for the stored rows of a table by removing the rows and inserting them
- * again. As in a merge, a trigger then sees only the rows that precede its own.
+ * Fires new local triggers for the stored rows of a table by deleting and inserting one row at a
+ * time. The original insertion order is unknown, so a trigger sees all other rows, except those of
+ * child tables whose triggers later write the same local table.
  */
 final class StoredRowReplay {
   private final Database database;
   private final String tableName;
   private final String copyName;
   private final List<String> columnNames = new ArrayList<>();
+  private final List<String> keyConditions = new ArrayList<>(List.of("1"));
   private final boolean hasSequenceTable;
   private final Optional<Long> sequence;
-  private long missingRowCount;
 
   private StoredRowReplay(Database database, String tableName) {
     this.database = database;
@@ -38,6 +40,18 @@ final class StoredRowReplay {
           .filter(name -> table.findColumn(name).isEmpty())
           .findFirst()
           .ifPresent(columnNames::add);
+    }
+    if (columnNames.isEmpty()) {
+      table
+          .key()
+          .forEach(
+              column ->
+                  keyConditions.add(
+                      Text.format(
+                          "%1$s = NEW.%1$s COLLATE %2$s",
+                          quoteIdentifier(column.name()), quoteIdentifier(column.collation()))));
+    } else {
+      keyConditions.add(Text.format("%1$s = NEW.%1$s", columnNames.get(0)));
     }
     table.getStoredColumns().forEach(column -> columnNames.add(quoteIdentifier(column.name())));
     hasSequenceTable = SchemaObject.find(database, "table", "sqlite_sequence").isPresent();
@@ -68,13 +82,10 @@ final class StoredRowReplay {
           database,
           tableNames,
           () -> {
-            List<StoredRowReplay> replays =
-                tableNames.stream().map(name -> new StoredRowReplay(database, name)).toList();
-            replays.forEach(StoredRowReplay::removeRows);
-            triggers.forEach(trigger -> database.executeScript(trigger.sql()));
-            replays.forEach(replay -> replay.insertMissingRows("INSERT"));
-            triggers.forEach(trigger -> trigger.drop(database));
-            replays.forEach(StoredRowReplay::finishReplay);
+            for (int index = 0; index < tableNames.size(); index++) {
+              new StoredRowReplay(database, tableNames.get(index))
+                  .fireTriggers(triggers, tableNames.subList(index + 1, tableNames.size()));
+            }
           });
     } finally {
       database.executeScript("PRAGMA ignore_check_constraints = " + ignoresChecks);
@@ -99,27 +110,90 @@ final class StoredRowReplay {
     return cursor.skipIfAt("INSERT", "ON");
   }
 
-  /** The unary plus gives the columns of the copy no affinity. */
-  private void removeRows() {
+  private void fireTriggers(List<SchemaObject> allTriggers, List<String> laterTableNames) {
+    List<SchemaObject> triggers =
+        allTriggers.stream()
+            .filter(trigger -> trigger.belongsTo(tableName) && isInsertTrigger(trigger))
+            .toList();
+    // Otherwise both the parent's trigger and the child's would count a child row.
+    List<StoredRowReplay> children =
+        laterTableNames.stream()
+            .filter(
+                name ->
+                    isParentOf(name)
+                        && triggers.stream().anyMatch(trigger -> trigger.containsName(name)))
+            .filter(
+                name ->
+                    !Collections.disjoint(
+                        listWrittenTables(allTriggers, name),
+                        listWrittenTables(allTriggers, tableName)))
+            .map(name -> new StoredRowReplay(database, name))
+            .toList();
+    for (StoredRowReplay child : children) {
+      child.copyRows();
+      database.executeScript("DELETE FROM main." + quoteIdentifier(child.tableName));
+    }
+    copyRows();
+    triggers.forEach(trigger -> database.executeScript(trigger.sql()));
+    reinsertRows();
+    triggers.forEach(trigger -> trigger.drop(database));
+    finishReplay();
+    children.forEach(StoredRowReplay::finishReplay);
+  }
+
+  private static List<String> listWrittenTables(List<SchemaObject> triggers, String tableName) {
+    return triggers.stream()
+        .filter(trigger -> trigger.belongsTo(tableName) && isInsertTrigger(trigger))
+        .flatMap(trigger -> trigger.parseSql().findWrittenTables().stream())
+        .map(SqlText::foldCase)
+        .toList();
+  }
+
+  private boolean isParentOf(String childName) {
+    return database.queryLong(
+            "SELECT count(*) FROM pragma_foreign_key_list(?, 'main') WHERE \"table\" = ? COLLATE NOCASE",
+            childName,
+            tableName)
+        != 0;
+  }
+
+  /** The columns of the copy have no affinity. */
+  private void copyRows() {
     database.executeScript(
         Text.format(
-            "CREATE TABLE %1$s AS SELECT +%2$s FROM main.%3$s NOT INDEXED; DELETE FROM main.%3$s",
-            copyName, String.join(", +", columnNames), quoteIdentifier(tableName)));
-    missingRowCount = database.queryLong("SELECT count(*) FROM " + copyName);
+            "CREATE TABLE %1$s(%2$s); INSERT INTO %1$s SELECT %2$s FROM main.%3$s NOT INDEXED",
+            copyName, String.join(", ", columnNames), quoteIdentifier(tableName)));
   }
 
-  private void insertMissingRows(String command) {
-    if (missingRowCount > 0) {
-      missingRowCount -=
-          database.execute(
-              Text.format(
-                  "%s INTO main.%s(%s) SELECT * FROM %s",
-                  command, quoteIdentifier(tableName), String.join(", ", columnNames), copyName));
-    }
+  private void reinsertRows() {
+    database.executeScript(
+        Text.format(
+            """
+            CREATE TEMP VIEW _syncline_replay AS SELECT * FROM %1$s;
+            CREATE TEMP TRIGGER _syncline_replay_insert INSTEAD OF INSERT ON _syncline_replay BEGIN
+              DELETE FROM %2$s WHERE %3$s;
+              INSERT INTO %2$s(%4$s) VALUES (NEW.%5$s);
+            END;
+            INSERT INTO _syncline_replay SELECT * FROM %1$s;
+            DROP VIEW _syncline_replay
+            """,
+            copyName,
+            quoteIdentifier(tableName),
+            String.join(" AND ", keyConditions),
+            String.join(", ", columnNames),
+            String.join(", NEW.", columnNames)));
   }
 
+  /** Restores the rows that were hidden from a parent's trigger or skipped by RAISE(IGNORE). */
   private void finishReplay() {
-    insertMissingRows("INSERT OR IGNORE"); // A trigger can skip a row with RAISE(IGNORE).
+    String qualifiedName = "main." + quoteIdentifier(tableName);
+    if (database.queryLong("SELECT count(*) FROM " + qualifiedName)
+        < database.queryLong("SELECT count(*) FROM " + copyName)) {
+      database.executeScript(
+          Text.format(
+              "INSERT OR IGNORE INTO %s(%s) SELECT * FROM %s",
+              qualifiedName, String.join(", ", columnNames), copyName));
+    }
     database.executeScript("DROP TABLE " + copyName);
     if (sequence.isPresent()) {
       database.execute(

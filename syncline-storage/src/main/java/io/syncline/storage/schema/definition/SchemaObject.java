@@ -101,6 +101,12 @@ public record SchemaObject(String type, String name, String tableName, String sq
     return SqlStatement.parse(sql);
   }
 
+  /** Returns whether any token of the definition equals {@code objectName}. */
+  public boolean containsName(String objectName) {
+    return parseSql().getTokens().stream()
+        .anyMatch(token -> SqlText.isSameName(token.getName(), objectName));
+  }
+
   /** Returns whether {@code otherSql} differs only in whitespace, comments and quotes of names. */
   public boolean hasSameDefinition(String otherSql) {
     return sql.equals(otherSql) || listWords(sql).equals(listWords(otherSql));

@@ -11,6 +11,7 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.Diagnostics;
@@ -228,15 +229,22 @@ public final class Adoption {
   }
 
   /**
-   * Returns the local_* triggers that name an unreplicated table, and the local objects that they
-   * need.
+   * Returns the local_* triggers that write an unreplicated virtual table, and the local objects
+   * that they need. Returns none if they read local rows that other sites would lack.
    */
   private Set<SchemaObject> selectShippedLocalObjects(List<SchemaObject> objects) {
+    List<SchemaObject> virtualTables =
+        objects.stream()
+            .filter(
+                object ->
+                    isUnreplicated(object)
+                        && object.parseSql().getKind() == StatementKind.CREATE_VIRTUAL_TABLE)
+            .toList();
     List<SchemaObject> localObjects = objects.stream().filter(SchemaObject::isLocal).toList();
     Deque<SchemaObject> pending = new ArrayDeque<>();
     for (SchemaObject object : localObjects) {
       if (object.isTrigger()
-          && unreplicatedTables.stream().anyMatch(name -> containsName(object, name))) {
+          && virtualTables.stream().anyMatch(table -> writesTable(object, table))) {
         pending.add(object);
       }
     }
@@ -248,16 +256,38 @@ public final class Adoption {
             .filter(
                 other ->
                     SqlText.isLocalName(other.tableName())
-                        && containsName(object, other.tableName()))
+                        && object.containsName(other.tableName()))
             .forEach(pending::add);
+      }
+    }
+    for (SchemaObject table : objects) {
+      if (table.isTable()
+          && (table.isLocal() || isUnreplicated(table))
+          && isOnlyRead(table, selected)) {
+        diagnostics.setLocation(table.getKey());
+        diagnostics.addWarning(
+            Text.format(
+                "other sites lack the rows of %s, so they get none of the local triggers that fill unreplicated virtual tables",
+                table.name()));
+        return Set.of();
       }
     }
     return selected;
   }
 
-  private static boolean containsName(SchemaObject object, String name) {
-    return object.parseSql().getTokens().stream()
-        .anyMatch(token -> SqlText.isSameName(token.getName(), name));
+  private boolean isUnreplicated(SchemaObject object) {
+    return unreplicatedTables.stream().anyMatch(object::belongsTo);
+  }
+
+  private static boolean isOnlyRead(SchemaObject table, Set<SchemaObject> objects) {
+    return objects.stream()
+            .anyMatch(
+                object -> !object.belongsTo(table.name()) && object.containsName(table.name()))
+        && objects.stream().noneMatch(object -> object.isTrigger() && writesTable(object, table));
+  }
+
+  private static boolean writesTable(SchemaObject trigger, SchemaObject table) {
+    return trigger.parseSql().findWrittenTables().stream().anyMatch(table::belongsTo);
   }
 
   private static List<SchemaObject> sortForCreation(List<SchemaObject> objects) {

@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""SCHEMA-7: a rebuild keeps the adopted local trigger that fills an unreplicated table."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, check_equal, run_scenario
+
+SCHEMA = """
+CREATE TABLE job(id INTEGER PRIMARY KEY, notes TEXT);
+CREATE TABLE billing_queue(job_id INT);
+CREATE TRIGGER local_billing AFTER INSERT ON job BEGIN INSERT INTO billing_queue VALUES (new.id); END;
+"""
+REBUILD_SQL = """
+CREATE TABLE new_job(id INTEGER PRIMARY KEY, notes TEXT NOT NULL);
+INSERT INTO new_job SELECT id, notes FROM job;
+DROP TABLE job;
+ALTER TABLE new_job RENAME TO job;
+"""
+
+
+def rebuild_after_adoption(fleet: Fleet, is_control: bool) -> None:
+    (fleet.root / "application").mkdir()
+    fleet.execute_sql("application", SCHEMA)
+    fleet.run_command("init", "hq", "--from", fleet.root / "application/data.db", "--unreplicated", "billing_queue")
+    fleet.schema_version = 1
+    fleet.start_server("hq")
+    fleet.publish_migration("CREATE INDEX job_notes ON job(notes);" if is_control else REBUILD_SQL)
+    fleet.execute_sql("hq", "INSERT INTO job VALUES (9, 'pump')")
+    check_equal(fleet.query_rows("hq", "SELECT * FROM billing_queue"), [(9,)], "hq: billing_queue")
+
+
+run_scenario(rebuild_after_adoption)
