@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""OPS-10, OPS-11: a parent table is rebuilt twice. The second cascade must not delete the rows saved in between."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, run_scenario
+from support import JOB_SQL
+
+LINE_SQL = """
+CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job(id) ON DELETE CASCADE);
+INSERT INTO line VALUES (1, 1), (2, 2);
+"""
+REBUILD_SQL = """
+PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON;
+BEGIN;
+CREATE TABLE new_job(id INTEGER PRIMARY KEY, state TEXT, price INTEGER);
+INSERT INTO new_job SELECT * FROM job;
+DROP TABLE job;
+ALTER TABLE new_job RENAME TO job;
+COMMIT;
+"""
+
+
+def rebuild_parent_twice(fleet: Fleet, is_control: bool) -> None:
+    fleet.start_headquarters(JOB_SQL + LINE_SQL)
+    fleet.add_devices("a", "b")
+    fleet.execute_sql("a", REBUILD_SQL)
+    fleet.execute_sql("a", "INSERT INTO line VALUES (3, 1)")
+    if not is_control:
+        fleet.execute_sql("a", REBUILD_SQL)  # The trigger.
+    fleet.run_command("repair", "a")
+    fleet.sync_all()
+    fleet.check_all_devices("SELECT id FROM line", [(1,), (2,), (3,)])
+
+
+run_scenario(rebuild_parent_twice)
