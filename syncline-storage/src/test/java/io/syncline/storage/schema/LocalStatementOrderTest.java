@@ -24,6 +24,10 @@ class LocalStatementOrderTest {
   private static final String DROP_TRIGGERS =
       "DROP TRIGGER local_on_update; DROP TRIGGER local_on_insert; DROP TRIGGER local_on_delete;";
   private static final String TRANSFORM = "UPDATE part SET price = price * 2;";
+  private static final String REFILL =
+      "UPDATE local_total SET total = (SELECT sum(price) FROM part);";
+  private static final String UNRELATED_INSERT =
+      "CREATE TABLE feature(name TEXT PRIMARY KEY); INSERT INTO feature VALUES ('total');";
   private static final String REBUILD =
       """
       CREATE TABLE copy(id INTEGER, name TEXT NOT NULL, price INT, PRIMARY KEY (id));
@@ -51,7 +55,9 @@ class LocalStatementOrderTest {
   }
 
   static Stream<String> streamFiles() {
-    String replaceTriggers = DROP_TRIGGERS + CREATE_TRIGGERS.replace("local_on", "local_after");
+    String newTriggers = CREATE_TRIGGERS.replace("local_on", "local_after");
+    String replaceTriggers = DROP_TRIGGERS + newTriggers;
+    String deleteAndDrop = "DELETE FROM part WHERE id = 1;" + DROP_TRIGGERS;
     return Stream.concat(
         Stream.of(
                 TRANSFORM,
@@ -67,9 +73,23 @@ class LocalStatementOrderTest {
                         write + DROP_TRIGGERS,
                         write + replaceTriggers + "UPDATE part SET name = upper(name);",
                         replaceTriggers + write,
+                        DROP_TRIGGERS + write + REFILL + CREATE_TRIGGERS + UNRELATED_INSERT,
+                        DROP_TRIGGERS + write + REFILL + UNRELATED_INSERT + CREATE_TRIGGERS,
+                        write + replaceTriggers + REFILL + UNRELATED_INSERT,
                         write + "INSERT INTO local_total SELECT sum(price) FROM part;")),
         Stream.of(
             "DELETE FROM part WHERE id = 1; ALTER TABLE local_total RENAME total TO amount;",
+            deleteAndDrop
+                + "ALTER TABLE part RENAME TO item;"
+                + newTriggers.replace("part", "item"),
+            deleteAndDrop + "ALTER TABLE part RENAME price TO cost;",
+            deleteAndDrop
+                + "ALTER TABLE part RENAME price TO cost;"
+                + newTriggers.replace("price", "cost"),
+            REBUILD.replace("KEY (id)", "KEY (name)")
+                + CREATE_TRIGGERS
+                + REFILL.replace("sum(price)", "coalesce(sum(price), 0)")
+                + UNRELATED_INSERT,
             REBUILD + CREATE_TRIGGERS,
             REBUILD.replace("KEY (id)", "KEY (name)") + CREATE_TRIGGERS));
   }
@@ -78,7 +98,8 @@ class LocalStatementOrderTest {
   @MethodSource("streamFiles")
   void givesLocalRowsOfPlainSqlite(String sql) {
     fleet.migrate(sql);
-    fleet.editRows(fleet.laptop, "INSERT INTO part VALUES (9, 'boiler', 3000)");
+    String tableName = sql.contains("RENAME TO item") ? "item" : "part";
+    fleet.editRows(fleet.laptop, "INSERT INTO " + tableName + " VALUES (9, 'boiler', 3000)");
     fleet.syncAll();
 
     fleet.assertEqualsPlainSqlite();

@@ -126,7 +126,7 @@ final class CatalogTableBuilder {
       if (stored != null
           && (column.isKey()
               || (readerCounts.getOrDefault(stored.id(), 0) == 1
-                  && !lineage.getState(column.name()).isResidual()
+                  && !lineage.getState(column.name()).isAssigned()
                   && stored.strictType() == info.findStrictType(column)
                   && isSameColumn(table, stored, column)))) {
         keepId(stored, column);

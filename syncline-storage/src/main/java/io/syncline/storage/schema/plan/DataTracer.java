@@ -64,7 +64,7 @@ final class DataTracer {
     if (!isTransform) {
       footprint.addStatement(statement);
     }
-    indirectStatements.forEach(footprint::addStatement);
+    indirectStatements.forEach(footprint::addIndirectStatement);
     return isTransform;
   }
 
@@ -98,7 +98,7 @@ final class DataTracer {
                     !action.getKind().isDefinition()
                         || !isSameName(action.getTableName(), tableName))
             .toList();
-    actions.forEach(footprint::addStatement);
+    actions.forEach(footprint::addIndirectStatement);
   }
 
   /** Gives the stored {@code column} of {@code table} its default. */
@@ -113,6 +113,7 @@ final class DataTracer {
             ValueLineage.ofExpression(
                 expression.orElse(ValueLineage.Expression.NULL), column.getAffinity()),
             null,
+            expression.isEmpty(),
             expression.isEmpty()));
   }
 
@@ -145,7 +146,10 @@ final class DataTracer {
               states.put(
                   name,
                   new ColumnState(
-                      state.value(), table.getState(name).predecessor(), state.isResidual()));
+                      state.value(),
+                      table.getState(name).predecessor(),
+                      state.isResidual(),
+                      state.isAssigned()));
             });
     states.forEach(table::setState);
     table.markWritten();
@@ -244,7 +248,8 @@ final class DataTracer {
     return new ColumnState(
         ValueLineage.ofExpression(expression, column.getAffinity()),
         continued == null ? null : continued.predecessor(),
-        isResidual);
+        isResidual,
+        isResidual && (transform.isEmpty() || continued == null || continued.isAssigned()));
   }
 
   private boolean reserveTransform(TableLineage table, ValueLineage.Expression expression) {

@@ -44,7 +44,7 @@ final class LocalStatements {
     return trailingEntries;
   }
 
-  /** Returns how many trailing entries precede the last residual statement, if there is one. */
+  /** Returns how many trailing entries precede the merge of the residual edits, if any. */
   OptionalInt getResidualIndex() {
     return residualIndex;
   }
@@ -53,6 +53,14 @@ final class LocalStatements {
   void recordResidualStatement(SqlStatement statement) {
     residualIndex = OptionalInt.of(trailingEntries.size());
     transformTriggers.traceResidualStatement(statement);
+  }
+
+  /** Call after the last statement, and before the methods that return results. */
+  void finishScript() {
+    transformTriggers.checkUpdateCoverage(diagnostics);
+    if (residualIndex.isPresent()) {
+      residualIndex = OptionalInt.of(transformTriggers.coverEarlyFills(residualIndex.getAsInt()));
+    }
   }
 
   /** Records {@code entry}, before the draft runs it, and returns true if sites run it too. */
@@ -65,6 +73,7 @@ final class LocalStatements {
         : writesLocalTable(statement)) {
       (isLeading ? leadingEntries : trailingEntries).add(entry);
       dataFlow.traceLocalStatement(statement, !isLeading);
+      transformTriggers.traceLocalStatement(statement);
       if (statement.getKind().isDefinition()) {
         transformTriggers.invalidateDefinitions();
       }

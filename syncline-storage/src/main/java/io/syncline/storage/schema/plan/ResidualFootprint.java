@@ -42,11 +42,20 @@ final class ResidualFootprint {
 
   /** Adds what {@code statement} reads, and marks what it writes. */
   void addStatement(SqlStatement statement) {
+    addAccesses(statement, false);
+  }
+
+  /** Adds a view, a trigger, or the data statement that stands for a foreign-key action. */
+  void addIndirectStatement(SqlStatement statement) {
+    addAccesses(statement, !statement.getKind().isDefinition());
+  }
+
+  private void addAccesses(SqlStatement statement, boolean isForeignKeyAction) {
     addReads(statement.getTokens());
     for (String name : statement.findWrittenTables()) {
       TableLineage table = draft.findLineage(name);
       if (table != null) {
-        addWrites(statement, table);
+        addWrites(statement, table, isForeignKeyAction);
       }
     }
   }
@@ -92,13 +101,13 @@ final class ResidualFootprint {
     }
   }
 
-  private void addWrites(SqlStatement statement, TableLineage table) {
+  private void addWrites(SqlStatement statement, TableLineage table, boolean isForeignKeyAction) {
     boolean canInsert = statement.containsSequence("INTO");
     boolean canDelete = StatementReach.canDelete(statement, draft);
     table.markWritten();
     Set<String> assignedNames = StatementReach.findAssignedColumns(statement, draft);
     addColumns(table, assignedNames);
-    assignedNames.forEach(table::markResidual);
+    assignedNames.forEach(name -> table.markResidual(name, !isForeignKeyAction));
     // An assigned key can be the former key of another row, whose late edits then reach this one.
     if (assignedNames.stream().anyMatch(name -> isKeyColumn(table, name))
         || resolvesConflicts(statement, table)) {
@@ -114,7 +123,7 @@ final class ResidualFootprint {
         if (statement.containsSequence("SELECT")) {
           listColumns(table).stream()
               .filter(name -> !isKeyColumn(table, name))
-              .forEach(table::markResidual);
+              .forEach(name -> table.markResidual(name, true));
         }
       }
     }

@@ -97,7 +97,7 @@ public final class SchemaDraft implements AutoCloseable {
     }
     session.finishScript();
     localDataFlow.checkTrailingReads();
-    localStatements.getTransformTriggers().checkUpdateCoverage(diagnostics);
+    localStatements.finishScript();
     SchemaObject.readTemporaryObjects(database).stream()
         .filter(SchemaObject::isTable)
         .map(table -> objects.findLineage(table.name()))

@@ -44,6 +44,7 @@ public final class StepPlanner {
   private final List<MigrationStep> steps = new ArrayList<>();
   private final Map<String, SchemaObject> targetsByKey = new HashMap<>();
   private final Set<String> suspendedKeys = new HashSet<>();
+  private final Map<String, SchemaObject> renamedObjectsByKey = new HashMap<>();
   private boolean isAfterResidualEdits;
 
   /** The steps run on {@code database}, which has the objects of {@code previous} and no rows. */
@@ -64,6 +65,10 @@ public final class StepPlanner {
       SchemaObject.readApplicationObjects(database).stream()
           .filter(localStatements.getTransformTriggers()::isSuspended)
           .forEach(trigger -> suspendedKeys.add(trigger.getKey()));
+      if (localStatements.getTransformTriggers().listResidualTriggers().stream()
+          .anyMatch(version -> version.isDropped)) {
+        recordRenamedObjects();
+      }
       dropObsoleteObjects(SchemaObject::isLocal);
       localStatements.getLeadingEntries().forEach(this::runLocalStatement);
       diagnostics.setLocation("schema");
@@ -99,6 +104,20 @@ public final class StepPlanner {
     return steps;
   }
 
+  /** Records the text that the renames would give the previous version's objects. */
+  private void recordRenamedObjects() {
+    database.executeScript("SAVEPOINT rename_objects");
+    try {
+      new TableSteps(database, new ArrayList<>(), new Diagnostics())
+          .renameTablesAndColumns(previous, target);
+      SchemaObject.readApplicationObjects(database)
+          .forEach(object -> renamedObjectsByKey.put(object.getKey(), object));
+    } catch (StorageException conflictingObject) {
+      renamedObjectsByKey.clear(); // The renames need a DROP to run first.
+    }
+    database.executeScript("ROLLBACK TO rename_objects; RELEASE rename_objects");
+  }
+
   /** If the last step redefines the table, makes its missing {@code triggers} exist during it. */
   private void addTransformTriggers(int tableId, Collection<SchemaObject> triggers) {
     if (steps.isEmpty()
@@ -110,7 +129,7 @@ public final class StepPlanner {
       if (SchemaObject.find(database, "trigger", traced.name()).isEmpty()
           && traced.parseSql().findWrittenTables().stream()
               .anyMatch(target.catalog()::hasLocalObject)) {
-        findCompilableTrigger(traced, table -> table.getId() == tableId)
+        findCompilableTrigger(streamDefinitions(traced), table -> table.getId() == tableId)
             .ifPresent(
                 trigger -> {
                   MigrationStep drop = new MigrationStep.ExecuteSql(trigger.getDropSql());
@@ -139,16 +158,13 @@ public final class StepPlanner {
     for (TransformTriggers.TriggerVersion version : versions) {
       if (SchemaObject.find(database, "trigger", version.trigger.name()).isEmpty()) {
         Optional<SchemaObject> trigger =
-            findCompilableTrigger(
-                version.trigger,
-                table ->
-                    !version.isDropped
-                        || version.originId == 0
-                        || table.getId() == version.originId);
+            version.isDropped
+                ? findDroppedTrigger(version, versions)
+                : findCompilableTrigger(streamDefinitions(version.trigger), table -> true);
         if (trigger.isEmpty() && !version.isDropped) {
           return;
         }
-        trigger.ifPresent(missingTriggers::add);
+        trigger.filter(found -> !missingTriggers.contains(found)).ifPresent(missingTriggers::add);
       }
     }
     for (SchemaObject trigger : missingTriggers) {
@@ -160,12 +176,39 @@ public final class StepPlanner {
   }
 
   /**
-   * Returns {@code traced}, or else the final trigger of its name, on a table in {@code
-   * tableFilter}.
+   * Returns a definition of {@code version} that fits the next schema, or else a new trigger that
+   * replaces it and is not among {@code versions}.
    */
+  private Optional<SchemaObject> findDroppedTrigger(
+      TransformTriggers.TriggerVersion version, List<TransformTriggers.TriggerVersion> versions) {
+    SchemaObject renamed =
+        version.isCreatedByFile ? null : renamedObjectsByKey.get(version.trigger.getKey());
+    Stream<SchemaObject> replacements =
+        target.objects().stream()
+            .filter(
+                object -> object.isTrigger() && object.isLocal() && version.isReplacedBy(object))
+            .filter(trigger -> SchemaObject.find(database, "trigger", trigger.name()).isEmpty())
+            .filter(
+                trigger ->
+                    versions.stream()
+                        .noneMatch(
+                            other -> SqlText.isSameName(other.trigger.name(), trigger.name())));
+    return findCompilableTrigger(
+        Stream.concat(
+            Stream.concat(Stream.ofNullable(renamed), streamDefinitions(version.trigger)),
+            replacements),
+        table -> version.originId == 0 || table.getId() == version.originId);
+  }
+
+  /** Returns {@code traced}, and then the final trigger of its name. */
+  private Stream<SchemaObject> streamDefinitions(SchemaObject traced) {
+    return Stream.concat(Stream.of(traced), Stream.ofNullable(targetsByKey.get(traced.getKey())));
+  }
+
+  /** Returns the first of {@code candidates} that compiles on a table in {@code tableFilter}. */
   private Optional<SchemaObject> findCompilableTrigger(
-      SchemaObject traced, Predicate<Table> tableFilter) {
-    return Stream.concat(Stream.of(traced), Stream.ofNullable(targetsByKey.get(traced.getKey())))
+      Stream<SchemaObject> candidates, Predicate<Table> tableFilter) {
+    return candidates
         .filter(
             trigger ->
                 target.catalog().findLiveTable(trigger.tableName()).filter(tableFilter).isPresent())

@@ -34,8 +34,11 @@ final class TableLineage {
    *
    * @param predecessor the column of the origin whose place it has, through renames and copies
    * @param isResidual whether a statement that only headquarters runs can give it another value
+   * @param isAssigned whether that statement is more than a foreign-key action, so that it can
+   *     change the meaning of the values
    */
-  record ColumnState(ValueLineage value, @Nullable Column predecessor, boolean isResidual) {}
+  record ColumnState(
+      ValueLineage value, @Nullable Column predecessor, boolean isResidual, boolean isAssigned) {}
 
   /** Creates the lineage of the table {@code origin} itself, or of a new table if that is null. */
   TableLineage(TableInfo info, TableDefinition definition, @Nullable Table origin) {
@@ -50,7 +53,7 @@ final class TableLineage {
               column ->
                   setState(
                       column.name(),
-                      new ColumnState(ValueLineage.ofStoredColumn(column), column, false)));
+                      new ColumnState(ValueLineage.ofStoredColumn(column), column, false, false)));
     }
   }
 
@@ -145,10 +148,12 @@ final class TableLineage {
     return statesByName.remove(foldCase(columnName));
   }
 
-  void markResidual(String columnName) {
+  void markResidual(String columnName, boolean isAssigned) {
     statesByName.computeIfPresent(
         foldCase(columnName),
-        (name, state) -> new ColumnState(state.value(), state.predecessor(), true));
+        (name, state) ->
+            new ColumnState(
+                state.value(), state.predecessor(), true, isAssigned || state.isAssigned()));
   }
 
   /** Returns whether the column stands for a key column of the origin and has its value. */

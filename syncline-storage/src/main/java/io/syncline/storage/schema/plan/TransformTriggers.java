@@ -1,10 +1,12 @@
 package io.syncline.storage.schema.plan;
 
 import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.isSameName;
 
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.SchemaObject;
@@ -34,6 +36,8 @@ final class TransformTriggers {
   private final Map<String, List<TriggerVersion>> versionsByName = new LinkedHashMap<>();
 
   private final Set<TableWrite> writes = new HashSet<>();
+  private final Set<TableLineage> residualTables = new HashSet<>();
+  private final List<LocalFill> fills = new ArrayList<>();
   private int definitionCount;
   private int refreshedDefinitionCount = -1;
 
@@ -46,6 +50,9 @@ final class TransformTriggers {
   private record TableWrite(
       int definitionCount, int originId, boolean isCopy, Set<String> assignedColumns) {}
 
+  /** A trailing entry that can compute {@code tableName} from earlier writes of {@code sources}. */
+  private record LocalFill(int entryIndex, String tableName, Set<TableLineage> sources) {}
+
   /** A trigger from its CREATE, or the start of the file, to its DROP. */
   static final class TriggerVersion {
     /** The last definition, since renames change the text. */
@@ -53,7 +60,7 @@ final class TransformTriggers {
 
     int originId;
     boolean isDropped;
-    private final boolean isCreatedByFile;
+    final boolean isCreatedByFile;
     private final Set<TableWrite> firingWrites = new HashSet<>();
     private boolean seesResidualEdits;
 
@@ -63,6 +70,23 @@ final class TransformTriggers {
     private TriggerVersion(SchemaObject trigger, boolean isCreatedByFile) {
       this.trigger = trigger;
       this.isCreatedByFile = isCreatedByFile;
+    }
+
+    /** Returns whether {@code other} has this trigger's event and writes one of its tables. */
+    boolean isReplacedBy(SchemaObject other) {
+      return readEvent(trigger).equals(readEvent(other))
+          && other.parseSql().findWrittenTables().stream().anyMatch(this::writesTable);
+    }
+
+    private boolean writesTable(String tableName) {
+      return trigger.parseSql().findWrittenTables().stream()
+          .anyMatch(name -> isSameName(name, tableName));
+    }
+
+    private static String readEvent(SchemaObject trigger) {
+      TokenCursor cursor = trigger.parseSql().skipObjectName();
+      cursor.readUntil("INSERT", "UPDATE", "DELETE");
+      return foldCase(cursor.readToken().text());
     }
 
     private boolean matchesWrite(TableWrite write) {
@@ -113,7 +137,8 @@ final class TransformTriggers {
 
   /** Call for each statement that can cause residual edits, after {@link #traceStatement}. */
   void traceResidualStatement(SqlStatement statement) {
-    if (streamLiveVersions().allMatch(version -> version.seesResidualEdits)) {
+    if (residualTables.containsAll(draft.getLineages())
+        && streamLiveVersions().allMatch(version -> version.seesResidualEdits)) {
       return;
     }
     // A definition has no written tables, although DROP TABLE can cascade.
@@ -129,6 +154,65 @@ final class TransformTriggers {
                 statement.getKind().isDefinition()
                     || tableNames.stream().anyMatch(version.trigger::belongsTo))
         .forEach(version -> version.seesResidualEdits = true);
+    if (statement.getKind().isDefinition()) {
+      residualTables.addAll(draft.getLineages());
+    }
+    tableNames.stream()
+        .flatMap(name -> Stream.ofNullable(draft.findLineage(name)))
+        .forEach(residualTables::add);
+  }
+
+  /** Call for each statement on a local table, after it is appended to the trailing entries. */
+  void traceLocalStatement(SqlStatement statement) {
+    boolean canReadRows =
+        statement.containsSequence("SELECT")
+            || statement.getTokens().stream()
+                .anyMatch(token -> isSameName(token.getName(), "rebuild"))
+            || (statement.containsSequence("SET") && statement.containsSequence("FROM"));
+    if (canReadRows && !residualTables.isEmpty()) {
+      List<String> tableNames =
+          switch (statement.getKind()) {
+            case CREATE_TABLE -> List.of(statement.getObjectName());
+            case DATA_CHANGE -> statement.findWrittenTables();
+            default -> List.of();
+          };
+      tableNames.forEach(
+          name ->
+              fills.add(
+                  new LocalFill(trailingEntries.size() - 1, name, Set.copyOf(residualTables))));
+    }
+  }
+
+  /**
+   * A fill before {@code mergeIndex} misses the residual edits that precede it in the file, so the
+   * final triggers that maintain its table must fire for them, instead of their predecessors.
+   * Returns the index of the merge, which follows every fill that those triggers maintain.
+   */
+  int coverEarlyFills(int mergeIndex) {
+    Set<TriggerVersion> maintainers = new HashSet<>();
+    for (LocalFill fill : fills) {
+      List<TriggerVersion> versions =
+          streamLiveVersions()
+              .filter(version -> version.writesTable(fill.tableName()))
+              .filter(
+                  version ->
+                      fill.sources().contains(draft.findLineage(version.trigger.tableName())))
+              .toList();
+      if (fill.entryIndex() < mergeIndex) {
+        maintainers.addAll(versions);
+      } else if (!Collections.disjoint(maintainers, versions)) {
+        return coverEarlyFills(fill.entryIndex() + 1);
+      }
+    }
+    for (TriggerVersion maintainer : maintainers) {
+      maintainer.seesResidualEdits = true;
+      versionsByName.values().stream()
+          .flatMap(List::stream)
+          .filter(version -> version.isDropped && version.originId == maintainer.originId)
+          .filter(version -> version.isReplacedBy(maintainer.trigger))
+          .forEach(version -> version.seesResidualEdits = false);
+    }
+    return mergeIndex;
   }
 
   /**
