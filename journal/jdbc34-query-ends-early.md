@@ -6,7 +6,7 @@
 
 **Cause.** The driver closed the result, and sqlite-jdbc's `next()` returns false on a closed one.
 
-**Fix.** Only the native statement is closed, so `next()` throws.
+**Fix.** The result is marked as aborted, so `next()` throws.
 
 **Cost.** None measured.
 

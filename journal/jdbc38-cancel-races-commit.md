@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Tests.** `repro/clients/cancel_races_commit.py`.
+**Tests.** `repro/clients/cancel_races_commit.py`, `repro/regressions/cancel_closes_prepared_statement.py`.

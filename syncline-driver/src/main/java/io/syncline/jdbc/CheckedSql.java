@@ -7,6 +7,10 @@ import java.util.List;
 
 /** One statement that the driver permits, and what it needs from the transaction. */
 record CheckedSql(String text, Access access) {
+  boolean isRelease() {
+    return SqlStatement.parse(text).getTokens().get(0).matches("RELEASE");
+  }
+
   /** Returns the case-folded name in SAVEPOINT, RELEASE or ROLLBACK TO. */
   String getSavepointName() {
     List<Token> tokens = SqlStatement.parse(text).getTokens();

@@ -88,7 +88,7 @@ final class OpenQueries {
         try {
           detachQuery(statement, query.getRows());
         } catch (SQLException e) {
-          statement.pointer.close(); // Makes next() throw; a closed result would look complete.
+          SynclineResultSet.abortRows(statement, query.getRows());
           throw e;
         }
       }
@@ -99,8 +99,8 @@ final class OpenQueries {
   /** Ends the queries that a cancellation has interrupted. Until then every statement fails. */
   synchronized void abortQueries() throws SQLException {
     for (Map.Entry<CoreStatement, Query> query : attachedQueries.entrySet()) {
-      if (isUnfinished(query.getValue())) {
-        query.getKey().pointer.close();
+      if (!query.getKey().pointer.isClosed() && isUnfinished(query.getValue())) {
+        SynclineResultSet.abortRows(query.getKey(), query.getValue().getRows());
       }
     }
     attachedQueries.clear();

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.sqlite.core.CoreResultSet;
 import org.sqlite.core.CoreStatement;
+import org.sqlite.core.DB;
 import org.sqlite.jdbc4.JDBC4ResultSet;
 
 /**
@@ -19,6 +20,8 @@ final class SynclineResultSet extends JDBC4ResultSet {
 
   /** sqlite-jdbc has no factory for result sets, and a wrapper would slow every accessor. */
   private static final @Nullable Field RESULT_SET_FIELD = findResultSetField();
+
+  private boolean isAborted;
 
   private SynclineResultSet(CoreStatement statement) {
     super(statement);
@@ -35,6 +38,33 @@ final class SynclineResultSet extends JDBC4ResultSet {
         throw new LinkageError("cannot set CoreStatement.rs", e);
       }
     }
+  }
+
+  /**
+   * Ends the query of {@code statement}, so that its unread rows throw and do not look complete.
+   */
+  static void abortRows(CoreStatement statement, CoreResultSet rows) throws SQLException {
+    if (rows instanceof SynclineResultSet result) {
+      result.isAborted = true;
+      statement.pointer.safeRunInt(DB::reset);
+    } else {
+      statement.pointer.close();
+    }
+  }
+
+  @Override
+  public boolean next() throws SQLException {
+    if (isAborted) {
+      throw new SQLException(
+          "the result was closed by an error or a cancellation; run the query again");
+    }
+    return super.next();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    isAborted = false;
+    super.close();
   }
 
   @Override

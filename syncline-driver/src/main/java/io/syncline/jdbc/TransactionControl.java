@@ -6,7 +6,8 @@ import io.syncline.storage.capture.Capture;
 import io.syncline.storage.outbox.Outbox;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -41,8 +42,11 @@ final class TransactionControl {
   /** Whether that transaction began with the write lock. */
   private boolean isImmediate;
 
-  /** The savepoint that began it, if any, with which the application ends it without ROLLBACK. */
-  private @Nullable String outermostSavepoint;
+  /**
+   * Its savepoints, outermost first, if one began it. The application then ends it without
+   * ROLLBACK.
+   */
+  private final List<String> savepointNames = new ArrayList<>();
 
   private boolean isRollbackPending;
   private boolean isAutoCommit = true;
@@ -126,6 +130,7 @@ final class TransactionControl {
     if (access == Access.BEGIN) {
       startWriteTransaction();
     } else if (access != Access.READ && access != Access.WRITE) {
+      trackSavepoint(sql);
       isTransactionExpected = isInTransaction();
     }
     if (!isTransactionExpected && access != Access.READ) {
@@ -146,6 +151,16 @@ final class TransactionControl {
     isRollbackPending = false;
     isTransactionExpected = false;
     endRestartProtection();
+  }
+
+  private void trackSavepoint(CheckedSql sql) {
+    if (sql.access() == Access.SAVEPOINT && (!isTransactionExpected || !savepointNames.isEmpty())) {
+      savepointNames.add(sql.getSavepointName());
+    } else if (sql.access() == Access.END_SAVEPOINT
+        && savepointNames.contains(sql.getSavepointName())) {
+      int index = savepointNames.lastIndexOf(sql.getSavepointName());
+      savepointNames.subList(sql.isRelease() ? index : index + 1, savepointNames.size()).clear();
+    }
   }
 
   private void endRestartProtection() throws SQLException {
@@ -204,7 +219,7 @@ final class TransactionControl {
     reconcileState(sql);
     if (!isTransactionExpected) {
       isImmediate = false;
-      outermostSavepoint = access == Access.SAVEPOINT ? sql.getSavepointName() : null;
+      savepointNames.clear();
     }
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
@@ -265,7 +280,7 @@ final class TransactionControl {
         && (access == Access.BEGIN
             || access == Access.BEGIN_DEFERRED
             || (access == Access.END_SAVEPOINT
-                && sql.getSavepointName().equals(outermostSavepoint)))) {
+                && savepointNames.lastIndexOf(sql.getSavepointName()) == 0))) {
       isTransactionExpected = false;
     } else {
       throw new SQLTransactionRollbackException(

@@ -131,20 +131,23 @@ public final class ConvertedKeyRepair {
   }
 
   /**
-   * Returns whether the columns that have a number in {@code key} store numbers, none like '007'.
+   * Returns whether each column with a number in {@code key} stores numbers, and pads none beyond
+   * that one's length, as '007' pads 7.
    */
   private boolean hasOnlyUsualSpellings(Table table, List<Value> key) {
-    return isStored(table)
-        && IntStream.range(0, key.size())
-            .filter(index -> ConvertedKeys.isNumber(key.get(index)))
-            .mapToObj(index -> SqlText.quoteIdentifier(table.getKeyColumns().get(index).name()))
-            .allMatch(
-                name ->
-                    database.queryLong(
-                            Text.format(
-                                "SELECT min(%1$s || '' = CAST(%1$s AS NUMERIC) || '') FROM %2$s WHERE %1$s = CAST(%1$s AS NUMERIC)",
-                                name, SqlText.quoteIdentifier(table.getName())))
-                        == 1);
+    String sql =
+        "SELECT min(%1$s || '' = CAST(%1$s AS NUMERIC) || '' OR length(%1$s) <= length(?)) FROM %2$s WHERE %1$s = CAST(%1$s AS NUMERIC)";
+    boolean isUsual = isStored(table);
+    for (int index = 0; isUsual && index < key.size(); index++) {
+      String columnName = SqlText.quoteIdentifier(table.getKeyColumns().get(index).name());
+      isUsual =
+          !ConvertedKeys.isNumber(key.get(index))
+              || database.queryLong(
+                      Text.format(sql, columnName, SqlText.quoteIdentifier(table.getName())),
+                      key.get(index))
+                  == 1;
+    }
+    return isUsual;
   }
 
   private boolean isStored(Table table) {

@@ -61,7 +61,7 @@ final class ChangeWriter implements AutoCloseable {
         new QueuedRowWriter(new SqlInternalRowWriter(stores.database), this::runOrDefer);
     this.stores = stores;
     this.catalog = catalog;
-    this.rowClocks = new RowClocks(stores.database);
+    this.rowClocks = new RowClocks(stores.database, PlanMemory.MAX_CLOCK_BYTES);
   }
 
   /** Call before the first {@link #writeReceivedRows}. */

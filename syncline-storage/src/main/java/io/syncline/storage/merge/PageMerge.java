@@ -89,7 +89,7 @@ final class PageMerge {
     changeToken = precondition.changeToken();
     reconciledSequence = precondition.reconciledSequence();
     internalTables = InternalTable.readTables(stores.database);
-    rowClocks = new RowClocks(stores.database);
+    rowClocks = new RowClocks(stores.database, PlanMemory.MAX_CLOCK_BYTES);
     outboxRows = new PageInternalRowWriter(internalTables, buffer);
   }
 

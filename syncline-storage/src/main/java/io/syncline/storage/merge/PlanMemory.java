@@ -30,6 +30,9 @@ final class PlanMemory {
 
   static final long MAX_EDIT_COUNT = (MAX_PLAN_BYTES - MAX_GROUP_BYTES) / RETAINED_BYTES_PER_EDIT;
 
+  /** Twice the estimate for the row clocks, which only those with hidden values exceed. */
+  static final long MAX_CLOCK_BYTES = 2 * MAX_EDIT_COUNT * RETAINED_BYTES_PER_EDIT;
+
   /** The conflicts, dropped values and other internal rows, whose plans stay until the commit. */
   private static final long MAX_INTERNAL_ROW_COUNT = MAX_GROUP_BYTES / PLAN_BYTES_PER_ROW / 2;
 

@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.page.file.PlanTooLargeException;
 import io.syncline.storage.row.ShadowedRows;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +89,9 @@ final class Sealer {
               ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog(), true);
               try {
                 writeRows(prepared, writer);
+              } catch (PlanTooLargeException e) {
+                writer.close();
+                return Optional.empty();
               } catch (RuntimeException e) {
                 writer.close();
                 throw e;

@@ -4,6 +4,7 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.page.file.PlanTooLargeException;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
@@ -34,8 +35,20 @@ public final class RowClocks {
   private final Map<Integer, TableRuns> runsByTableId = new ConcurrentSkipListMap<>();
   private final AtomicLong lastBlockId = new AtomicLong(-1);
 
+  private final AtomicLong retainedByteCount = new AtomicLong();
+  private final long maxRetainedByteCount;
+
   public RowClocks(Database database) {
+    this(database, Long.MAX_VALUE);
+  }
+
+  /**
+   * Cursors that never flush throw {@link PlanTooLargeException} beyond {@code
+   * maxRetainedByteCount}.
+   */
+  public RowClocks(Database database, long maxRetainedByteCount) {
     this.database = database;
+    this.maxRetainedByteCount = maxRetainedByteCount;
   }
 
   /** Passes every row clock of {@code table} to {@code consumer}, in key order. */
@@ -236,13 +249,21 @@ public final class RowClocks {
       }
     }
 
+    private long retainBlock(byte[] block) {
+      if (retainedByteCount.addAndGet(block.length) > maxRetainedByteCount) {
+        throw new PlanTooLargeException(
+            "the planned row clocks exceed " + maxRetainedByteCount + " bytes");
+      }
+      return runs.addBlock(block);
+    }
+
     private void appendRecord(RowKey key) {
       if (key.compareTo(lastWrittenKey) <= 0) {
         throw new IllegalStateException("row clocks do not ascend in tableId=" + table.getId());
       }
       lastWrittenKey = key;
       if (writer == null) {
-        writer = canFlush ? createFlushingWriter(runs) : new ClockRunWriter(runs::addBlock);
+        writer = canFlush ? createFlushingWriter(runs) : new ClockRunWriter(this::retainBlock);
       }
       writer.appendEntry(
           key.getBytes(), key.getBytes().length, record.toByteArray(), 0, record.getSize());
