@@ -3,7 +3,6 @@ package io.syncline.storage.schema;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
-import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.outbox.OutboxEditor;
@@ -22,9 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the unsealed edits that a DROP TABLE caused through a foreign key's ON DELETE action. A
@@ -40,7 +36,6 @@ final class DropCascades {
   private final ReferenceReplica reference;
   private final SchemaInspection inspection;
   private final List<ForeignKey> foreignKeys = new ArrayList<>();
-  private final List<SchemaObject> publishedTriggers = new ArrayList<>();
 
   /** The outbox records of one cascade, including the writes that it caused in turn. */
   record Cascade(
@@ -80,9 +75,6 @@ final class DropCascades {
           MigrationPlanner.createEmptyCopy(
               schema.getMigrations().subList(0, schema.getVersion()))) {
         tables.forEach(table -> foreignKeys.addAll(listForeignKeys(published, table)));
-        SchemaObject.readApplicationObjects(published).stream()
-            .filter(SchemaObject::isTrigger)
-            .forEach(publishedTriggers::add);
       }
     }
   }
@@ -164,8 +156,6 @@ final class DropCascades {
                     object.isTrigger()
                         && !object.isLocal()
                         && object.belongsTo(foreignKey.child.getName()));
-    Set<String> earlyTables = findTablesWrittenBefore(foreignKey);
-    AtomicReference<@Nullable Write> firstEarlyWrite = new AtomicReference<>();
     Deque<Cascade> candidates = new ArrayDeque<>();
     new OutboxEditor(database, schema.getCatalog())
         .forEachWrite(
@@ -183,12 +173,6 @@ final class DropCascades {
               if (isAction && startSequence < 0) {
                 referringMillis.add(write.wallMillis());
               }
-              Write firstWrite =
-                  Optional.ofNullable(firstEarlyWrite.get())
-                      .filter(early -> early.wallMillis() == write.wallMillis())
-                      .orElse(write);
-              firstEarlyWrite.set(
-                  earlyTables.contains(write.table().getName()) ? firstWrite : null);
               Cascade last = candidates.peek();
               if (last != null
                   && last.wallMillis == write.wallMillis()
@@ -205,7 +189,7 @@ final class DropCascades {
                 candidates.push(
                     new Cascade(
                         foreignKey,
-                        Math.min(firstWrite.afterSequence(), write.afterSequence()),
+                        write.afterSequence(),
                         write.lastSequence(),
                         write.wallMillis(),
                         1));
@@ -218,24 +202,6 @@ final class DropCascades {
         .max(
             Comparator.comparing((Cascade cascade) -> referringMillis.contains(cascade.wallMillis))
                 .thenComparingLong(Cascade::rowCount));
-  }
-
-  /** Returns the tables that triggers can write before capture records the cascade's first row. */
-  private Set<String> findTablesWrittenBefore(ForeignKey foreignKey) {
-    String event = foreignKey.deletesRows ? "DELETE" : "UPDATE";
-    Set<String> tableNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    for (boolean hasGrown = true; hasGrown; ) {
-      hasGrown = false;
-      for (SchemaObject trigger : publishedTriggers) {
-        TokenCursor timing = trigger.parseSql().skipObjectName();
-        if (tableNames.contains(trigger.tableName())
-            || (trigger.belongsTo(foreignKey.child.getName())
-                && (timing.isAt("BEFORE", event) || timing.isAt(event)))) {
-          hasGrown |= tableNames.addAll(trigger.parseSql().findWrittenTables());
-        }
-      }
-    }
-    return tableNames;
   }
 
   /** Returns whether {@code write} can be the ON DELETE action of {@code foreignKey}. */

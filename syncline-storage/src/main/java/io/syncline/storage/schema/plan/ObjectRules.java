@@ -54,7 +54,8 @@ final class ObjectRules {
     TableInfo info = table.successor().info();
     checkPortability(database, SqlStatement.parse(table.sql()), diagnostics);
     TableDefinition olderDefinition = before == null ? null : TableDefinition.parse(before.sql());
-    new TableRules(database, info, diagnostics).checkTable(olderDefinition);
+    new TableRules(database, info, diagnostics)
+        .checkTable(olderDefinition == null ? null : renameGeneratedColumns(olderDefinition, info));
     if (olderDefinition != null) {
       olderDefinition.columns().stream()
           .map(ColumnDefinition::name)
@@ -66,6 +67,42 @@ final class ObjectRules {
               "%s has no primary key, so UNIQUE(%s) identifies its rows.",
               info.name(),
               info.key().stream().map(IndexColumn::name).collect(Collectors.joining(", "))));
+    }
+  }
+
+  /**
+   * Gives the removed generated columns of {@code older} the names of the added ones, in order.
+   * They have no ids, and a renamed one must count as unchanged.
+   */
+  private static TableDefinition renameGeneratedColumns(TableDefinition older, TableInfo table) {
+    List<String> removedNames =
+        older.columns().stream()
+            .filter(
+                column ->
+                    column.hasConstraint(Constraint.Kind.GENERATED)
+                        && table.findColumn(column.name()).isEmpty())
+            .map(ColumnDefinition::name)
+            .toList();
+    List<String> addedNames =
+        table.columns().stream()
+            .filter(column -> column.isGenerated() && older.findColumn(column.name()).isEmpty())
+            .map(column -> column.name())
+            .toList();
+    if (removedNames.isEmpty() || addedNames.isEmpty()) {
+      return older;
+    }
+    try (Database copy = Database.createInMemory()) {
+      copy.executeScript(older.sql());
+      for (int index = 0; index < Math.min(removedNames.size(), addedNames.size()); index++) {
+        copy.executeScript(
+            Text.format(
+                "ALTER TABLE %s RENAME COLUMN %s TO %s",
+                SqlText.quoteIdentifier(table.name()),
+                SqlText.quoteIdentifier(removedNames.get(index)),
+                SqlText.quoteIdentifier(addedNames.get(index))));
+      }
+      return TableDefinition.parse(
+          SchemaObject.find(copy, "table", table.name()).orElseThrow().sql());
     }
   }
 
