@@ -19,7 +19,6 @@ from pathlib import Path
 
 LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 HEADQUARTERS = "hq"
-ISOLATED_DEPOT_EXIT_CODE = 5
 PORT_RESERVATIONS: list[socket.socket] = []
 
 
@@ -97,19 +96,14 @@ class Fleet:
         expected_code: int | None = 0,
         environment: dict[str, str] | None = None,
     ) -> subprocess.CompletedProcess[str]:
-        """A command that must succeed is repeated while its depot has not yet connected to its peers."""
-        deadline = time.monotonic() + 60
-        while True:
-            result = subprocess.run(
-                [self.launcher, command, self.root / site, *map(str, arguments)],
-                text=True,
-                stdin=subprocess.DEVNULL,
-                capture_output=True,
-                env=environment or self.environment,
-                timeout=900,
-            )
-            if (result.returncode, expected_code) != (ISOLATED_DEPOT_EXIT_CODE, 0) or time.monotonic() > deadline:
-                break
+        result = subprocess.run(
+            [self.launcher, command, self.root / site, *map(str, arguments)],
+            text=True,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            env=environment or self.environment,
+            timeout=900,
+        )
         if expected_code is not None and result.returncode != expected_code:
             raise SetupError(f"{command} {site}: exit {result.returncode}: {' '.join(result.stderr.split())[-400:]}")
         return result

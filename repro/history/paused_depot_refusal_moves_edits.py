@@ -24,7 +24,8 @@ def refuse_correct_laptop(fleet: Fleet, is_control: bool) -> None:
 
     clocks.advance_time(4 * HOUR_S)
     clocks.execute_sql("b", "UPDATE job SET note = 'earlier' WHERE id = 1")
-    run_sync(fleet, "b")
+    # Setup: headquarters refuses with exit code 5 until it has reconnected to the depot.
+    wait_until(lambda: run_sync(fleet, "b", expected_code=None)["exit_code"] == 0, "b syncs with headquarters")
     clocks.advance_time(90 * MINUTE_S)
     clocks.execute_sql("a", "UPDATE job SET note = 'later' WHERE id = 1")
     clocks.advance_time(12 * HOUR_S)
