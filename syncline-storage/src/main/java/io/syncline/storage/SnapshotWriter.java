@@ -94,5 +94,12 @@ final class SnapshotWriter {
     outbox.clear();
     schema.clearSiteState();
     new SyncProblem("", false).storeProblem(copy);
+    copy.execute(
+        "DELETE FROM _syncline_meta WHERE name IN ('last_sync_millis', 'last_sync_depot')");
+    // ANALYZE stores samples of index keys, which outlive their rows.
+    copy.queryList(
+            "SELECT name FROM sqlite_schema WHERE name GLOB 'sqlite_stat[234]'",
+            row -> row.getString(0))
+        .forEach(tableName -> copy.execute("DELETE FROM " + tableName));
   }
 }

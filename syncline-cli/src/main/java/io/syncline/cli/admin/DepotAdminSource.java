@@ -48,16 +48,19 @@ public final class DepotAdminSource implements AdminSource {
 
   private DepotObservation observeDepot() {
     try (Replica replica = site.openReplica()) {
+      DepotStats stats = statsSupplier.get();
+      ViolationMonitor.Result violations = violationMonitor.pollResult();
       return new DepotObservation(
           site.getIdentity().name(),
-          Instant.ofEpochMilli(clock.getEpochMillis()),
-          statsSupplier.get(),
+          Instant.ofEpochMilli(clock.getEpochMillis() - stats.clockLeadMillis()),
+          stats,
           replica.getStatus(),
           new QuarantineReports(site, replica).listGroupsWithoutRowData(),
           new UnverifiedBatches(replica.getDatabase())
               .listAuthorIds().stream().map(new SiteNames(site)::getName).toList(),
           FleetMember.readMembers(site),
-          violationMonitor.pollResult());
+          violations,
+          violations == null || violationMonitor.isPending());
     }
   }
 

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 
 /** Formats observations of a depot as Prometheus metrics. No metric has a label per device. */
 final class DepotMetrics {
@@ -55,11 +54,13 @@ final class DepotMetrics {
     replaceRows(peerLag, "peer", lagByPeer);
     replaceRows(devicesByVersion, "schema_version", observation.countDevicesByVersion());
     replaceRows(roundDuration, "percentile", computeRoundPercentiles());
-    replaceRows(
-        health,
-        "check",
-        FleetHealth.listChecks(observation).stream()
-            .collect(Collectors.toMap(FleetHealth.Check::name, FleetHealth.Check::count)));
+    Map<String, Number> failuresByCheck = new TreeMap<>();
+    FleetHealth.listChecks(observation)
+        .forEach(check -> failuresByCheck.put(check.name(), check.count()));
+    if (observation.countViolations() == null) {
+      failuresByCheck.put(FleetHealth.CONSTRAINT_CHECK_NAME, Double.NaN);
+    }
+    replaceRows(health, "check", failuresByCheck);
     return registry.scrape();
   }
 

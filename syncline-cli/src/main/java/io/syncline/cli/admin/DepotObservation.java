@@ -10,12 +10,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a depot and its fleet at one time. */
+/** The state of a depot and its fleet at {@code time}, on the clock that the depots agree on. */
 record DepotObservation(
     String siteName,
     Instant time,
@@ -24,12 +25,16 @@ record DepotObservation(
     List<Report> quarantineGroups,
     List<String> unverifiedAuthors,
     List<FleetMember> members,
-    ViolationMonitor.@Nullable Result violations) {
+    ViolationMonitor.@Nullable Result violations,
+    boolean isViolationCheckPending) {
   private static final Duration STALE_AGE = Duration.ofDays(1);
 
   /** Returns the conditions that need an operator. */
   List<String> listProblems() {
-    return Stream.concat(Stream.ofNullable(stats.problem()), replica.drift().stream())
+    return Stream.concat(
+            Stream.of(stats.problem(), violations == null ? null : violations.failure())
+                .filter(Objects::nonNull),
+            replica.drift().stream())
         .map(ProblemSummary::removeDetails)
         .toList();
   }
@@ -40,6 +45,11 @@ record DepotObservation(
             .map(FleetMember::lastSync)
             .map(sync -> sync == null ? "unknown" : String.valueOf(sync.schemaVersion()))
             .collect(Collectors.groupingBy(version -> version, Collectors.counting())));
+  }
+
+  /** Returns null unless the latest scan has succeeded. */
+  @Nullable Long countViolations() {
+    return violations == null || violations.failure() != null ? null : violations.countRows();
   }
 
   long countClockRefusedSites() {
@@ -83,8 +93,11 @@ record DepotObservation(
                 .filter(check -> check.count() > 0)
                 .map(FleetHealth.Check::createReport)
                 .toList())
-        .addField("violation_check_time", violations == null ? null : violations.time())
-        .addField("violation_count", violations == null ? null : violations.countRows())
+        .addField("is_violation_check_pending", isViolationCheckPending)
+        .addField(
+            "violation_check_time",
+            violations == null ? null : violations.time().minusMillis(stats.clockLeadMillis()))
+        .addField("violation_count", countViolations())
         .addField(
             "violations",
             violations == null
@@ -99,9 +112,7 @@ record DepotObservation(
         .addField("fleet_conflict_count", countFleetConflicts())
         .addField("quarantine", quarantineGroups)
         .addField("depots", stats.peers().stream().map(DepotObservation::describePeer).toList())
-        .addField(
-            "sync_rounds",
-            stats.recentRounds().stream().map(DepotObservation::describeRound).toList())
+        .addField("sync_rounds", stats.recentRounds().stream().map(this::describeRound).toList())
         .addField(
             "sites",
             members.stream()
@@ -130,9 +141,9 @@ record DepotObservation(
         .addField("lag_entry_count", peer.isConnected() ? peer.lagEntryCount() : null);
   }
 
-  private static Report describeRound(DepotStats.Round round) {
+  private Report describeRound(DepotStats.Round round) {
     return new Report()
-        .addField("end_time", Instant.ofEpochMilli(round.endMillis()))
+        .addField("end_time", Instant.ofEpochMilli(round.endMillis() - stats.clockLeadMillis()))
         .addField("duration_millis", round.durationMillis());
   }
 }

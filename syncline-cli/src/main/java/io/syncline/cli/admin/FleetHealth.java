@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 
 /** Decides which conditions of the fleet need an operator. The page and the metrics both use it. */
 final class FleetHealth {
+  static final String CONSTRAINT_CHECK_NAME = "violated_constraints";
   private static final int MAX_LISTED_SUBJECT_COUNT = 5;
 
   /** A running depot reports every five minutes. */
@@ -77,7 +78,7 @@ final class FleetHealth {
             listProblems(others, false)),
         new Check(
             "damaged_files",
-            "Sites with differing rows or a second copy",
+            "Sites with differing or recently repaired rows, or a second copy",
             "Run 'syncline status' there and follow its warnings.",
             observation.members().stream()
                 .filter(member -> !member.isRevoked())
@@ -100,7 +101,7 @@ final class FleetHealth {
             "Set the clock there, then sync again. Their edits are saved.",
             others.stream().filter(FleetMember::isClockRefused).map(FleetHealth::getName).toList()),
         new Check(
-            "violated_constraints",
+            CONSTRAINT_CHECK_NAME,
             "Constraints that merged rows break",
             "Run 'syncline violations' to list the rows, then edit or delete them on any site.",
             Stream.ofNullable(observation.violations())

@@ -28,9 +28,15 @@ final class ViolationMonitor {
   private CompletableFuture<Void> scan = CompletableFuture.completedFuture(null);
   private volatile long nextScanNanos;
   private volatile @Nullable Result result;
+  private volatile boolean isPending = true;
 
-  /** Holds no key or value of a row, because the admin server speaks plain HTTP. */
-  record Result(Instant time, List<Violations.ConstraintCount> constraints) {
+  /**
+   * Holds no key or value of a row, because the admin server speaks plain HTTP.
+   *
+   * @param failure why the scan found no constraints; null if it succeeded
+   */
+  record Result(
+      Instant time, List<Violations.ConstraintCount> constraints, @Nullable String failure) {
     long countRows() {
       return constraints.stream().mapToLong(Violations.ConstraintCount::rowCount).sum();
     }
@@ -45,6 +51,7 @@ final class ViolationMonitor {
   /** Returns the latest result, or null before the first one, and starts a scan if one is due. */
   synchronized @Nullable Result pollResult() {
     if (scan.isDone() && clock.getMonotonicNanos() - nextScanNanos >= 0) {
+      isPending |= clock.getMonotonicNanos() - nextScanNanos > MIN_PAUSE_NANOS;
       scan = CompletableFuture.runAsync(this::scanViolations);
       scan.copy()
           .completeOnTimeout(null, FIRST_RESULT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
@@ -53,13 +60,21 @@ final class ViolationMonitor {
     return result;
   }
 
+  /** Returns whether the first scan, or the first after a time without readers, is running. */
+  boolean isPending() {
+    return isPending;
+  }
+
   private void scanViolations() {
     long startNanos = clock.getMonotonicNanos();
+    Instant time = Instant.ofEpochMilli(clock.getEpochMillis());
     try {
-      result = new Result(Instant.ofEpochMilli(clock.getEpochMillis()), scanner.get());
+      result = new Result(time, scanner.get(), null);
     } catch (RuntimeException exception) {
       LOGGER.warn("the violation scan failed", exception);
+      result = new Result(time, List.of(), "the violation scan failed");
     }
+    isPending = false;
     long endNanos = clock.getMonotonicNanos();
     nextScanNanos =
         endNanos + Math.max(MIN_PAUSE_NANOS, PAUSE_PER_SCAN_TIME * (endNanos - startNanos));

@@ -11,7 +11,6 @@ import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.runtime.Address;
-import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
@@ -77,12 +76,8 @@ final class EnrollCommand extends SiteCommand {
         csvFile == null
             ? List.of(new EnrollmentRow(Objects.requireNonNull(name), role, depots))
             : new EnrollmentCsv(role, depots).readRows(csvFile);
-    prepareOutput(rows);
-    List<CredentialsFile> files = enrollSites(site, rows);
-    // Each write waits for an fsync.
-    IntStream.range(0, rows.size())
-        .parallel()
-        .forEach(index -> writeCredentials(files.get(index), rows.get(index)));
+    prepareOutput(site, rows);
+    enrollSites(site, rows);
     List<Report> reports = rows.stream().map(this::describeEnrollment).toList();
     List<String> lines = rows.stream().map(this::formatJoinCommand).toList();
     reportOption.printOutcome(
@@ -95,10 +90,14 @@ final class EnrollCommand extends SiteCommand {
   }
 
   /** A name can be enrolled once, so every file must be writable before anything is enrolled. */
-  private void prepareOutput(List<EnrollmentRow> rows) throws IOException {
+  private void prepareOutput(Site site, List<EnrollmentRow> rows) throws IOException {
     for (EnrollmentRow row : rows) {
-      if (Files.exists(getOutputFile(row))) {
-        throw new SynclineException(getOutputFile(row) + " exists; choose another --output");
+      // An interrupted run can have written the file of an enrolled name.
+      if (site.getControlStore()
+          .findSite(row.name())
+          .filter(known -> !known.isRevoked())
+          .isEmpty()) {
+        checkOutputIsAbsent(row);
       }
     }
     Path outputDirectory = DurableFiles.getParentDirectory(getOutputFile(rows.get(0)));
@@ -108,16 +107,34 @@ final class EnrollCommand extends SiteCommand {
     Files.delete(Files.createTempFile(outputDirectory, "enroll", ".tmp"));
   }
 
-  private List<CredentialsFile> enrollSites(Site site, List<EnrollmentRow> rows) {
+  private void checkOutputIsAbsent(EnrollmentRow row) {
+    if (Files.exists(getOutputFile(row))) {
+      throw new SynclineException(getOutputFile(row) + " exists; choose another --output");
+    }
+  }
+
+  private void enrollSites(Site site, List<EnrollmentRow> rows) throws IOException {
     List<EnrollmentRequest> requests =
         rows.stream().map(row -> new EnrollmentRequest(row.name(), row.role())).toList();
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
-      return Futures.awaitResult(headquarters.enrollSites(requests, rows.get(0).depots()));
+      // Each write waits for an fsync.
+      headquarters.enrollSitesDurably(
+          requests,
+          files ->
+              IntStream.range(0, rows.size())
+                  .parallel()
+                  .forEach(index -> writeCredentials(files.get(index), rows.get(index))));
     }
   }
 
   private void writeCredentials(CredentialsFile file, EnrollmentRow row) {
+    if (Files.exists(getOutputFile(row))
+        && !CredentialsFile.read(getOutputFile(row))
+            .enrollmentRecord()
+            .equals(file.enrollmentRecord())) {
+      checkOutputIsAbsent(row);
+    }
     new CredentialsFile(
             file.credentials(),
             file.enrollmentRecord(),

@@ -11,6 +11,7 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
 import java.util.HexFormat;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,22 +44,27 @@ final class SkipCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) {
-    int authorId = new SiteNames(site).getSiteId(authorName);
+    List<Integer> namedIds = new SiteNames(site).listSiteIds(authorName);
     Hash hash = Hash.fromBytes(HexFormat.of().parseHex(batchHash));
-    boolean isAwaited;
+    List<Integer> awaitedIds;
     try (Replica replica = site.openReplica()) {
-      isAwaited =
-          replica
-              .getQuarantine()
-              .listMissingPredecessors()
-              .contains(new Quarantine.MissingPredecessor(authorId, hash));
+      var missingBatches = replica.getQuarantine().listMissingPredecessors();
+      awaitedIds =
+          namedIds.stream()
+              .filter(
+                  siteId ->
+                      missingBatches.contains(new Quarantine.MissingPredecessor(siteId, hash)))
+              .toList();
     }
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
-      Futures.awaitResult(headquarters.skipPredecessor(authorId, hash));
+      // If only other sites hold the successors, any site that has had the name can be the author.
+      for (int authorId : awaitedIds.isEmpty() ? namedIds : awaitedIds) {
+        Futures.awaitResult(headquarters.skipPredecessor(authorId, hash));
+      }
     }
 
-    if (!isAwaited) {
+    if (awaitedIds.isEmpty()) {
       printWarning(
           "no batch that headquarters holds was waiting for this one; compare HASH with 'syncline quarantine' on the site that holds its successors");
     }

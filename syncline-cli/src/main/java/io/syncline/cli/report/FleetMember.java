@@ -2,6 +2,7 @@ package io.syncline.cli.report;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.EnrolledSite;
 import io.syncline.sync.depot.FleetStatus;
@@ -54,8 +55,20 @@ public record FleetMember(
   /** Returns whether the site may hold work that it did before {@code cutoff}. */
   public boolean isUnsyncedSince(Instant cutoff) {
 
-    return !isRevoked
-        && (lastSync == null || lastSync.epochMillis() < cutoff.toEpochMilli() || isPushRefused());
+    return !isRevoked && (getPushedUntilMillis() < cutoff.toEpochMilli() || isPushRefused());
+  }
+
+  /** Returns the time before which depots have confirmed every edit of the site, or 0. */
+  private long getPushedUntilMillis() {
+    if (lastSync == null) {
+      return 0;
+    }
+    Long unsentMillis = lastSync.oldestUnsentMillis();
+    return unsentMillis == null
+        ? lastSync.epochMillis()
+        : Math.min(
+            lastSync.epochMillis(),
+            Math.max(Clock.MAX_SKEW_MILLIS, unsentMillis) - Clock.MAX_SKEW_MILLIS);
   }
 
   private boolean isPushRefused() {
@@ -86,10 +99,13 @@ public record FleetMember(
         .addField("release", readSync(SiteStatus.Sync::release))
         .addField("is_push_refused", isPushRefused())
         .addField("last_sync", readSync(sync -> Instant.ofEpochMilli(sync.epochMillis())))
+        .addField(
+            "pushed_until",
+            getPushedUntilMillis() == 0 ? null : Instant.ofEpochMilli(getPushedUntilMillis()))
         .addField("depot", depotName)
         .addField("schema_version", readSync(SiteStatus.Sync::schemaVersion))
         .addField("pinned_version", readSync(SiteStatus.Sync::pinnedVersion))
-        .addField("pending_edit_count", readSync(SiteStatus.Sync::pendingEditCount))
+        .addField("pending_edit_count", readPendingEditCount())
         .addField("quarantined_edit_count", readSync(SiteStatus.Sync::quarantinedEditCount))
         .addField("dropped_value_count", readSync(SiteStatus.Sync::droppedValueCount))
         .addField("conflict_count", readSync(SiteStatus.Sync::conflictCount))
@@ -124,9 +140,14 @@ public record FleetMember(
         .addField("release", readSync(SiteStatus.Sync::release))
         .addField("version", readSync(SiteStatus.Sync::schemaVersion))
         .addField("pin", readSync(SiteStatus.Sync::pinnedVersion))
-        .addField("unsent", readSync(SiteStatus.Sync::pendingEditCount))
+        .addField("unsent", readPendingEditCount())
         .addField("held", readSync(SiteStatus.Sync::quarantinedEditCount))
         .addField("note", describeCondition());
+  }
+
+  /** A refused site cannot report its count. */
+  private @Nullable Object readPendingEditCount() {
+    return isClockRefused() ? null : readSync(SiteStatus.Sync::pendingEditCount);
   }
 
   private @Nullable Object describeCondition() {

@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
 import io.syncline.sync.site.Site;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Translates between the ids and the names of the sites that a site knows. */
@@ -26,12 +27,15 @@ public final class SiteNames {
                 .orElse("#" + id));
   }
 
-  public int getSiteId(String name) {
-    return site.getControlStore()
-        .findSite(name)
-        .map(found -> found.identity().siteId())
-        .orElseThrow(
-            () ->
-                new SynclineException("no site is named '" + name + "'; 'fleet' lists the sites"));
+  /** Returns the id of each site that has had {@code name}, and fails if there is none. */
+  public List<Integer> listSiteIds(String name) {
+    List<Integer> siteIds =
+        site.getControlStore().listSitesByName(name).stream()
+            .map(found -> found.identity().siteId())
+            .toList();
+    if (siteIds.isEmpty()) {
+      throw new SynclineException("no site is named '" + name + "'; 'fleet' lists the sites");
+    }
+    return siteIds;
   }
 }

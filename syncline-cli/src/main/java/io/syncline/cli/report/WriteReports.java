@@ -62,9 +62,17 @@ public final class WriteReports {
   }
 
   public List<Report> listLostWrites(String siteName) {
-    int siteId = names.getSiteId(siteName);
+    List<Integer> siteIds = names.listSiteIds(siteName);
     return describeWrites(
-        () -> replica.getWriteHistory().listLostWrites(siteId, this::forEachRetainedBatch));
+        () ->
+            siteIds.stream()
+                .flatMap(
+                    siteId ->
+                        replica
+                            .getWriteHistory()
+                            .listLostWrites(siteId, this::forEachRetainedBatch)
+                            .stream())
+                .toList());
   }
 
   /** Returns a view that reads each write when it is printed, while the replica is open. */

@@ -9,7 +9,7 @@ const CHART = { left: 56, right: 630, top: 8, bottom: 166 };
 const DEVICE_FILTERS = {
   all: (device) => !device.is_revoked,
   stale: (device) => !device.is_revoked && (device.is_push_refused
-    || getAgeMillis(device.last_sync) > getStaleHours() * HOUR_MILLIS),
+    || getAgeMillis(device.pushed_until) > getStaleHours() * HOUR_MILLIS),
   quarantine: (device) => !device.is_revoked && device.quarantined_edit_count > 0,
   pinned: (device) => !device.is_revoked && device.pinned_version !== null,
   problem: (device) => !device.is_revoked && describeProblem(device) !== "",
@@ -26,7 +26,7 @@ const formatCount = (count) => count?.toLocaleString("en-US") ?? "-";
 const getStaleHours = () => Number(getElement("stale-hours").value);
 const listDevices = () => report.sites.filter((site) => site.role === "device");
 
-// Ages use the depot's time, because the browser's clock may be wrong.
+// Ages use the time that the depots agree on, because the browser's clock may be wrong.
 function getAgeMillis(time) {
   return time === null ? Number.MAX_VALUE : Date.parse(report.time) - Date.parse(time);
 }
@@ -44,7 +44,7 @@ function formatAge(time) {
 }
 
 function describeProblem(site) {
-  return site.is_clock_refused ? "clock refused" : site.problem ?? "";
+  return site.is_clock_refused ? "clock refused" : site.problem ?? site.warning ?? "";
 }
 
 function createElement(tag, text, className = "") {
@@ -92,7 +92,7 @@ function renderTable(id, rows, columns, startIndex = 0, maxRowCount = Infinity) 
 function renderHealth(state, problems) {
   Object.assign(getElement("readiness"), {
     textContent: state,
-    className: `badge ${problems.length === 0 ? "good" : "bad"}`,
+    className: `badge ${{ healthy: "good", checking: "muted" }[state] ?? "bad"}`,
   });
   getElement("alert").hidden = problems.length === 0;
   getElement("alert").replaceChildren(...problems.map((problem) => {
@@ -112,8 +112,9 @@ function renderHeader() {
   getElement("site-name").textContent = report.site;
   getElement("update-time").textContent = `Updated ${new Date(report.time).toLocaleTimeString()}`;
   const problemCount = report.fleet_problems.length;
+  const cleanState = report.is_violation_check_pending ? "checking" : "healthy";
   renderHealth(
-    problemCount === 0 ? "healthy" : `${problemCount} problem${problemCount === 1 ? "" : "s"}`,
+    problemCount === 0 ? cleanState : `${problemCount} problem${problemCount === 1 ? "" : "s"}`,
     report.fleet_problems);
 }
 
@@ -226,8 +227,8 @@ function renderQuarantineAndViolations() {
     ["Version", (group) => group.schema_version, "number"],
     ["Count", (group) => formatCount(group.count), "number"],
   ]);
-  getElement("violation-summary").textContent = report.violation_check_time === null
-    ? "the first check is running"
+  getElement("violation-summary").textContent = report.violation_count === null
+    ? (report.violation_check_time === null ? "the first check is running" : "the last check failed")
     : `${formatCount(report.violation_count)} found, checked ${formatAge(report.violation_check_time)}`;
   renderTable("violations", report.violations, [
     ["Kind", (violation) => violation.kind],
@@ -259,7 +260,7 @@ function renderDevices() {
     ["Depot", (device) => device.depot],
     ["Version", (device) => device.schema_version, "number"],
     ["Pin", (device) => device.pinned_version, "number"],
-    ["Unsent edits", (device) => formatCount(device.pending_edit_count), "number"],
+    ["Unsent at last sync", (device) => formatCount(device.pending_edit_count), "number"],
     ["Held edits", (device) => formatCount(device.quarantined_edit_count), "number"],
     ["Problem", describeProblem],
   ], startIndex, PAGE_SIZE);

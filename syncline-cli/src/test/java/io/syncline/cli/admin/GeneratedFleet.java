@@ -53,7 +53,7 @@ final class GeneratedFleet implements AdminSource {
             "headquarters",
             Instant.ofEpochMilli(NOW_MILLIS),
             new DepotStats(
-                null, false, null, 25, 6, 1 << 30, 840_000, 120, counters, peers, rounds),
+                null, false, null, 25, 6, 1 << 30, 840_000, 120, counters, peers, rounds, 0),
             new ReplicaStatus(1, 14, 14, 0, 37, 212, List.of(), List.of()),
             List.of(
                 createGroup("predecessor", 14, "laptop-0912", 37),
@@ -65,7 +65,9 @@ final class GeneratedFleet implements AdminSource {
                 List.of(
                     new Violations.ConstraintCount(Violation.Kind.UNIQUE, "meter", "serial", 2),
                     new Violations.ConstraintCount(
-                        Violation.Kind.FOREIGN_KEY, "part", "work_order_id", 1))));
+                        Violation.Kind.FOREIGN_KEY, "part", "work_order_id", 1)),
+                null),
+            false);
     metrics = new DepotMetrics(Path.of("."), observation);
   }
 
@@ -109,7 +111,8 @@ final class GeneratedFleet implements AdminSource {
             null,
             Release.NUMBER,
             siteId == 50 ? List.of(51) : List.of(),
-            2);
+            2,
+            null);
     members.add(
         new FleetMember(new SiteIdentity(siteId, name, Role.DEPOT), false, true, sync, name, null));
   }
@@ -134,7 +137,8 @@ final class GeneratedFleet implements AdminSource {
             null,
             Release.NUMBER,
             List.of(),
-            2);
+            2,
+            number == 7 ? syncMillis : null);
     SiteStatus.ClockRefusal refusal =
         number % 1000 == 333
             ? new SiteStatus.ClockRefusal(

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -71,6 +72,10 @@ public final class SealedBatches {
     return database.queryLong(
         "SELECT sum(edit_count) FROM _syncline_sealed WHERE receipt_stream = 0 AND receipt_offset = ?",
         NO_RECEIPT);
+  }
+
+  public Optional<Batch> findFirstUnacknowledgedBatch() {
+    return listRange(0, NO_RECEIPT - 1, NO_RECEIPT, 0, 1).stream().findFirst();
   }
 
   /** Returns retained batches in sequence order. */

@@ -55,6 +55,6 @@ public final class ViolationQuery {
         SqlText.quoteString(query.tableName()),
         formatRowKey(query.key()),
         SqlText.quoteString(query.constraint()),
-        query.clauses());
+        query.guardedClauses());
   }
 }

@@ -15,6 +15,7 @@ import io.syncline.storage.inspect.Violation;
 import io.syncline.storage.inspect.Violation.Kind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
+import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,16 +29,35 @@ import java.util.stream.Stream;
 public final class Violations {
   private static final long MAX_LISTED_BYTES = 64 << 20;
 
-  /** The rows {@code t} of a table that satisfy {@code clauses}, and the values to report. */
+  /**
+   * The rows {@code t} of a table that satisfy {@code clauses}, and the values to report.
+   *
+   * @param guardedClauses like {@code clauses}, but selects the rows that have {@link
+   *     CheckFailures}
+   */
   record Query(
       Kind kind,
       String tableName,
       List<String> key,
       String constraint,
       List<String> values,
-      String clauses) {
-    Query(Kind kind, CapturedTable table, String constraint, List<String> values, String clauses) {
-      this(kind, table.table().getName(), table.getKeyValues("t"), constraint, values, clauses);
+      String clauses,
+      String guardedClauses) {
+    Query(
+        Kind kind,
+        CapturedTable table,
+        String constraint,
+        List<String> values,
+        String clauses,
+        String guardedClauses) {
+      this(
+          kind,
+          table.table().getName(),
+          table.getKeyValues("t"),
+          constraint,
+          values,
+          clauses,
+          guardedClauses);
     }
   }
 
@@ -64,15 +84,22 @@ public final class Violations {
           List<Violation> violations = new ArrayList<>();
           long[] byteCount = {0};
           for (Query query : createQueries()) {
-            runQuery(
-                query,
-                maxCount - violations.size(),
+            int startIndex = violations.size();
+            long startByteCount = byteCount[0];
+            Consumer<Violation> collector =
                 violation -> {
-                  if (byteCount[0] < MAX_LISTED_BYTES) {
+                  if (violations.size() < maxCount && byteCount[0] < MAX_LISTED_BYTES) {
                     violations.add(violation);
                     byteCount[0] += countBytes(violation);
                   }
-                });
+                };
+            try {
+              selectRows(query, query.clauses, maxCount - startIndex, collector);
+            } catch (StorageException e) {
+              violations.subList(startIndex, violations.size()).clear();
+              byteCount[0] = startByteCount;
+              checkEachRow(query, e, collector);
+            }
           }
           return violations;
         });
@@ -91,12 +118,48 @@ public final class Violations {
                 .map(
                     query ->
                         new ConstraintCount(
-                            query.kind,
-                            query.tableName,
-                            query.constraint,
-                            database.queryLong("SELECT count(*) " + query.clauses)))
+                            query.kind, query.tableName, query.constraint, countRows(query)))
                 .filter(count -> count.rowCount > 0)
                 .toList());
+  }
+
+  private long countRows(Query query) {
+    try {
+      return database.queryLong("SELECT count(*) " + query.clauses);
+    } catch (StorageException e) {
+      long[] rowCount = {0};
+      checkEachRow(query, e, violation -> rowCount[0]++);
+      return rowCount[0];
+    }
+  }
+
+  /** Evaluates a CHECK that has raised {@code failure} row by row. A failing row violates it. */
+  private void checkEachRow(Query query, StorageException failure, Consumer<Violation> consumer) {
+    if (query.kind != Kind.CHECK || !failure.isStatementError()) {
+      throw failure;
+    }
+    String rowSql =
+        Text.format("SELECT 1 %s AND %s = ?", query.clauses, String.join(" = ? AND ", query.key));
+    selectRows(
+        query,
+        "FROM " + quoteIdentifier(query.tableName) + " AS t",
+        -1,
+        row -> {
+          if (isViolated(rowSql, row.key())) {
+            consumer.accept(row);
+          }
+        });
+  }
+
+  private boolean isViolated(String rowSql, List<Value> key) {
+    try {
+      return database.queryLong(rowSql, key.toArray()) != 0;
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   private static long countBytes(Violation violation) {
@@ -105,7 +168,7 @@ public final class Violations {
         .sum();
   }
 
-  private void runQuery(Query query, int maxCount, Consumer<Violation> consumer) {
+  private void selectRows(Query query, String clauses, int maxCount, Consumer<Violation> consumer) {
     List<String> columns = new ArrayList<>(query.key);
     int keyCount = columns.size();
     String order = String.join(",", columns);
@@ -114,8 +177,7 @@ public final class Violations {
     }
     columns.addAll(query.values);
     database.forEachRow(
-        Text.format(
-            "SELECT %s %s ORDER BY %s LIMIT ?", String.join(",", columns), query.clauses, order),
+        Text.format("SELECT %s %s ORDER BY %s LIMIT ?", String.join(",", columns), clauses, order),
         row ->
             consumer.accept(
                 new Violation(
@@ -200,7 +262,7 @@ public final class Violations {
             index.getPredicate("member"),
             String.join(",", groupTerms),
             String.join(" AND ", conditions));
-    return new Query(Kind.UNIQUE, index.table(), index.getDescription(), terms, clauses);
+    return new Query(Kind.UNIQUE, index.table(), index.getDescription(), terms, clauses, clauses);
   }
 
   private List<ForeignKeyColumn> readForeignKeyColumns(String tableName) {
@@ -248,7 +310,7 @@ public final class Violations {
     String clauses =
         Text.format(
             "FROM %s AS t WHERE %s", quoteIdentifier(tableName), String.join(" AND ", conditions));
-    return new Query(Kind.FOREIGN_KEY, tableName, key, description, values, clauses);
+    return new Query(Kind.FOREIGN_KEY, tableName, key, description, values, clauses, clauses);
   }
 
   private Collation findParentCollation(ForeignKeyColumn column) {
@@ -268,11 +330,16 @@ public final class Violations {
             .filter(name -> inputNames.contains(SqlText.foldCase(name)))
             .map(name -> "t." + quoteIdentifier(name))
             .toList();
-    String clauses =
-        Text.format(
-            "FROM %s AS t WHERE NOT (%s)",
-            table.getQuotedName(), table.qualifyExpression(check.operand(), "t"));
-    return new Query(Kind.CHECK, table, expression, values, clauses);
+    String prefix = "FROM " + table.getQuotedName() + " AS t WHERE ";
+    String condition = "NOT (" + table.qualifyExpression(check.operand(), "t") + ")";
+    String guardedCondition =
+        CheckFailures.findCondition(table, check.operand())
+            .map(
+                failure ->
+                    Text.format("CASE WHEN %s THEN 1 WHEN %s THEN 1 END", failure, condition))
+            .orElse(condition);
+    return new Query(
+        Kind.CHECK, table, expression, values, prefix + condition, prefix + guardedCondition);
   }
 
   private static List<Value> readValues(Statement row, int startColumn, int endColumn) {

@@ -173,11 +173,19 @@ final class ClockSamples {
     return database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE);
   }
 
+  long getFirstEditMillis() {
+    return readEditMillis("ASC");
+  }
+
   long getLastEditMillis() {
+    return readEditMillis("DESC");
+  }
+
+  private long readEditMillis(String sortOrder) {
     return database.queryLong(
         Text.format(
-            "SELECT %s FROM %s WHERE %s ORDER BY sequence DESC LIMIT 1",
-            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL));
+            "SELECT %s FROM %s WHERE %s ORDER BY sequence %s LIMIT 1",
+            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL, sortOrder));
   }
 
   /** Returns the later of the wall times of the last edit and the last event. */

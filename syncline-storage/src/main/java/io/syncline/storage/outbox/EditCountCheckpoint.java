@@ -4,7 +4,6 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
-import io.syncline.storage.sqlite.StorageException;
 import java.util.Map;
 
 /**
@@ -32,17 +31,7 @@ final class EditCountCheckpoint {
       return;
     }
     Map<String, Long> checkpoint = database.callInSnapshot(this::computeCheckpoint);
-    long timeoutMillis = database.queryLong("PRAGMA busy_timeout");
-    try {
-      database.executeScript("PRAGMA busy_timeout = 0");
-      database.runInTransaction(() -> checkpoint.forEach(new Metadata(database)::setValue));
-    } catch (StorageException e) {
-      if (!e.isBusy() && !e.isDiskFull()) {
-        throw e;
-      }
-    } finally {
-      database.executeScript("PRAGMA busy_timeout = " + timeoutMillis);
-    }
+    database.runOptionalTransaction(() -> checkpoint.forEach(new Metadata(database)::setValue));
   }
 
   private Map<String, Long> computeCheckpoint() {

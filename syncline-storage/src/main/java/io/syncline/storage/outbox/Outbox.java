@@ -99,6 +99,11 @@ public final class Outbox {
     new EditCountCheckpoint(database).advanceCheckpoint();
   }
 
+  /** Returns the uncorrected wall time of the earliest unsealed write, or 0. */
+  public long getFirstEditMillis() {
+    return clockSamples.getFirstEditMillis();
+  }
+
   /** Returns the uncorrected wall time of the latest unsealed write, or 0. */
   public long getLastEditMillis() {
     return clockSamples.getLastEditMillis();

@@ -25,6 +25,16 @@ public record SyncProblem(String description, boolean isSnapshotUnusable) {
         new Metadata(database).getLong(SNAPSHOT_KEY) != 0);
   }
 
+  /** Stores why a round ended without a report. It never waits for the write lock. */
+  public static void storeRoundFailure(Database database, String description) {
+    if (!description.equals(readProblem(database).description)) {
+      database.runWithoutFsync(
+          () ->
+              database.runOptionalTransaction(
+                  () -> new Metadata(database).setValue(DESCRIPTION_KEY, description)));
+    }
+  }
+
   /** Writes only if the stored problem differs, and returns whether it did. */
   public boolean storeProblem(Database database) {
     if (equals(readProblem(database))) {

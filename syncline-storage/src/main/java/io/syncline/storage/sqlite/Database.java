@@ -230,6 +230,21 @@ public final class Database implements AutoCloseable {
         });
   }
 
+  /** Runs {@code work} in a transaction, unless the write lock is held or the disk is full. */
+  public void runOptionalTransaction(Runnable work) {
+    long timeoutMillis = queryLong("PRAGMA busy_timeout");
+    try {
+      executeScript("PRAGMA busy_timeout = 0");
+      runInTransaction(work);
+    } catch (StorageException e) {
+      if (!e.isBusy() && !e.isDiskFull()) {
+        throw e;
+      }
+    } finally {
+      executeScript("PRAGMA busy_timeout = " + timeoutMillis);
+    }
+  }
+
   /** Runs {@code work} in a write transaction, or in a savepoint if one is open, and undoes it. */
   public void runAndRollBack(Runnable work) {
     boolean isNested = isInTransaction();

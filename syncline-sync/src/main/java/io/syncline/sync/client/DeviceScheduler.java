@@ -2,6 +2,7 @@ package io.syncline.sync.client;
 
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.report.SyncProblem;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.join.SnapshotCatchUp;
@@ -211,7 +212,8 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
                     SnapshotCatchUp.restoreMissingDatabase(
                         services, listAddresses(depots), started::reportDownload))
             .thenCompose(unused -> failover.start())
-            .exceptionallyCompose(this::recordRefusal),
+            .exceptionallyCompose(this::recordRefusal)
+            .exceptionallyCompose(this::recordRoundFailure),
         outcome -> {
           continueAfterRound(failover, started, outcome);
           result.complete(outcome);
@@ -232,6 +234,22 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
           .thenCompose(unused -> CompletableFuture.failedFuture(cause));
     }
     return CompletableFuture.failedFuture(cause);
+  }
+
+  /** On a depot's directory, the stored problem is that of the server. */
+  private CompletableFuture<SyncResult> recordRoundFailure(Throwable failure) {
+    RuntimeException cause = Futures.unwrapFailure(failure);
+    if (stopped != null || services.getSite().getIdentity().role().isDepot()) {
+      return CompletableFuture.failedFuture(cause);
+    }
+    String description = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    return services
+        .getReplica()
+        .execute(replica -> SyncProblem.storeRoundFailure(replica.getDatabase(), description))
+        .handle(
+            (unused, storageFailure) -> {
+              throw cause;
+            });
   }
 
   private void continueAfterRound(

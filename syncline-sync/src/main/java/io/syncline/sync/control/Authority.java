@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -128,15 +129,29 @@ public final class Authority {
     return Ballot.signBallot(body, signer);
   }
 
-  /** Renews each unrevoked site's certificate in the second half of its life. */
+  /**
+   * Renews each unrevoked site's certificate in the second half of its life. It first revokes each
+   * enrollment that has returned after the revocation of its name.
+   */
   int renewCertificates() {
     return store.callInTransaction(
         view -> {
           long nowMillis = getIssueMillis();
-          List<SiteCertificate> dueCertificates =
+          List<SiteCertificate> certificates =
               store.callWithTable(RecordTable::listCertificates).stream()
+                  .filter(known -> !view.isRevoked(known.identity().siteId()))
+                  .toList();
+          certificates.stream()
+              .filter(view::isNameRevoked)
+              .forEach(
+                  lost ->
+                      store.appendOwnRecord(
+                          signRecord(
+                              RecordBody.newBuilder().setRevokedSiteId(lost.identity().siteId()))));
+          List<SiteCertificate> dueCertificates =
+              certificates.stream()
                   .filter(due -> due.expiryMillis() - nowMillis < RENEWAL_WINDOW_MILLIS)
-                  .filter(due -> !view.isRevoked(due.identity().siteId()))
+                  .filter(due -> !view.isNameRevoked(due))
                   .toList();
           for (SiteCertificate due : dueCertificates) {
             SiteCertificate renewed =
@@ -169,9 +184,14 @@ public final class Authority {
     }
   }
 
-  /** Enrolls all of {@code requests} or none. */
+  /**
+   * Enrolls all of {@code requests} or none, and passes the credentials to {@code beforeCommit}.
+   */
   List<CredentialsFile> enrollSites(
-      List<EnrollmentRequest> requests, List<Address> depotAddresses, long incarnation) {
+      List<EnrollmentRequest> requests,
+      List<Address> depotAddresses,
+      long incarnation,
+      Consumer<List<CredentialsFile>> beforeCommit) {
     return store.callInTransaction(
         view -> {
           checkNames(requests, view);
@@ -189,13 +209,15 @@ public final class Authority {
           }
           new RollbackGuard(store, clock, random)
               .recordEnrollments(files.stream().map(file -> file.getIdentity().siteId()).toList());
+          beforeCommit.accept(files);
           return files;
         });
   }
 
   /**
    * Revokes the sites named {@code name}. Revoking a site again changes nothing, except that it can
-   * withdraw {@code isKeyDestroyed}.
+   * withdraw {@code isKeyDestroyed}. A headquarters that may have lost a later enrollment of the
+   * name revokes the name too.
    *
    * @param selectedId limits the revocation to one of the sites that have had the name
    */
@@ -207,19 +229,14 @@ public final class Authority {
     boolean isConfirmed = new RollbackGuard(store, clock, random).isConfirmed();
     return store.callInTransaction(
         view -> {
-          if (selectedId.isEmpty() && !isConfirmed && findActiveSites(name, view).isEmpty()) {
-            throw new SynclineException(
-                Text.format(
-                    "nothing was revoked: '%s' with siteId=%d is revoked already, and this headquarters may have lost a later enrollment of that name, because it was restored or its machine has restarted. Run 'syncline serve' until 'fleet' lists that site, or pass --site-id",
-                    name, identity.siteId()));
-          }
+          RecordBody.Builder body = RecordBody.newBuilder().setIsKeyDestroyed(isKeyDestroyed);
           List<Integer> siteIds = selectRevokedSites(name, selectedId, isKeyDestroyed, view);
+          if (selectedId.isEmpty() && !isConfirmed) {
+            body.setRevokedName(name);
+            siteIds = siteIds.isEmpty() ? List.of(identity.siteId()) : siteIds;
+          }
           for (int siteId : siteIds) {
-            store.appendOwnRecord(
-                signRecord(
-                    RecordBody.newBuilder()
-                        .setRevokedSiteId(siteId)
-                        .setIsKeyDestroyed(isKeyDestroyed)));
+            store.appendOwnRecord(signRecord(body.setRevokedSiteId(siteId)));
           }
           return identity;
         });

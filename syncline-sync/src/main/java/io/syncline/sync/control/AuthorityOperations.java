@@ -11,6 +11,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -34,7 +35,9 @@ public final class AuthorityOperations {
    * past the first 8,190 sites, and after a restore.
    */
   public CompletableFuture<List<CredentialsFile>> enrollSites(
-      List<EnrollmentRequest> requests, List<Address> depotAddresses) {
+      List<EnrollmentRequest> requests,
+      List<Address> depotAddresses,
+      Consumer<List<CredentialsFile>> beforeCommit) {
     List<Address> addresses = List.copyOf(depotAddresses);
     return runOperation(
         (service, incarnation) ->
@@ -42,7 +45,9 @@ public final class AuthorityOperations {
                 .thenCompose(
                     unused ->
                         service.submitTask(
-                            () -> authority.enrollSites(requests, addresses, incarnation))));
+                            () ->
+                                authority.enrollSites(
+                                    requests, addresses, incarnation, beforeCommit))));
   }
 
   /**

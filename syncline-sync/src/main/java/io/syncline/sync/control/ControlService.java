@@ -46,6 +46,7 @@ public final class ControlService implements AutoCloseable {
   private final List<Listener> sockets = new ArrayList<>();
   private final CompletableFuture<Void> votingEnabled = new CompletableFuture<>();
   private volatile FleetView view;
+  private volatile boolean mayLackRevocations;
   private @Nullable SnapshotServer snapshotServer;
   private @Nullable AuthorityMaintenance maintenance;
   private @Nullable AddressAnnouncer announcer;
@@ -68,6 +69,11 @@ public final class ControlService implements AutoCloseable {
 
   public FleetView getView() {
     return view;
+  }
+
+  /** Returns whether this serving depot has yet to regain the revocations that it may have lost. */
+  public boolean mayLackRevocations() {
+    return mayLackRevocations;
   }
 
   /** Adopts the records that other processes have stored. A listening service does so by itself. */
@@ -227,6 +233,7 @@ public final class ControlService implements AutoCloseable {
     return submitTask(
         () -> {
           RecordStates.recordExchange(this, peer, peerState);
+          mayLackRevocations = RecordStates.mayLackRevocations(store);
           return true;
         });
   }
@@ -325,6 +332,7 @@ public final class ControlService implements AutoCloseable {
   private FleetView refreshServingStore(boolean isVerificationDue) {
     FleetView latest = isVerificationDue ? store.verifyFile() : store.refreshView();
     Incarnation.recordServing(store, environment.getRandom());
+    mayLackRevocations = RecordStates.mayLackRevocations(store);
     return latest;
   }
 

@@ -149,12 +149,30 @@ public final class ControlStore implements AutoCloseable {
     return callWithRepair(() -> table.findCertificate(siteId)).map(this::describeSite);
   }
 
+  /** Returns whether an unrevoked site has the id and the signing key of {@code credentials}. */
+  public boolean isEnrolled(CredentialsFile credentials) {
+    int siteId = credentials.getIdentity().siteId();
+    return !refreshView().isRevoked(siteId)
+        && callWithTable(records -> records.findCertificate(siteId))
+            .filter(
+                known ->
+                    known
+                        .verifyingKey()
+                        .equals(credentials.credentials().certificate().verifyingKey()))
+            .isPresent();
+  }
+
   /** Finds a site by name. A revoked site's name can be enrolled again; the new site wins. */
-  public synchronized Optional<EnrolledSite> findSite(String name) {
+  public Optional<EnrolledSite> findSite(String name) {
+    return listSitesByName(name).stream().min(Comparator.comparing(EnrolledSite::isRevoked));
+  }
+
+  /** Returns every site that has had {@code name}. */
+  public synchronized List<EnrolledSite> listSitesByName(String name) {
     refreshView();
     return callWithRepair(() -> table.findCertificates(name)).stream()
         .map(this::describeSite)
-        .min(Comparator.comparing(EnrolledSite::isRevoked));
+        .toList();
   }
 
   /** Returns the published migrations above {@code afterVersion}, in order. */
@@ -206,6 +224,7 @@ public final class ControlStore implements AutoCloseable {
             .filter(record -> !record.getKind().isChainEntry())
             .map(ControlRecord::signed)
             .toList());
+    RecordStates.writeRevocationState(this, RecordStates.mayLackRevocations(source));
   }
 
   /** Records that the file came from a backup, and so may lack records that this site had. */

@@ -102,7 +102,7 @@ public record CredentialsFile(
     return (int) checksum.getValue();
   }
 
-  private static CredentialsFile fromProto(StoredCredentials stored) {
+  public static CredentialsFile fromProto(StoredCredentials stored) {
     Credentials credentials =
         new Credentials(
             new VerifyingKey(stored.getAuthorityKey()),
@@ -121,7 +121,7 @@ public record CredentialsFile(
         stored.hasAuthority() ? Signer.fromProto(stored.getAuthority()) : null);
   }
 
-  private StoredCredentials toProto() {
+  public StoredCredentials toProto() {
     StoredCredentials.Builder stored =
         StoredCredentials.newBuilder()
             .setAuthorityKey(credentials.authorityKey().encoded())

@@ -4,6 +4,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.runtime.Address;
+import io.syncline.sync.security.CertificateAuthority;
 import io.syncline.sync.security.Credentials;
 import io.syncline.sync.security.SiteCertificate;
 import io.syncline.sync.security.VerifyingKey;
@@ -27,6 +28,7 @@ public final class FleetView {
   private final SortedMap<Integer, SiteCertificate> depotCertificates = new TreeMap<>();
   private final Map<Integer, ControlRecord> addressRecords = new HashMap<>();
   private final Map<Integer, Signed> revocations = new HashMap<>();
+  private final Map<String, Long> revocationMillisByName = new HashMap<>();
   private final Set<Integer> distrustedSiteIds = new HashSet<>();
   private final List<SkippedPredecessor> skippedPredecessors = new ArrayList<>();
   private final List<DepotInfo> depots = new ArrayList<>();
@@ -49,6 +51,7 @@ public final class FleetView {
     depotCertificates.putAll(previous.depotCertificates);
     addressRecords.putAll(previous.addressRecords);
     revocations.putAll(previous.revocations);
+    revocationMillisByName.putAll(previous.revocationMillisByName);
     distrustedSiteIds.addAll(previous.distrustedSiteIds);
     skippedPredecessors.addAll(previous.skippedPredecessors);
     for (ControlRecord record : records) {
@@ -76,6 +79,14 @@ public final class FleetView {
 
   public boolean isRevoked(int siteId) {
     return revocations.containsKey(siteId);
+  }
+
+  /** Returns whether the name of {@code certificate} was revoked after its issue. */
+  boolean isNameRevoked(SiteCertificate certificate) {
+    Long revocationMillis = revocationMillisByName.get(certificate.identity().name());
+    long issueMillis = certificate.expiryMillis() - CertificateAuthority.LIFETIME_MILLIS;
+    // X.509 stores whole seconds.
+    return revocationMillis != null && issueMillis / 1000 < revocationMillis / 1000;
   }
 
   /** Returns whether the site that holds these records is revoked itself. */
@@ -172,6 +183,10 @@ public final class FleetView {
   }
 
   private void applyRevocation(ControlRecord record) {
+    if (!record.body().getRevokedName().isEmpty()) {
+      revocationMillisByName.merge(
+          record.body().getRevokedName(), record.body().getIssueMillis(), Math::max);
+    }
     if (!isDistrusted(record.getSubject())) {
       revocations.put(record.getSubject(), record.signed());
     }

@@ -56,6 +56,9 @@ final class PeerAuthorizer {
     if (revocation.isPresent()) {
       return revocation.get().describeCause();
     }
+    if (view.isNameRevoked(certificate)) {
+      return peer + " has been revoked by name";
+    }
     Optional<SiteCertificate> known =
         store.callWithTable(table -> table.findCertificate(peer.siteId()));
     if (known.isPresent() && !known.get().verifyingKey().equals(certificate.verifyingKey())) {

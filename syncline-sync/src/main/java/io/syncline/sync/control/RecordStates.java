@@ -6,10 +6,12 @@ import io.syncline.sync.security.SiteIdentity;
 
 /**
  * Tracks whether a depot may have lost records, so that it does not confirm the chain of a
- * headquarters that has lost the same ones. Every method blocks on the store.
+ * headquarters that has lost the same ones, and serves no site whose revocation it has lost. Every
+ * method blocks on the store.
  */
 final class RecordStates {
   private static final String STATE_NAME = "record_state";
+  private static final String REVOCATION_STATE_NAME = "may_lack_revocations";
 
   private RecordStates() {}
 
@@ -26,6 +28,19 @@ final class RecordStates {
   static void writeOwnState(ControlStore store, RecordState state) {
     if (store.getIdentity().role() == Role.DEPOT) {
       store.writeLocalState(STATE_NAME, new byte[] {(byte) state.getNumber()});
+      writeRevocationState(store, state != RecordState.CURRENT);
+    }
+  }
+
+  static boolean mayLackRevocations(ControlStore store) {
+    byte[] stored = store.readLocalState(REVOCATION_STATE_NAME);
+    return stored.length > 0 && stored[0] != 0;
+  }
+
+  static void writeRevocationState(ControlStore store, boolean mayLackRevocations) {
+    if (mayLackRevocations != mayLackRevocations(store)) {
+      store.writeLocalState(
+          REVOCATION_STATE_NAME, new byte[] {(byte) (mayLackRevocations ? 1 : 0)});
     }
   }
 
@@ -38,6 +53,8 @@ final class RecordStates {
       }
     } else if (peerState == RecordState.CURRENT && readOwnState(service) != RecordState.CURRENT) {
       writeOwnState(store, RecordState.CURRENT);
+    } else if (peer.role() == Role.HEADQUARTERS) {
+      writeRevocationState(store, false);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Release;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.report.SyncProblem;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class Depot implements Gossip.Host, LogService.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Depot.class);
   private static final int MAX_SILENT_HEARTBEAT_COUNT = 15;
+  private static final long MAX_STEP_MILLIS = 120_000;
 
   private final NodeServices services;
   private final ClockMonitor clockMonitor;
@@ -191,10 +193,19 @@ final class Depot implements Gossip.Host, LogService.Listener {
             services.getLog().getProblem(),
             services.getApplier().getProblem(),
             gapRecovery.getProblem(),
-            localWriter.getProblem())
+            localWriter.getProblem(),
+            findMergeStall())
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  private @Nullable String findMergeStall() {
+    return services.getApplier().getStepDurationMillis() <= MAX_STEP_MILLIS
+        ? null
+        : Text.format(
+            "this depot has merged nothing for over %d seconds; unless a migration is running, end the write transaction that a client has open on data.db",
+            MAX_STEP_MILLIS / 1000);
   }
 
   /** Returns whether this is the first round of that device of an earlier release. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param streamCount the number of entries in the full version vector
  * @param peers every other unrevoked depot
  * @param recentRounds the latest device rounds that this depot served, oldest first
+ * @param clockLeadMillis this depot's time minus the time that the depots agree on
  */
 public record DepotStats(
     @Nullable String unavailableReason,
@@ -27,7 +28,8 @@ public record DepotStats(
     int streamCount,
     Counters counters,
     List<Peer> peers,
-    List<Round> recentRounds) {
+    List<Round> recentRounds,
+    long clockLeadMillis) {
   public boolean isReady() {
     return unavailableReason == null;
   }

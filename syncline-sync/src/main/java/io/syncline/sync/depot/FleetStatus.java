@@ -86,7 +86,10 @@ public final class FleetStatus {
             ? PeerVersion.FIRST.release()
             : PeerText.sanitizeText(status.getRelease()),
         status.getUnreachableDepotIdsList(),
-        status.getConflictCount());
+        status.getConflictCount(),
+        status.hasOldestUnsentMillis() || status.getPendingEditCount() > 0
+            ? status.getOldestUnsentMillis()
+            : null);
   }
 
   private static SiteStatus.@Nullable ClockRefusal toRefusal(@Nullable SiteRecord item) {

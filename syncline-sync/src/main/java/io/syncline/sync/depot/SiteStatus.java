@@ -13,6 +13,8 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
    * @param problem why the site does not apply or push changes; null if it does
    * @param warning a finding about the site's file that does not stop its sync, or null
    * @param unreachableDepotIds of a depot: the neighbors that it fails to connect to
+   * @param oldestUnsentMillis the site's time of its oldest unsent edit; 0 if that is unknown, null
+   *     if it has none
    */
   public record Sync(
       long epochMillis,
@@ -27,7 +29,8 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
       @Nullable String warning,
       String release,
       List<Integer> unreachableDepotIds,
-      long conflictCount) {}
+      long conflictCount,
+      @Nullable Long oldestUnsentMillis) {}
 
   /**
    * The site's last refusal for clock skew. It is over if {@code lastSync} is later.

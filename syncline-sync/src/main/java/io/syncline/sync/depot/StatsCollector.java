@@ -92,7 +92,8 @@ final class StatsCollector {
         services.getLog().getHeads().getStreamIds().size(),
         createCounters(depot.getIngestor()),
         listPeers(gossip),
-        List.copyOf(recentRounds));
+        List.copyOf(recentRounds),
+        depot.getClockMonitor().getAgreedClock().getLeadMillis());
   }
 
   private DepotStats.Counters createCounters(BatchIngestor ingestor) {

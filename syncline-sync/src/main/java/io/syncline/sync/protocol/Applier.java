@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
@@ -27,6 +28,7 @@ public final class Applier {
   /** Lets the last tasks of a round precede the compaction that its merge has made due. */
   private static final long COMPACTION_DELAY_MILLIS = 200;
 
+  private final Clock clock;
   private final LogService log;
   private final StorageWorker<Replica> replica;
   private final MergeLoop mergeLoop;
@@ -39,6 +41,7 @@ public final class Applier {
   private long mergedEditCount;
   private boolean isRequested;
   private boolean isRunning;
+  private long stepStartUptimeMillis;
   private boolean isCompacting;
   private boolean isClosed;
 
@@ -48,7 +51,8 @@ public final class Applier {
     void onStep(MergeResult result, long byteCount, long heldEditCount);
   }
 
-  Applier(LogService log, StorageWorker<Replica> replica, MergeLoop mergeLoop) {
+  Applier(Clock clock, LogService log, StorageWorker<Replica> replica, MergeLoop mergeLoop) {
+    this.clock = clock;
     this.log = log;
     this.replica = replica;
     this.mergeLoop = mergeLoop;
@@ -71,6 +75,13 @@ public final class Applier {
   /** Returns the number of edits that merges have applied or held. */
   public long getMergedEditCount() {
     return mergedEditCount;
+  }
+
+  /**
+   * Returns how long the running step has taken, its wait for the worker included; 0 if none runs.
+   */
+  public long getStepDurationMillis() {
+    return isRunning ? clock.getUptime().millis() - stepStartUptimeMillis : 0;
   }
 
   /** Returns why received changes do not apply, or null if they do. */
@@ -121,6 +132,7 @@ public final class Applier {
     }
     isRequested = false;
     isRunning = true;
+    stepStartUptimeMillis = clock.getUptime().millis();
     boolean canMerge = !waiters.isEmpty() || mergeGate.getAsBoolean();
     List<Waiter> earlierWaiters = List.copyOf(waiters);
     Futures.handleOutcome(

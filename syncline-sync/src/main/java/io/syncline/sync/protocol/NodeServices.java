@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
@@ -42,7 +43,7 @@ public final class NodeServices {
     control = new ControlService(environment, site.getControlStore(), settings.heartbeatMillis());
     log = new LogService(environment, logOpener, settings.logReaderCount());
     replica = createReplicaWorker("replica");
-    applier = new Applier(log, replica, new MergeLoop(site, logOpener));
+    applier = new Applier(environment.getClock(), log, replica, new MergeLoop(site, logOpener));
     clockRecorder = new ClockRecorder(environment.getClock(), replica);
   }
 
@@ -157,6 +158,11 @@ public final class NodeServices {
                   .setConflictCount(new Conflicts(opened.getDatabase()).countConflicts())
                   .setProblem(problem);
           opened.getSchema().getPin().ifPresent(status::setPinnedVersion);
+          if (!state.drift().isEmpty()) {
+            status.setOldestUnsentMillis(0);
+          } else if (state.pendingEditCount() > 0) {
+            status.setOldestUnsentMillis(readOldestUnsentMillis(opened));
+          }
           FileWarnings.listWarnings(
                   opened.getDatabase(),
                   opened.getSchema().getCatalog(),
@@ -166,6 +172,14 @@ public final class NodeServices {
               .ifPresent(status::setWarning);
           return status.build();
         });
+  }
+
+  private static long readOldestUnsentMillis(Replica opened) {
+    return opened
+        .getSealedBatches()
+        .findFirstUnacknowledgedBatch()
+        .map(batch -> Timestamp.toEpochMillis(batch.header().minClock()))
+        .orElseGet(opened.getOutbox()::getFirstEditMillis);
   }
 
   /** Completes when every file is closed. A transaction that is running ends first. */

@@ -13,6 +13,7 @@ public final class StatusSchedule {
   private final NodeServices services;
   private final UnaryOperator<Status> completion;
   private @Nullable Status reportedStatus;
+  private @Nullable Status replicaStatus;
   private long heartbeatCount;
   private boolean isReading;
 
@@ -26,12 +27,21 @@ public final class StatusSchedule {
   public CompletableFuture<Optional<Status>> pollStatus() {
     heartbeatCount++;
     if (isReading) {
-      return CompletableFuture.completedFuture(Optional.empty());
+      // The worker is blocked, which the completion may report as a problem.
+      return CompletableFuture.completedFuture(
+          Optional.ofNullable(replicaStatus)
+              .map(completion)
+              .filter(status -> !status.getProblem().isEmpty())
+              .flatMap(this::selectIfDue));
     }
     isReading = true;
     return services
         .readStatus()
-        .whenComplete((status, failure) -> isReading = false)
+        .whenComplete(
+            (status, failure) -> {
+              isReading = false;
+              replicaStatus = status;
+            })
         .thenApply(completion)
         .thenApply(this::selectIfDue);
   }

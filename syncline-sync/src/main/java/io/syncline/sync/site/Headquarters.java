@@ -19,8 +19,10 @@ import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.control.SkippedPredecessor;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.wire.ClockProbe;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +93,25 @@ public final class Headquarters {
   /** Enrolls all of {@code requests} or none, and returns their credentials in the same order. */
   public CompletableFuture<List<CredentialsFile>> enrollSites(
       List<EnrollmentRequest> requests, List<Address> depotAddresses) {
-    return operations.enrollSites(requests, depotAddresses);
+    return operations.enrollSites(requests, depotAddresses, files -> {});
+  }
+
+  /**
+   * Like {@link #enrollSites}, but blocks and passes the credentials to {@code writer}. If that
+   * does not return, a call with equal {@code requests} passes it the same credentials.
+   */
+  public void enrollSitesDurably(
+      List<EnrollmentRequest> requests, Consumer<List<CredentialsFile>> writer) throws IOException {
+    try (PendingEnrollment pending = new PendingEnrollment(site, requests)) {
+      writer.accept(
+          pending
+              .findCredentials()
+              .orElseGet(
+                  () ->
+                      Futures.awaitResult(
+                          operations.enrollSites(requests, List.of(), pending::storeCredentials))));
+      pending.deleteCredentials();
+    }
   }
 
   /** Publishes {@code migration} alone. */

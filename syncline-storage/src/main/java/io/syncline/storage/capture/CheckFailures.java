@@ -1,0 +1,94 @@
+package io.syncline.storage.capture;
+
+import io.syncline.core.sql.ExpressionNode;
+import io.syncline.core.sql.Token;
+import io.syncline.core.util.Text;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Builds the SQL condition under which a CHECK expression raises an error: a JSON function gets
+ * other text, or abs() the least integer. It follows SQLite's order of evaluation, and raises
+ * neither error itself.
+ */
+final class CheckFailures {
+  private static final String NEVER = "0";
+
+  private final CapturedTable table;
+
+  private CheckFailures(CapturedTable table) {
+    this.table = table;
+  }
+
+  /** Returns the condition on the row {@code t}, or empty if {@code expression} cannot fail. */
+  static Optional<String> findCondition(CapturedTable table, List<Token> expression) {
+    return Optional.of(
+            new CheckFailures(table).formatFailure(ExpressionNode.parseTokens(expression), true))
+        .filter(condition -> !condition.equals(NEVER));
+  }
+
+  /** {@code isNullTrue} is how the enclosing condition treats a NULL result of {@code node}. */
+  private String formatFailure(ExpressionNode node, boolean isNullTrue) {
+    if (node.listNodes().stream().map(this::formatOwnFailure).allMatch(NEVER::equals)) {
+      return NEVER;
+    }
+    StringBuilder sql = new StringBuilder("CASE");
+    for (int index = 0; index < node.operands().size(); index++) {
+      ExpressionNode operand = node.getOperand(index);
+      String failure =
+          formatFailure(
+              operand, !node.isCaseCondition(index) && isNullTrue != node.hasOperation("not"));
+      if (index > 0 && node.isCaseCondition(index - 1)) {
+        sql.append(Text.format(" WHEN %s THEN %s", formatCaseCondition(node, index - 1), failure));
+      } else {
+        sql.append(Text.format(" WHEN %s THEN 1", failure));
+      }
+      String exitTest =
+          switch (node.operation()) {
+            case "and" -> isNullTrue ? "IS FALSE" : "IS NOT TRUE";
+            case "or" -> isNullTrue ? "IS NOT FALSE" : "IS TRUE";
+            case "coalesce", "ifnull" -> "IS NOT NULL";
+            default -> "";
+          };
+      if (!exitTest.isEmpty() && index + 1 < node.operands().size()) {
+        sql.append(Text.format(" WHEN %s %s THEN 0", formatValue(operand), exitTest));
+      }
+    }
+    return sql + " ELSE " + formatOwnFailure(node) + " END";
+  }
+
+  private String formatOwnFailure(ExpressionNode node) {
+    if (node.operands().isEmpty()) {
+      return NEVER;
+    }
+    return switch (node.operation()) {
+      case "->",
+          "->>",
+          "json",
+          "json_array_length",
+          "json_extract",
+          "json_insert",
+          "json_patch",
+          "json_remove",
+          "json_replace",
+          "json_set",
+          "json_type" ->
+          Text.format("%1$s IS NOT NULL AND NOT json_valid(%1$s)", formatValue(node.getOperand(0)));
+      case "abs" ->
+          Text.format(
+              "typeof(%1$s) = 'integer' AND %1$s = %2$d",
+              formatValue(node.getOperand(0)), Long.MIN_VALUE);
+      default -> NEVER;
+    };
+  }
+
+  private String formatCaseCondition(ExpressionNode node, int index) {
+    boolean hasBase = node.tokens().get(0).matches("CASE") && !node.tokens().get(1).matches("WHEN");
+    return (hasBase ? formatValue(node.getOperand(0).getOperand(0)) + " = " : "")
+        + formatValue(node.getOperand(index));
+  }
+
+  private String formatValue(ExpressionNode node) {
+    return "(" + table.qualifyExpression(node.tokens(), "t") + ")";
+  }
+}
