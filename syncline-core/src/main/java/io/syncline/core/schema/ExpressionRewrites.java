@@ -93,7 +93,7 @@ public final class ExpressionRewrites {
 
   /**
    * Returns {@code sql}, a CREATE TABLE, without STRICT if the type of a generated column can
-   * reject a merged combination of valid values. The affinities stay the same.
+   * reject a row whose other values are valid. The affinities stay the same.
    */
   public static String removeFallibleStrictOption(String sql) {
     SqlStatement statement = SqlStatement.parse(sql);

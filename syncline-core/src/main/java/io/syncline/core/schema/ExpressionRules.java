@@ -103,7 +103,9 @@ public final class ExpressionRules {
     };
   }
 
-  /** Returns whether, in a STRICT table, a generated column's type can reject a merged row. */
+  /**
+   * Returns whether, in a STRICT table, a generated column's type can reject a merged or late row.
+   */
   boolean canMergeViolateGeneratedType() {
     return table.columns().stream()
         .filter(column -> !column.getDeclaredType().equals("any"))
@@ -114,11 +116,10 @@ public final class ExpressionRules {
                     .map(ExpressionNode::tokens)
                     .anyMatch(
                         expression ->
-                            countStoredInputs(expression) > 1
-                                && canViolateType(
-                                    expression,
-                                    StorageClass.valueOf(types.getColumnAffinity(name).name()),
-                                    true)));
+                            canViolateType(
+                                expression,
+                                StorageClass.valueOf(types.getColumnAffinity(name).name()),
+                                true)));
   }
 
   /** Returns the number of stored columns that {@code expression} depends on. */

@@ -2,10 +2,10 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.schema.IndexMasks;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.IndexDefinition;
-import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
 import io.syncline.core.util.Text;
@@ -48,18 +48,32 @@ record UniqueIndex(
   private static UniqueIndex load(
       Database database, CapturedTable table, UniqueConstraint constraint, int number) {
     String sql = CapturedTable.readSql(database, "index", constraint.indexName());
-    List<String> collations =
-        database.queryList(
-            "SELECT coll FROM pragma_index_xinfo(?) WHERE key ORDER BY seqno",
-            term -> term.getString(0),
-            constraint.indexName());
-    IndexDefinition definition = IndexDefinition.parse(SqlStatement.parse(sql));
+    String declaredSql = IndexMasks.removeMasks(sql);
+    List<String> collations;
+    if (declaredSql.equals(sql)) {
+      collations = readCollations(database, constraint);
+    } else {
+      // A mask hides the collation of its term.
+      try (Database emptyCopy = Database.createInMemory()) {
+        emptyCopy.executeScript(table.definition().sql());
+        emptyCopy.executeScript(declaredSql);
+        collations = readCollations(emptyCopy, constraint);
+      }
+    }
+    IndexDefinition definition = IndexMasks.parseDeclaration(sql);
     String hint = " INDEXED BY " + quoteIdentifier(constraint.indexName());
     UniqueIndex hinted = new UniqueIndex(constraint, number, table, definition, collations, hint);
     // Only the condition of a partial index can make another index look better.
     return !definition.predicate().isEmpty() && hinted.canPrepareLookup(database)
         ? hinted
         : new UniqueIndex(constraint, number, table, definition, collations, "");
+  }
+
+  private static List<String> readCollations(Database database, UniqueConstraint constraint) {
+    return database.queryList(
+        "SELECT coll FROM pragma_index_xinfo(?) WHERE key ORDER BY seqno",
+        term -> term.getString(0),
+        constraint.indexName());
   }
 
   /** SQLite cannot use a partial index whose condition it does not recognize in a query. */

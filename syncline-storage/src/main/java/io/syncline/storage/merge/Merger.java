@@ -13,6 +13,7 @@ import io.syncline.storage.page.file.PlanTooLargeException;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.ShadowedRows;
+import io.syncline.storage.schema.definition.MaskedIndexes;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.StorageException;
@@ -348,6 +349,9 @@ public final class Merger implements AutoCloseable {
       if (!isCausedByBatch(e) || batches.isEmpty()) {
         throw e;
       } else if (batches.size() == 1) {
+        if (MaskedIndexes.isExpressionError(e) && tryMergeWithMasks(request, reason, result)) {
+          return;
+        }
         result.addResult(
             runTransaction(
                 request,
@@ -359,6 +363,35 @@ public final class Merger implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns false, changing nothing, unless the batches of {@code request} fail only in indexes.
+   */
+  private boolean tryMergeWithMasks(Request request, String reason, MergeResult result) {
+    try (DecodedBatches decoded = stores.createDecodedBatches()) {
+      decoded.selectBatches(request.batches());
+      result.addResult(
+          runTransaction(
+              request,
+              transaction ->
+                  MaskedIndexes.runMaskingFailures(
+                      stores.database,
+                      decoded.listTables(stores.schema.getCatalog()),
+                      () -> applyWithSql(request, reason, transaction))));
+      return true;
+    } catch (SynclineException e) {
+      stores.schema.discardInspection();
+      if (!isCausedByBatch(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void applyWithSql(Request request, String reason, MergeTransaction transaction) {
+    transaction.applyBatches(selectBatches(request, transaction));
+    recordWriter(transaction, WriterChoice.ofSqlWriter(reason));
+  }
+
   private MergeResult mergeInOneTransaction(Request request, String reason) {
     long editCount = countEdits(request.batches());
     if (editCount > 0) {
@@ -366,12 +399,7 @@ public final class Merger implements AutoCloseable {
     }
     scheduler.getWalManager().limitSize(editCount / EDITS_PER_FRAME);
     MergeResult result =
-        runTransaction(
-            request,
-            transaction -> {
-              transaction.applyBatches(selectBatches(request, transaction));
-              recordWriter(transaction, WriterChoice.ofSqlWriter(reason));
-            });
+        runTransaction(request, transaction -> applyWithSql(request, reason, transaction));
     if (result.getAppliedEditCount() == editCount) {
       sizer.recordTransaction(request.batches(), scheduler.getLastLockMillis());
     }

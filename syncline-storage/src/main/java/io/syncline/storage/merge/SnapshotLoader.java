@@ -8,6 +8,8 @@ import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.schema.definition.MaskedIndexes;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
@@ -87,6 +89,7 @@ public final class SnapshotLoader {
       SnapshotJoin.listCopyableTables(
           stores, snapshot, checkSchema(snapshot, /* needsSameVersion= */ true));
     }
+    copyIndexMasks(snapshotFile);
   }
 
   /** Records the snapshot's batches as applied or held, once the caller has merged its rows. */
@@ -102,6 +105,21 @@ public final class SnapshotLoader {
     return new UnsentWork(stores);
   }
 
+  /** A row on which an index of the snapshot failed would also fail on this site. */
+  private void copyIndexMasks(Path snapshotFile) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      List<SchemaObject> failedIndexes =
+          MaskedIndexes.listFailed(
+              snapshot, checkSchema(snapshot, /* needsSameVersion= */ false).getLiveTables());
+      if (!failedIndexes.isEmpty()) {
+        stores.database.runInTransaction(
+            () ->
+                MaskedIndexes.copyMasks(
+                    stores.database, stores.schema.getCatalog(), failedIndexes));
+      }
+    }
+  }
+
   private boolean isStagingUsed(Path snapshotFile) {
     long byteCount = snapshotFile.toFile().length() + stores.database.getFile().toFile().length();
     return stores.writerMode == WriterMode.PAGE
@@ -109,6 +127,7 @@ public final class SnapshotLoader {
   }
 
   private Optional<MergeResult> tryStagedLoad(Path snapshotFile, boolean isReplacement) {
+    copyIndexMasks(snapshotFile);
     if (!isStagingUsed(snapshotFile)) {
       return Optional.empty();
     }

@@ -76,9 +76,7 @@ final class BrokenLocalObjects {
     Map<SchemaObject, Obstacle> obstacles = new LinkedHashMap<>();
     for (SchemaObject index : objects) {
       if (index.isIndex() && isOnReplicatedTable(index)) {
-        String definition =
-            index.sql().substring(index.parseSql().skipObjectName().readToken().start());
-        ReferenceRules.findCompileError(database, "CREATE INDEX _syncline_probe " + definition)
+        ReferenceRules.findIndexError(database, index)
             .map(
                 error ->
                     Text.format(

@@ -7,6 +7,7 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.schema.definition.MaskedIndexes;
 import io.syncline.storage.schema.definition.ReferenceRules;
 import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
@@ -144,6 +145,7 @@ public final class MigrationRunner {
           // Merged rows may violate a CHECK, and even ADD COLUMN verifies all of them.
           database.executeScript("PRAGMA ignore_check_constraints = ON");
           work.run();
+          MaskedIndexes.maskVersionDependent(database, catalog);
           capture.resumeCapture(catalog, siteId);
           afterCapture.run();
         });
@@ -162,6 +164,7 @@ public final class MigrationRunner {
   }
 
   void installCapture(Catalog catalog) {
+    MaskedIndexes.maskVersionDependent(database, catalog);
     Capture.installTriggers(database, catalog, siteId);
   }
 

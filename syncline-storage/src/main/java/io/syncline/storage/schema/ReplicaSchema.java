@@ -256,11 +256,14 @@ public final class ReplicaSchema implements SchemaHistory {
   }
 
   /** A rolled-back transaction frees its schema cookies for reuse by a different schema. */
-  void discardInspection() {
+  public void discardInspection() {
     inspection = null;
   }
 
-  /** Restores the guard indexes and the order of the triggers, and returns whether it had to. */
+  /**
+   * Restores the guard indexes, the index masks and the order of the triggers, and returns whether
+   * it had to.
+   */
   boolean restoreCaptureObjects() {
     boolean isIncomplete = isCaptureIncomplete();
     if (isIncomplete) {
@@ -274,6 +277,7 @@ public final class ReplicaSchema implements SchemaHistory {
     SchemaInspection current = inspectSchema();
     return (current.hasTriggerAheadOfCapture()
             || current.isGuardMissing()
+            || current.hasVersionDependentIndex()
             || !Capture.isCurrent(database))
         && current.getDrift().isEmpty();
   }

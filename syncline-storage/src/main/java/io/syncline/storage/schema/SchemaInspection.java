@@ -7,6 +7,7 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.schema.definition.LocalObjectRules;
+import io.syncline.storage.schema.definition.MaskedIndexes;
 import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
@@ -32,6 +33,7 @@ final class SchemaInspection {
   private final List<String> missingGuardKeys = new ArrayList<>();
   private final Set<String> recreatedTableKeys = new HashSet<>();
   private final Catalog catalog;
+  private boolean hasVersionDependentIndex;
 
   SchemaInspection(Database database, Catalog catalog) {
     this.catalog = catalog;
@@ -66,6 +68,12 @@ final class SchemaInspection {
               unexpectedObjects.add(object);
               drift.add(obstacle);
             });
+    hasVersionDependentIndex =
+        drift.isEmpty() && !MaskedIndexes.listVersionDependent(database, catalog).isEmpty();
+  }
+
+  boolean hasVersionDependentIndex() {
+    return hasVersionDependentIndex;
   }
 
   List<Obstacle> getDrift() {

@@ -12,9 +12,11 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.schema.TableRestoration.Loss;
+import io.syncline.storage.schema.definition.MaskedIndexes;
 import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.storage.schema.step.StepRunner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;
@@ -173,6 +175,8 @@ public final class SchemaRepair {
               report.actions().add("reinstalled capture");
             }
             dropBrokenIndexes();
+            MaskedIndexes.restoreFailed(database, schema.getCatalog())
+                .forEach(index -> report.actions().add("unmasked " + index.getKey()));
             restoreDeferredValues(reference);
           });
     }
@@ -438,7 +442,7 @@ public final class SchemaRepair {
 
   private void restoreObject(SchemaObject object, SchemaInspection inspection) {
     if (SchemaObject.find(database, object.type(), object.name()).isEmpty()) {
-      database.executeScript(object.sql());
+      StepRunner.executeSql(database, object.sql());
       if (!inspection.isUnchanged(object.getKey())) {
         report.actions().add("restored " + object.getKey());
       }

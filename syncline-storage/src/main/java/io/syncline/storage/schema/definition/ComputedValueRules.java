@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.ExpressionRules;
+import io.syncline.core.schema.IndexMasks;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.VirtualTableRules;
 import io.syncline.core.sql.Constraint;
@@ -17,6 +18,7 @@ import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks the generated columns and indexes of one table: those of a migration, and those that a
@@ -64,15 +66,24 @@ public final class ComputedValueRules {
       }
       for (SchemaObject index : filterIndexes(objects, table.name())) {
         obstacles.addAll(
-            rules.checkIndex(index.getKey(), IndexDefinition.parse(index.parseSql()), false));
+            rules.checkIndex(index.getKey(), IndexMasks.parseDeclaration(index.sql()), false));
       }
     }
-    return obstacles.stream()
-        .map(
-            obstacle ->
-                Text.format(
-                    "replace %s: %s. Fix: %s",
-                    obstacle.object(), obstacle.problem(), obstacle.fix()))
+    Stream<String> failures =
+        MaskedIndexes.listFailed(database, catalog.getLiveTables()).stream()
+            .map(
+                index ->
+                    Text.format(
+                        "%s is masked: its expression fails on a row of %s. Fix: correct the row, then run `syncline repair`",
+                        index.getKey(), index.tableName()));
+    return Stream.concat(
+            obstacles.stream()
+                .map(
+                    obstacle ->
+                        Text.format(
+                            "replace %s: %s. Fix: %s",
+                            obstacle.object(), obstacle.problem(), obstacle.fix())),
+            failures)
         .toList();
   }
 
@@ -88,6 +99,7 @@ public final class ComputedValueRules {
     ExpressionRules rules =
         new ComputedValueRules(definition, TableInfo.readTable(database, tableName)).rules;
     return indexes.stream()
+        .filter(index -> !MaskedIndexes.isMasked(index))
         .filter(
             index ->
                 !rules

@@ -61,6 +61,13 @@ public final class ReferenceRules {
     return obstacles;
   }
 
+  /** Returns why this connection cannot build {@code index}, such as an application's function. */
+  public static Optional<String> findIndexError(Database database, SchemaObject index) {
+    String definition =
+        index.sql().substring(index.parseSql().skipObjectName().readToken().start());
+    return findCompileError(database, "CREATE INDEX _syncline_probe " + definition);
+  }
+
   public static Optional<String> findCompileError(Database database, String sql) {
     try {
       database.prepare(sql).close();

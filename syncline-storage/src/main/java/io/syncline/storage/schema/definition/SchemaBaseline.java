@@ -1,5 +1,6 @@
 package io.syncline.storage.schema.definition;
 
+import io.syncline.core.schema.IndexMasks;
 import io.syncline.core.sql.SqlText;
 import io.syncline.storage.sqlite.Database;
 import java.nio.charset.StandardCharsets;
@@ -113,9 +114,10 @@ public final class SchemaBaseline {
         .orElseThrow();
   }
 
-  /** Ignores quotes, which SQLite adds to names when a rename is undone. */
+  /** Ignores index masks, and quotes, which SQLite adds to names when a rename is undone. */
   private static long computeChecksum(SchemaObject object) {
-    return computeChecksum(object.sql().replace("\"", "").getBytes(StandardCharsets.UTF_8));
+    return computeChecksum(
+        IndexMasks.removeMasks(object.sql()).replace("\"", "").getBytes(StandardCharsets.UTF_8));
   }
 
   private static long computeChecksum(byte[] bytes) {

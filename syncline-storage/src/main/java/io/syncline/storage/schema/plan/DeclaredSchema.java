@@ -1,6 +1,7 @@
 package io.syncline.storage.schema.plan;
 
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.IndexMasks;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.SqlStatement;
@@ -58,7 +59,8 @@ public final class DeclaredSchema {
         SchemaObject index =
             SchemaObject.find(database, "index", constraint.indexName()).orElseThrow();
         index.drop(database);
-        createUniqueIndexIfPossible(database, index.parseSql());
+        createUniqueIndexIfPossible(
+            database, SqlStatement.parse(IndexMasks.removeMasks(index.sql())));
       }
     }
   }

@@ -6,7 +6,11 @@ import io.syncline.core.migration.MigrationStep.RedefineTable;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.ExpressionRewrites;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.storage.schema.definition.MaskedIndexes;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +45,44 @@ public final class StepRunner {
         TableRedefinition table = Objects.requireNonNull(redefinitions.get(redefinition.tableId()));
         table.redefineTable(step.sql(), listener);
       } else {
-        database.executeScript(step.sql());
+        executeSql(database, step.sql());
       }
     }
     if (catalog.getUserVersion() != previous.getUserVersion()) {
       database.executeScript("PRAGMA user_version = " + catalog.getUserVersion());
     }
+  }
+
+  /** Runs {@code sql} so that no stored row fails a new index or an ADD COLUMN. */
+  public static void executeSql(Database database, String sql) {
+    if (sql.startsWith("CREATE INDEX ")) {
+      MaskedIndexes.createIndex(database, sql);
+    } else if (!sql.startsWith("ALTER TABLE ") || !tryAddColumnUnchecked(database, sql)) {
+      database.executeScript(sql);
+    }
+  }
+
+  /**
+   * ADD COLUMN checks each row of a STRICT table, and a merged one can violate a generated type.
+   */
+  private static boolean tryAddColumnUnchecked(Database database, String sql) {
+    SqlStatement statement = SqlStatement.parse(sql);
+    SchemaObject table =
+        SchemaObject.find(database, "table", statement.getObjectName()).orElse(null);
+    if (table == null
+        || table.isLocal()
+        || !statement.skipObjectName().isAt("ADD")
+        || ExpressionRewrites.removeFallibleStrictOption(table.sql()).equals(table.sql())) {
+      return false;
+    }
+    try (Database emptyCopy = Database.createInMemory()) {
+      emptyCopy.executeScript(table.sql());
+      emptyCopy.executeScript(sql);
+      TableRedefinition.storeDefinition(
+          database,
+          table.name(),
+          SchemaObject.find(emptyCopy, "table", table.name()).orElseThrow().sql());
+    }
+    return true;
   }
 }

@@ -10,10 +10,12 @@ import io.syncline.core.row.RowDeriver;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.ExpressionRewrites;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.storage.schema.definition.MaskedIndexes;
 import io.syncline.storage.schema.definition.RecordLayout;
 import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
@@ -149,19 +151,14 @@ public final class TableRedefinition {
     if (target.canReadRecordsOf(stored)) {
       VersionDependentIndexes.runIgnoringMissingEntries(
           database, () -> storeImplicitDefaults(stored, target));
-      SchemaTable.editRows(
-          database,
-          () ->
-              database.execute(
-                  "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
-                  target.definition().sql(),
-                  table.getName()));
+      storeDefinition(database, table.getName(), formatRelaxedSql(target));
       List<Column> changedColumns =
           table.getLiveColumns().stream()
               .filter(column -> !hasFinalValues(column, target))
               .toList();
       VersionDependentIndexes.runIgnoringMissingEntries(
           database, () -> updateColumns(changedColumns, localTriggers));
+      restoreStrictOption(target);
     } else if (localTriggers.isEmpty()) {
       copyTable(stored, target);
     } else {
@@ -174,6 +171,27 @@ public final class TableRedefinition {
               values,
               name -> formatCopiedValue(getLiveColumn(name)),
               () -> copyTable(stored, target));
+    }
+  }
+
+  static void storeDefinition(Database database, String tableName, String sql) {
+    SchemaTable.editRows(
+        database,
+        () ->
+            database.execute(
+                "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
+                sql,
+                tableName));
+  }
+
+  /** Like a merge, a migration stores a row that violates the type of a generated column. */
+  private static String formatRelaxedSql(RecordLayout target) {
+    return ExpressionRewrites.removeFallibleStrictOption(target.definition().sql());
+  }
+
+  private void restoreStrictOption(RecordLayout target) {
+    if (!formatRelaxedSql(target).equals(target.definition().sql())) {
+      storeDefinition(database, table.getName(), target.definition().sql());
     }
   }
 
@@ -231,7 +249,7 @@ public final class TableRedefinition {
     triggers.forEach(trigger -> database.executeScript(trigger.sql()));
     boolean areAllStored =
         columns.stream().allMatch(column -> findStoredColumn(column.name()).isPresent());
-    values.executeStatement(
+    String sql =
         Text.format(
             "UPDATE %s %s AS %s SET %s WHERE %s",
             triggers.isEmpty() ? "OR FAIL" : "",
@@ -244,7 +262,8 @@ public final class TableRedefinition {
                 ? columns.stream()
                     .map(this::formatChangeTest)
                     .collect(joining(" ", "CASE ", " END"))
-                : "1"));
+                : "1");
+    MaskedIndexes.runMaskingFailures(database, List.of(table), () -> values.executeStatement(sql));
     triggers.forEach(trigger -> trigger.drop(database));
   }
 
@@ -275,7 +294,7 @@ public final class TableRedefinition {
     } finally {
       database.executeScript("PRAGMA legacy_alter_table = OFF");
     }
-    database.executeScript(target.definition().sql());
+    database.executeScript(formatRelaxedSql(target));
     if (stored.table().hasRowidAlias() && target.table().hasRowidAlias()) {
       database.execute(
           "UPDATE sqlite_sequence SET name = ? WHERE name = ?", table.getName(), OLD_TABLE);
@@ -284,7 +303,8 @@ public final class TableRedefinition {
     database.executeScript("DROP TABLE " + OLD_TABLE);
     indexes.stream()
         .filter(index -> target.hasRowid() || !SchemaBaseline.isCaptureObject(index.getKey()))
-        .forEach(index -> database.executeScript(index.sql()));
+        .forEach(index -> MaskedIndexes.createIndex(database, index.sql()));
+    restoreStrictOption(target);
   }
 
   private void copyRows(RecordLayout stored, RecordLayout target) {
