@@ -258,7 +258,10 @@ class SnapshotLoadFuzzTest {
 
       saves.add(new Save(fleet.getEpochMillis(), sql + "; " + draftSql));
       String key = "new" + fleet.getEpochMillis();
-      rowidsByKey.put(key, database.queryLong("SELECT rowid FROM asset WHERE id = ?", key));
+      if (savedTables.contains("asset")) { // The other tables have no hidden rowid.
+        rowidsByKey.put(key, database.queryLong("SELECT rowid FROM asset WHERE id = ?", key));
+        assertThat(rowidsByKey.get(key)).isPositive();
+      }
     }
 
     @Override

@@ -4,8 +4,17 @@ import static io.syncline.storage.ReplicaFixture.mergeBatches;
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.storage.capture.Violations;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +74,70 @@ class ViolationQueryTest {
     fleet.applyMigrations(ana);
 
     assertThat(listViolations()).hasSize(3).allMatch(row -> row.contains("'task'"));
+  }
+
+  @Test
+  void listsTheRowsThatSqliteRejectsUnderGeneratedFailingChecks() {
+    Random random = new Random(7);
+    List<String> checks =
+        Stream.generate(() -> generateCondition(random, 3)).distinct().limit(60).toList();
+    fleet.publishMigration(
+        "DROP TABLE part; DROP TABLE job; CREATE TABLE item(id TEXT PRIMARY KEY NOT NULL, a, b, CHECK ("
+            + String.join("), CHECK (", checks)
+            + "))");
+    fleet.applyMigrations(ana);
+    List<String> values =
+        List.of("NULL", "0", "1", "''", "'{\"x\":1}'", "'{\"x\":0}'", "" + Long.MIN_VALUE);
+    List<String> rows = new ArrayList<>();
+    values.forEach(
+        a -> values.forEach(b -> rows.add(Text.format("('%d', %s, %s)", rows.size(), a, b))));
+    Database database = ana.getDatabase();
+    database.executeScript("PRAGMA ignore_check_constraints = OFF");
+    List<String> expected = new ArrayList<>();
+    int errorCount = 0;
+    for (String check : checks) {
+      database.executeScript(
+          "DROP TABLE IF EXISTS oracle; CREATE TEMP TABLE oracle(id, a, b, CHECK (" + check + "))");
+      for (int index = 0; index < rows.size(); index++) {
+        try {
+          database.executeScript("INSERT INTO oracle VALUES " + rows.get(index));
+        } catch (StorageException e) {
+          errorCount += e.getMessage().contains("CHECK constraint failed") ? 0 : 1;
+          expected.add(Text.format("'check','item','%d',%s", index, SqlText.quoteString(check)));
+        }
+      }
+    }
+    database.executeScript(
+        "PRAGMA ignore_check_constraints = ON; INSERT INTO item VALUES " + String.join(",", rows));
+    Violations violations = new Violations(database, ana.getSchema().getCatalog());
+
+    assertThat(errorCount).isGreaterThan(100);
+    assertThat(violations.countViolations()).isEqualTo(expected.size());
+    assertThat(violations.listViolations(10_000)).doesNotHaveDuplicates().hasSameSizeAs(expected);
+    assertThat(violations.listViolations(77)).hasSize(77);
+    assertThat(listViolations()).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private static String generateCondition(Random random, int depth) {
+    if (depth == 0 || random.nextInt(4) == 0) {
+      return List.of(
+              "c ->> 'x' > 0", "abs(c) > 0", "c = 1", "json_type(c) IS NULL", "json_valid(c)")
+          .get(random.nextInt(5))
+          .replace("c", random.nextBoolean() ? "a" : "b");
+    }
+    String template =
+        List.of(
+                "(# AND #)",
+                "(# OR #)",
+                "NOT #",
+                "iif(#, #, #)",
+                "CASE a WHEN 0 THEN # WHEN 1 THEN # END",
+                "CASE WHEN # THEN # WHEN # THEN # END",
+                "coalesce(#, #)")
+            .get(random.nextInt(7));
+    return Pattern.compile("#")
+        .matcher(template)
+        .replaceAll(match -> generateCondition(random, depth - 1));
   }
 
   private List<String> listViolations() {

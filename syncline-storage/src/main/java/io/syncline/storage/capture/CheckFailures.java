@@ -14,6 +14,13 @@ import java.util.Optional;
 final class CheckFailures {
   private static final String NEVER = "0";
 
+  /** How SQLite evaluates a node. AND and OR short-circuit only in a condition. */
+  private enum Context {
+    VALUE,
+    CONDITION_WITH_NULL_AS_TRUE,
+    CONDITION_WITH_NULL_AS_FALSE
+  }
+
   private final CapturedTable table;
 
   private CheckFailures(CapturedTable table) {
@@ -23,21 +30,32 @@ final class CheckFailures {
   /** Returns the condition on the row {@code t}, or empty if {@code expression} cannot fail. */
   static Optional<String> findCondition(CapturedTable table, List<Token> expression) {
     return Optional.of(
-            new CheckFailures(table).formatFailure(ExpressionNode.parseTokens(expression), true))
+            new CheckFailures(table)
+                .formatFailure(
+                    ExpressionNode.parseTokens(expression), Context.CONDITION_WITH_NULL_AS_TRUE))
         .filter(condition -> !condition.equals(NEVER));
   }
 
-  /** {@code isNullTrue} is how the enclosing condition treats a NULL result of {@code node}. */
-  private String formatFailure(ExpressionNode node, boolean isNullTrue) {
+  private static Context getOperandContext(ExpressionNode node, int index, Context context) {
+    if (node.isCaseCondition(index)) {
+      return Context.CONDITION_WITH_NULL_AS_FALSE;
+    } else if (context != Context.VALUE && node.hasOperation("not")) {
+      return context == Context.CONDITION_WITH_NULL_AS_TRUE
+          ? Context.CONDITION_WITH_NULL_AS_FALSE
+          : Context.CONDITION_WITH_NULL_AS_TRUE;
+    }
+    return node.hasOperation("and", "or") ? context : Context.VALUE;
+  }
+
+  private String formatFailure(ExpressionNode node, Context context) {
     if (node.listNodes().stream().map(this::formatOwnFailure).allMatch(NEVER::equals)) {
       return NEVER;
     }
+    boolean isNullTrue = context == Context.CONDITION_WITH_NULL_AS_TRUE;
     StringBuilder sql = new StringBuilder("CASE");
     for (int index = 0; index < node.operands().size(); index++) {
       ExpressionNode operand = node.getOperand(index);
-      String failure =
-          formatFailure(
-              operand, !node.isCaseCondition(index) && isNullTrue != node.hasOperation("not"));
+      String failure = formatFailure(operand, getOperandContext(node, index, context));
       if (index > 0 && node.isCaseCondition(index - 1)) {
         sql.append(Text.format(" WHEN %s THEN %s", formatCaseCondition(node, index - 1), failure));
       } else {
@@ -45,8 +63,8 @@ final class CheckFailures {
       }
       String exitTest =
           switch (node.operation()) {
-            case "and" -> isNullTrue ? "IS FALSE" : "IS NOT TRUE";
-            case "or" -> isNullTrue ? "IS NOT FALSE" : "IS TRUE";
+            case "and" -> context == Context.VALUE ? "" : isNullTrue ? "IS FALSE" : "IS NOT TRUE";
+            case "or" -> context == Context.VALUE ? "" : isNullTrue ? "IS NOT FALSE" : "IS TRUE";
             case "coalesce", "ifnull" -> "IS NOT NULL";
             default -> "";
           };
