@@ -3,9 +3,14 @@ package io.syncline.storage.capture;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.core.sql.SqlText.quoteString;
 
+import io.syncline.core.schema.Column;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -111,12 +116,12 @@ public final class AssignedKeys {
         Text.format(
             """
             CREATE TABLE %s(id INTEGER PRIMARY KEY, last_key, run_end, max_first_key, clock_key,
-              assignment_time, explicit_key_time, pause_millis, next_key, change_count)""",
-            stateTable),
+              assignment_time, explicit_key_time, pause_millis, next_key, change_count%s)""",
+            stateTable, listMarkerColumns(AssignedKeys::getStateColumnName)),
         // The first insert follows a pause of at least a second.
         Text.format(
-            "INSERT INTO %s VALUES(1, 0, 0, 0, 0, julianday() - 1.0 / 86400, 0, 0, 0, 0)",
-            stateTable),
+            "INSERT INTO %s VALUES(1, 0, 0, 0, 0, julianday() - 1.0 / 86400, 0, 0, 0, 0%s)",
+            stateTable, listMarkerColumns(column -> "NULL")),
         Text.format(
             "UPDATE %1$s SET clock_key = %2$s WHERE %2$s < %3$d",
             stateTable, getMaxKey(), KeyCounters.MAX_SKIPPED_KEY),
@@ -147,7 +152,11 @@ public final class AssignedKeys {
             List.of(
                 continueRun,
                 Text.format(
-                    "INSERT INTO %s(id) SELECT %d WHERE changes() = 0", stateTable, MARKER_ROWID),
+                    "INSERT INTO %s(id%s) SELECT %d%s WHERE changes() = 0",
+                    stateTable,
+                    listMarkerColumns(AssignedKeys::getStateColumnName),
+                    MARKER_ROWID,
+                    listMarkerColumns(column -> CapturedTable.qualifyColumn("NEW", column))),
                 Text.format("DELETE FROM %s WHERE id = %d", stateTable, MARKER_ROWID))),
         // A DELETE does not pass the application's conflict clause on, so OR IGNORE stays in force.
         Text.format(
@@ -223,8 +232,12 @@ public final class AssignedKeys {
     return List.of(
         updateState("last_key = 0, change_count = total_changes()", "1"),
         Text.format(
-            "INSERT OR IGNORE INTO %s(%s) VALUES((SELECT next_key - 1 FROM %s))",
-            table.getQuotedName(), keyName, stateTable),
+            "INSERT OR IGNORE INTO %s(%s%s) VALUES((SELECT next_key - 1 FROM %s)%s)",
+            table.getQuotedName(),
+            keyName,
+            listMarkerColumns(column -> quoteIdentifier(column.name())),
+            stateTable,
+            listMarkerColumns(column -> "OLD." + getStateColumnName(column))),
         raiseError("turn PRAGMA ignore_check_constraints off") + " WHERE changes() > 0",
         // The two changes are the preceding UPDATE and that of key_track. Any other was made by an
         // application's trigger that took the marker for a row.
@@ -233,6 +246,26 @@ public final class AssignedKeys {
             "last_key = next_key - 1 AND change_count + 2 = total_changes()"),
         raiseError("a BEFORE INSERT trigger needs the condition WHEN " + IS_NOT_MARKER)
             + " WHERE changes() = 0");
+  }
+
+  /**
+   * Formats, each after a comma, the columns whose values the marker takes from the new row through
+   * the state table. A CHECK, a generated column or a STRICT type can fail on their defaults.
+   */
+  private String listMarkerColumns(Function<Column, String> formatter) {
+    Set<String> inputNames = table.findExpressionInputNames();
+    return table.table().getCellColumns().stream()
+        .filter(
+            column ->
+                inputNames.contains(SqlText.foldCase(column.name()))
+                    || (column.strictType() != null
+                        && table.hasConstraint(column, Constraint.Kind.DEFAULT)))
+        .map(column -> "," + formatter.apply(column))
+        .collect(Collectors.joining());
+  }
+
+  private static String getStateColumnName(Column column) {
+    return "value_" + column.id();
   }
 
   private String updateState(String assignments, String condition) {

@@ -6,6 +6,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.ColumnDefinition;
+import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
@@ -14,7 +15,9 @@ import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A catalog table together with its stored definition, and the SQL fragments that name its row. */
@@ -138,6 +141,18 @@ public record CapturedTable(Table table, TableDefinition definition, RowidKind r
   String qualifyExpression(List<Token> expression, String alias) {
     List<String> names = definition.columns().stream().map(ColumnDefinition::name).toList();
     return SqlText.qualifyColumns(SqlText.normalizeExpression(expression, names), alias, names);
+  }
+
+  boolean hasConstraint(Column column, Constraint.Kind kind) {
+    return definition.findColumn(column.name()).orElseThrow().hasConstraint(kind);
+  }
+
+  /** Returns the folded names of the columns that a CHECK or a generated column reads. */
+  Set<String> findExpressionInputNames() {
+    return Stream.of(Constraint.Kind.CHECK, Constraint.Kind.GENERATED)
+        .flatMap(kind -> definition.getConstraints(kind).stream())
+        .flatMap(constraint -> definition.findInputColumns(constraint.operand()).stream())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the names of the rowid that no column shadows. */

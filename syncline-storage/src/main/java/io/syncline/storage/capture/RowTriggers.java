@@ -6,7 +6,6 @@ import static io.syncline.storage.capture.CapturedTable.qualifyColumn;
 
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
-import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
@@ -18,20 +17,19 @@ import java.util.stream.Stream;
 
 /** Generates the triggers that append one table's writes to the outbox. See {@link RecordKind}. */
 final class RowTriggers {
-  /** Whether the running update's cells exceed the limit. Only a large cell consults it. */
+  /** The size of the running update's cells. Only a large cell or key consults it. */
   static final String CREATE_UPDATE_SIZE_VIEW =
       SqlText.joinLines(
           Text.format(
               """
-      CREATE VIEW %1$soversized AS SELECT sum(length(CAST(v0 AS BLOB))) > %6$d FROM %2$s
+      CREATE VIEW %1$supdate_size AS SELECT sum(length(CAST(v0 AS BLOB))) FROM %2$s
       WHERE %3$s = %4$d AND sequence > (
         SELECT sequence FROM %2$s WHERE %5$s ORDER BY sequence DESC LIMIT 1)""",
               Capture.NAME_PREFIX,
               OutboxSql.TABLE,
               RecordKind.KIND_SQL,
               RecordKind.CELL.code,
-              RecordKind.IS_START_SQL,
-              Capture.MAX_EDIT_BYTES));
+              RecordKind.IS_START_SQL));
 
   private static final int MAX_UNCHECKED_CELL_BYTES = 512;
   private static final String RAISE_TOO_LARGE =
@@ -43,16 +41,31 @@ final class RowTriggers {
   private final List<Column> keyColumns;
   private final String isKeyChanged;
 
+  /** Selects the written row as {@code t}. OLD is stale if a BEFORE trigger has changed the row. */
+  private final String storedRowClauses;
+
   RowTriggers(CapturedTable table) {
     this.table = table;
     keyColumns = table.table().getKeyColumns();
-    isKeyChanged = joinTerms("OR", keyColumns.stream().map(this::createChangeTest).toList());
+    isKeyChanged = createKeyChangeTest("NEW");
+    storedRowClauses =
+        Text.format(
+            "FROM %s AS t WHERE %s",
+            table.getQuotedName(),
+            table
+                .findHiddenRowidName()
+                .map(rowid -> Text.format("t.%1$s=OLD.%1$s", rowid))
+                .orElseGet(() -> table.matchKey("t", "OLD")));
   }
 
   /** Returns the BEFORE triggers in firing order. */
   List<String> createStartTriggers() {
     List<String> triggers = new ArrayList<>();
     triggers.add(createInsertStartTrigger());
+    if (table.rowidKind() == RowidKind.HIDDEN || table.table().hasAmbiguousKey()) {
+      triggers.add(createStaleKeyTrigger("update_stale_key", "BEFORE UPDATE"));
+      triggers.add(createStaleKeyTrigger("delete_stale_key", "BEFORE DELETE"));
+    }
     triggers.add(
         table.createTrigger(
             "delete_start", "BEFORE DELETE", "", appendStart(RecordKind.DELETE_START, "OLD", "")));
@@ -65,7 +78,7 @@ final class RowTriggers {
                         "rowid_change",
                         "BEFORE UPDATE OF " + listNames(table.streamRowidNames()),
                         Text.format("NEW.%1$s <> OLD.%1$s", rowid),
-                        appendRowidConflict(rowid, "1"))));
+                        appendRowidConflict(rowid))));
     List<String> keyChange = new ArrayList<>(appendStart(RecordKind.DELETE_START, "OLD", ""));
     keyChange.addAll(appendInsertStart(table.getKeyValues("NEW"), "1"));
     triggers.add(
@@ -83,7 +96,46 @@ final class RowTriggers {
         triggers.add(createZeroKeyTrigger(column));
       }
     }
+    if (table.rowidKind() != RowidKind.KEY) {
+      triggers.add(createLargeKeyTrigger());
+    }
     return triggers;
+  }
+
+  /** Starts without an end make the reconciler compare the rows under both keys. */
+  private String createStaleKeyTrigger(String purpose, String event) {
+    return table.createTrigger(
+        purpose,
+        event,
+        selectFromStoredRow(createKeyChangeTest("t")),
+        concatenateLists(
+            appendStart(RecordKind.DELETE_START, "t", storedRowClauses),
+            appendStart(RecordKind.DELETE_START, "OLD", "")));
+  }
+
+  private String createLargeKeyTrigger() {
+    String keySize = createKeySizeExpression();
+    return table.createTrigger(
+        "large_key",
+        "BEFORE UPDATE",
+        keySize + ">" + MAX_UNCHECKED_CELL_BYTES,
+        List.of(
+            RAISE_TOO_LARGE
+                + Text.format(
+                    "%s+(SELECT * FROM %supdate_size)>%d",
+                    keySize, Capture.NAME_PREFIX, Capture.MAX_EDIT_BYTES)));
+  }
+
+  /** The canonical encoding can double a key's size. */
+  private String createKeySizeExpression() {
+    return "2*"
+        + joinTerms(
+            "+",
+            table.getKeyValues("NEW").stream().map(RowTriggers::createSizeExpression).toList());
+  }
+
+  private String selectFromStoredRow(String expression) {
+    return "(SELECT " + expression + " " + storedRowClauses + ")";
   }
 
   /** Returns the AFTER triggers. */
@@ -116,9 +168,7 @@ final class RowTriggers {
           appendInsertStart(List.of(keys.getFinalKey()), "NOT " + keys.getAssignmentTest()));
     }
     List<String> body = new ArrayList<>();
-    table
-        .findHiddenRowidName()
-        .ifPresent(rowid -> body.addAll(appendRowidConflict(rowid, "NEW." + rowid + " <> -1")));
+    table.findHiddenRowidName().ifPresent(rowid -> body.addAll(appendRowidConflict(rowid)));
     body.addAll(appendInsertStart(table.getKeyValues("NEW"), "1"));
     return table.createTrigger("insert_start", "BEFORE INSERT", "", body);
   }
@@ -135,8 +185,7 @@ final class RowTriggers {
     }
     List<String> sizes = new ArrayList<>();
     table.getCellValues("NEW").forEach(value -> sizes.add(createSizeExpression(value)));
-    // The canonical encoding can double a key's size.
-    table.getKeyValues("NEW").forEach(value -> sizes.add("2*" + createSizeExpression(value)));
+    sizes.add(createKeySizeExpression());
     body.add(RAISE_TOO_LARGE + joinTerms("+", sizes) + ">" + Capture.MAX_EDIT_BYTES);
     body.addAll(
         createAppends(
@@ -156,40 +205,47 @@ final class RowTriggers {
         && (keyColumn.affinity() == Affinity.INTEGER || keyColumn.affinity() == Affinity.NUMERIC);
   }
 
-  /** REPLACE deletes the row that has the same hidden rowid without firing a trigger. */
-  private List<String> appendRowidConflict(String rowid, String condition) {
+  /**
+   * REPLACE deletes the row that has the same hidden rowid without firing a trigger. An omitted
+   * rowid reads as -1, so every insert makes the reconciler compare that row.
+   */
+  private List<String> appendRowidConflict(String rowid) {
     return appendStart(
         RecordKind.DELETE_START,
         "t",
-        Text.format(
-            "FROM %1$s AS t WHERE %2$s AND t.%3$s = NEW.%3$s",
-            table.getQuotedName(), condition, rowid));
+        Text.format("FROM %1$s AS t WHERE t.%2$s = NEW.%2$s", table.getQuotedName(), rowid));
   }
 
   /** One trigger per column keeps the cost of an update independent of the table's width. */
   private String createCellTrigger(Column column) {
     String newValue = qualifyColumn("NEW", column);
     String oldValue = qualifyColumn("OLD", column);
-    String condition = createChangeTest(column);
+    String condition =
+        createChangeTest(column, "NEW", "OLD")
+            + " OR "
+            + selectFromStoredRow(createChangeTest(column, "NEW", "t"));
     String operation = Long.toString(RecordKind.CELL.toOperation(column.id()));
     List<String> values = new ArrayList<>(List.of(newValue));
-    if (hasConstraint(column, Constraint.Kind.NOT_NULL)
-        && hasConstraint(column, Constraint.Kind.DEFAULT)) {
+    if (table.hasConstraint(column, Constraint.Kind.NOT_NULL)
+        && table.hasConstraint(column, Constraint.Kind.DEFAULT)) {
       // REPLACE turns NULL into the default after this trigger, so the reconciler reads the result.
       operation += "+(" + newValue + " ISNULL)"; // PRIOR_CELL
       values.set(0, "ifnull(" + newValue + "," + oldValue + ")");
     }
     if (column.affinity() == Affinity.BLOB) {
       condition += " OR " + createRealZeroTest(newValue);
-      values.add(Text.format("CASE WHEN %1$s=0 AND %2$s=0 THEN %2$s END", newValue, oldValue));
+      values.add(
+          Text.format(
+              "CASE WHEN %1$s=0 THEN (SELECT %2$s %3$s AND %2$s=0) END",
+              newValue, qualifyColumn("t", column), storedRowClauses));
     }
     List<String> body = new ArrayList<>(List.of(OutboxSql.createInsert(operation, values, "")));
     // A scalar subquery, because IN would create a temporary table for each large cell.
     body.add(
         RAISE_TOO_LARGE
             + Text.format(
-                "%1$s>'' AND length(CAST(%1$s AS BLOB))>%2$d AND (SELECT * FROM %3$soversized)",
-                newValue, MAX_UNCHECKED_CELL_BYTES, Capture.NAME_PREFIX));
+                "%1$s>'' AND length(CAST(%1$s AS BLOB))>%2$d AND (SELECT * FROM %3$supdate_size)>%4$d",
+                newValue, MAX_UNCHECKED_CELL_BYTES, Capture.NAME_PREFIX, Capture.MAX_EDIT_BYTES));
     return table.createTrigger(
         "cell_" + column.id(),
         "BEFORE UPDATE OF " + quoteIdentifier(column.name()),
@@ -211,8 +267,13 @@ final class RowTriggers {
     return Text.format("%1$s=0 AND typeof(%1$s)='real'", value);
   }
 
+  private String createKeyChangeTest(String alias) {
+    return joinTerms(
+        "OR", keyColumns.stream().map(column -> createChangeTest(column, alias, "OLD")).toList());
+  }
+
   /** Plain IS NOT misses changes that a collation ignores, and 1 against 1.0. */
-  private String createChangeTest(Column column) {
+  private String createChangeTest(Column column, String alias, String otherAlias) {
     boolean hasOneNumericType =
         column.affinity() == Affinity.TEXT
             || column.affinity() == Affinity.REAL
@@ -220,8 +281,8 @@ final class RowTriggers {
     return Text.format(
         "%1$s IS NOT %2$s COLLATE BINARY"
             + (hasOneNumericType ? "" : " OR typeof(%1$s)<>typeof(%2$s)"),
-        qualifyColumn("NEW", column),
-        qualifyColumn("OLD", column));
+        qualifyColumn(alias, column),
+        qualifyColumn(otherAlias, column));
   }
 
   /** Only text and blobs sort after ''. The test avoids converting numbers to text. */
@@ -234,11 +295,6 @@ final class RowTriggers {
         table.rowidKind() == RowidKind.KEY ? table.streamRowidNames() : Stream.empty();
     return "UPDATE OF "
         + listNames(Stream.concat(keyColumns.stream().map(Column::name), rowidNames));
-  }
-
-  private boolean hasConstraint(Column column, Constraint.Kind kind) {
-    ColumnDefinition definition = table.definition().findColumn(column.name()).orElseThrow();
-    return definition.hasConstraint(kind);
   }
 
   private List<String> appendStart(RecordKind kind, String qualifier, String clauses) {

@@ -105,6 +105,16 @@ final class UniqueActions {
   }
 
   /**
+   * Returns a query for {@link #listRows} with which a BEFORE trigger makes the statement fail,
+   * even if the AFTER triggers are skipped. Under an effective latch, it leaves the error to them.
+   */
+  String selectPendingViolation(UniqueIndex index, String condition) {
+    return Text.format(
+        "SELECT NULL,%d%s WHERE %s",
+        index.number(), ",NULL".repeat(table.table().getKeyColumns().size()), condition);
+  }
+
+  /**
    * Resolves only the rows of the preceding statement, because RAISE(FAIL) can leave older ones.
    */
   String resolveListedRows() {
@@ -184,11 +194,19 @@ final class UniqueActions {
     }
     String isLastRow =
         "OLD._syncline_position=(SELECT max(_syncline_position) FROM " + listTable + ")";
+    String cannotPostpone =
+        Text.format(
+            " AND (OLD.%s NOTNULL OR NOT %s)",
+            getListColumnName(table.table().getKeyColumns().get(0)), RollbackLatch.IS_EFFECTIVE);
     for (UniqueIndex index : indexes) {
       body.add(
           Text.format(
-              "INSERT INTO %s SELECT 1,0 WHERE OLD.%s=%d AND %s",
-              getProbeTable(index), VIOLATION, index.number(), guard.isOnKey() ? "1" : isLastRow));
+              "INSERT INTO %s SELECT 1,0 WHERE OLD.%s=%d AND %s%s",
+              getProbeTable(index),
+              VIOLATION,
+              index.number(),
+              guard.isOnKey() ? "1" : isLastRow,
+              index.hasOnlyColumns() ? cannotPostpone : ""));
     }
     return body;
   }

@@ -2,12 +2,10 @@ package io.syncline.storage.capture;
 
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
-import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,12 +27,7 @@ record UniqueGuard(CapturedTable table, Column column) {
 
   /** Prefers a column whose update fires no trigger of {@code indexes}. */
   static UniqueGuard of(CapturedTable table, List<UniqueIndex> indexes) {
-    Set<String> constrainedNames = new HashSet<>();
-    Stream.of(Constraint.Kind.CHECK, Constraint.Kind.GENERATED)
-        .flatMap(kind -> table.definition().getConstraints(kind).stream())
-        .forEach(
-            constraint ->
-                constrainedNames.addAll(table.definition().findInputColumns(constraint.operand())));
+    Set<String> constrainedNames = table.findExpressionInputNames();
     Set<String> indexedNames =
         indexes.stream()
             .flatMap(index -> index.findInputColumns().stream())

@@ -112,9 +112,12 @@ final class UniqueTriggers {
               actions.insertProbe(index, action.matches("replace|rollback") ? action : "ignore"),
               actions.listRows(
                   selectMatches(
-                      index,
-                      listKeys("iif(changes(),0," + index.number() + ")"),
-                      "NOT (changes() AND " + table.matchKey("t", "NEW") + ")")),
+                          index,
+                          listKeys("iif(changes(),0," + index.number() + ")"),
+                          "NOT (changes() AND " + table.matchKey("t", "NEW") + ")")
+                      // Only the first row's reserved value is ever stored.
+                      + " ORDER BY NOT "
+                      + table.matchKey("t", "NEW")),
               actions.resolveListedRows());
       for (boolean isInsert : List.of(true, false)) {
         String name = "unique_" + index.number() + (isInsert ? "_inserted" : "_updated");
@@ -150,12 +153,28 @@ final class UniqueTriggers {
         (isInsert && table.rowidKind() == RowidKind.KEY) || isKeyReplacedByDefault()
             ? "changes() AND NOT " + createKeyTest()
             : "changes()";
+    String query = selectMatches(index, listKeys("0"), isReplaced);
+    if (abortsByDefault(index)) {
+      String isCertain = isInsert ? "NOT " + createKeyTest() : createCurrentRowTest(index);
+      query +=
+          " UNION ALL " + actions.selectPendingViolation(index, "NOT changes() AND " + isCertain);
+    }
     return List.of(
         actions.insertProbe(index, action.equals("abort") ? "replace" : action),
         "SELECT RAISE(IGNORE) WHERE NOT changes()",
         actions.insertProbe(index, action.equals("abort") ? "ignore" : action),
-        actions.listRows(selectMatches(index, listKeys("0"), isReplaced)),
+        actions.listRows(query),
         actions.resolveListedRows());
+  }
+
+  /** Returns the condition that no BEFORE trigger has changed the row's inputs of {@code index}. */
+  private String createCurrentRowTest(UniqueIndex index) {
+    List<String> terms = new ArrayList<>(List.of(table.matchKey("t", "OLD")));
+    for (ColumnDefinition input : index.findInputColumns()) {
+      terms.add(Text.format("+t.%1$s IS OLD.%1$s COLLATE BINARY", quoteIdentifier(input.name())));
+    }
+    return Text.format(
+        "EXISTS(SELECT 1 FROM %s AS t WHERE %s)", table.getQuotedName(), joinTerms("AND", terms));
   }
 
   private String createApplicationWriteTest(boolean isInsert) {
@@ -200,14 +219,16 @@ final class UniqueTriggers {
 
   /** Returns the condition that nothing which SQLite checks before {@code index} stops the row. */
   private String createStorableTest(UniqueIndex index, boolean isInsert) {
+    boolean needsBeforeTrigger = index.constraint().conflictAction().matches("ignore|fail");
     List<String> terms = new ArrayList<>(List.of(candidate.createCheckTest()));
     table.definition().columns().stream()
         .filter(column -> column.hasConstraint(Constraint.Kind.NOT_NULL))
         .filter(column -> !column.hasConstraint(Constraint.Kind.GENERATED))
+        .filter(column -> !(needsBeforeTrigger && isNullReplacedByDefault(column)))
         .forEach(column -> terms.add("NEW." + quoteIdentifier(column.name()) + " NOTNULL"));
     streamPrecedingIndexes(index)
         .forEach(earlier -> terms.add("NOT (" + createDuplicateTest(earlier, isInsert) + ")"));
-    if (!(isKeyReplacedByDefault() && index.constraint().conflictAction().matches("ignore|fail"))) {
+    if (!(isKeyReplacedByDefault() && needsBeforeTrigger)) {
       String isOwnKey =
           !isInsert
               ? table.matchKey("OLD", "NEW")
@@ -217,6 +238,14 @@ final class UniqueTriggers {
       terms.add("(" + isOwnKey + " OR NOT " + createKeyTest() + ")");
     }
     return joinTerms("AND", terms);
+  }
+
+  private static boolean isNullReplacedByDefault(ColumnDefinition column) {
+    return column.hasConstraint(Constraint.Kind.DEFAULT)
+        && column
+            .findConstraint(Constraint.Kind.NOT_NULL)
+            .filter(constraint -> constraint.conflictAction().equals("replace"))
+            .isPresent();
   }
 
   /** Returns the indexes whose ABORT would precede the declared action of {@code index}. */

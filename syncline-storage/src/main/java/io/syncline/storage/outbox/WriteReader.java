@@ -28,6 +28,7 @@ final class WriteReader implements AutoCloseable {
   private final List<CapturedWrite> openUpdates = new ArrayList<>();
 
   private final TextKeys textKeys = new TextKeys();
+  private @Nullable CapturedWrite previousStart;
   private long lastSequence;
   private long wallMillis;
   private int lastKeyTableId;
@@ -59,6 +60,7 @@ final class WriteReader implements AutoCloseable {
   @Nullable CapturedWrite readWrite() {
     for (RecordKind kind = records.getKind(); kind != null; kind = records.getKind()) {
       if (kind.isEnd()) {
+        previousStart = null;
         return readEnd(kind, catalog.getTable(records.getId()));
       } else if (!kind.isStart()) {
         // A placeholder, or a cell of a key change, whose insert has every column.
@@ -66,6 +68,7 @@ final class WriteReader implements AutoCloseable {
         continue;
       }
       CapturedWrite start = readStart(kind, catalog.getTable(records.getId()));
+      previousStart = start;
       if (start != null) {
         return start;
       }
@@ -73,7 +76,7 @@ final class WriteReader implements AutoCloseable {
     return null;
   }
 
-  /** Returns null for a NULL key, which SQLite then refused or replaced by its default. */
+  /** Can return null for a NULL key, which SQLite then refused or replaced by its default. */
   private @Nullable CapturedWrite readStart(RecordKind kind, Table table) {
     long startMillis = toEpochMillis(records.readValue());
     if (startMillis != wallMillis) {
@@ -93,7 +96,7 @@ final class WriteReader implements AutoCloseable {
       finishRecord();
     }
     if (keyValues.contains(Value.NULL)) {
-      return null;
+      return readUpdateToNullKey(table);
     }
     textKeys.addStart(kind, table, keyValues);
     RowKey key = toRowKey(table, keyValues);
@@ -102,6 +105,31 @@ final class WriteReader implements AutoCloseable {
     if (kind == RecordKind.UPDATE_START) {
       openUpdates.add(start);
     }
+    return start;
+  }
+
+  /**
+   * An update that sets a key column to NULL starts as a key change. It ends as an update if
+   * REPLACE substitutes a default that equals the old value, so its cells start one of the old key.
+   */
+  private @Nullable CapturedWrite readUpdateToNullKey(Table table) {
+    CapturedWrite deleteStart = previousStart;
+    if (deleteStart == null || !(isAt(RecordKind.CELL) || isAt(RecordKind.PRIOR_CELL))) {
+      return null;
+    }
+    List<ColumnValue> values = new ArrayList<>();
+    List<ColumnValue> priorValues = new ArrayList<>();
+    readUpdatedCells(values, priorValues);
+    CapturedWrite start =
+        new CapturedWrite(
+            RecordKind.UPDATE_START,
+            lastSequence,
+            wallMillis,
+            table,
+            deleteStart.key(),
+            values,
+            priorValues);
+    openUpdates.add(start);
     return start;
   }
 

@@ -6,11 +6,30 @@ import io.syncline.core.util.Text;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.sqlite.Function;
 
 class AssignedKeysTest extends CapturedSiteTestBase {
   private static final String INVOICE = "CREATE TABLE invoice(id INTEGER PRIMARY KEY, cents INT);";
   private static final String INSERT = "INSERT INTO invoice(cents) VALUES(1)";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TEXT NOT NULL DEFAULT '', kind AS (json_extract(body, '$.kind')))",
+        "TEXT DEFAULT '' CHECK (json_type(body) = 'integer'))",
+        "TEXT CHECK (json(ifnull(body, '')) NOTNULL))",
+        "INT DEFAULT '') STRICT"
+      })
+  void assignsKeyAlthoughRowOfDefaultsIsInvalid(String ddlSuffix) {
+    createSite("CREATE TABLE event(id INTEGER PRIMARY KEY, body " + ddlSuffix);
+    site.execute("INSERT INTO event(body) VALUES(1), (2)");
+    assertThat(site.database.queryList("SELECT id FROM event", row -> row.getLong(0)))
+        .hasSize(2)
+        .allMatch(key -> KeyLayout.isKeyOfSite(key, CapturedSite.SITE_ID));
+    site.assertEditsReproduceTables();
+  }
 
   @Test
   void reportsAssignedKeyToClient() {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CaptureTest extends CapturedSiteTestBase {
   private static final String JOB =
@@ -249,6 +251,63 @@ class CaptureTest extends CapturedSiteTestBase {
     site.execute("INSERT INTO job(id) VALUES('j1')");
     assertRefused(Text.format("UPDATE job SET state = %1$s, n = %1$s", half), "32 MiB");
     assertThat(site.outbox.getEditCount()).isOne();
+  }
+
+  @Test
+  void countsKeyInSizeOfUpdate() {
+    createSite(JOB);
+    int quarter = Capture.MAX_EDIT_BYTES / 4;
+    site.execute(Text.format("INSERT INTO job(id) VALUES(zeroblob(%d))", quarter));
+    assertRefused(Text.format("UPDATE job SET n = zeroblob(%d)", 2 * quarter + 1), "32 MiB");
+    site.execute(Text.format("UPDATE job SET n = zeroblob(%d)", 2 * quarter));
+    assertThat(site.outbox.getEditCount()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITHOUT ROWID"})
+  void capturesUpdateWhoseNullKeyBecomesItsDefault(String option) {
+    createSite(
+        "CREATE TABLE stock(part TEXT NOT NULL, bin TEXT NOT NULL DEFAULT 'main', n INT NOT NULL DEFAULT 0, PRIMARY KEY(part, bin)) "
+            + option);
+    site.execute("INSERT INTO stock VALUES('pump', 'main', 1), ('fan', 'van', 1)");
+    site.assertEditsReproduceTables();
+    site.execute("UPDATE OR IGNORE stock SET bin = NULL, n = 5");
+    assertThat(site.describeEdits()).hasSize(2);
+    for (String value : List.of("9", "NULL")) {
+      site.execute("UPDATE OR REPLACE stock SET bin = NULL, n = " + value);
+      site.assertEditsReproduceTables();
+    }
+  }
+
+  @Test
+  void capturesReplacementOfHiddenRowidMinusOne() {
+    createSite(JOB);
+    site.execute("INSERT INTO job(rowid, id) VALUES(-1, 'a'); INSERT INTO job(id) VALUES('b')");
+    assertThat(site.describeEdits()).hasSize(2);
+    site.execute("REPLACE INTO job(rowid, id) VALUES(-1, 'c')");
+    assertThat(site.describeEdits()).contains("DELETE job['a']").hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITHOUT ROWID"})
+  void capturesWriteWhoseBeforeTriggerChangedTheRow(String option) {
+    createSite("CREATE TABLE t(id TEXT COLLATE NOCASE PRIMARY KEY NOT NULL, x, y) " + option);
+    for (String assignment : List.of("x = 5", "x = -0.0", "id = 'A'", "id = 'b'")) {
+      for (String sql :
+          List.of(
+              "UPDATE t SET y = 2",
+              "UPDATE t SET id = 'a', x = 0.0, y = 2",
+              "UPDATE t SET id = 'c'",
+              "DELETE FROM t")) {
+        site.execute("DELETE FROM t; INSERT INTO t VALUES('a', 0.0, 1)");
+        site.assertEditsReproduceTables();
+        site.execute(
+            Text.format(
+                "CREATE TEMP TRIGGER change BEFORE %s ON t BEGIN UPDATE t SET %s; END; %s; DROP TRIGGER change",
+                sql.substring(0, 6), assignment, sql));
+        site.assertEditsReproduceTables();
+      }
+    }
   }
 
   private static String listColumns(String format, int count) {

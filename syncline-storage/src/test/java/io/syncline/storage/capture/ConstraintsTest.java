@@ -32,6 +32,42 @@ class ConstraintsTest extends CapturedSiteTestBase {
             e -> assertThat(e.getResultCode()).isEqualTo(SQLiteErrorCode.SQLITE_CONSTRAINT_UNIQUE));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesDuplicateWhoseAfterTriggersAreSkipped(boolean hasForeignKeys) {
+    createSite(METER);
+    site.execute("PRAGMA foreign_keys = " + hasForeignKeys);
+    site.execute(
+        """
+        INSERT INTO meter VALUES(1, 's1', ''), (2, 's2', '');
+        CREATE TEMP TRIGGER skip_insert AFTER INSERT ON meter BEGIN SELECT RAISE(IGNORE); END;
+        CREATE TEMP TRIGGER skip_update AFTER UPDATE ON meter BEGIN SELECT RAISE(FAIL, 'no'); END""");
+    assertRefused("INSERT INTO meter(serial) VALUES('s1')", "constraint failed");
+    assertRefused("UPDATE meter SET serial = 's1' WHERE id = 2", "constraint failed");
+    assertThat(site.dumpRows("SELECT serial FROM meter")).containsExactly("['s1']", "['s2']");
+  }
+
+  @Test
+  void keepsOtherRowOfRefusedDuplicateUnderDeferredForeignKeys() {
+    createSite(METER);
+    site.execute(
+        """
+        INSERT INTO meter VALUES(1, 's1', '');
+        CREATE TEMP TRIGGER stop AFTER UPDATE ON meter BEGIN SELECT RAISE(FAIL, 'stopped'); END;
+        PRAGMA foreign_keys = ON; BEGIN; PRAGMA defer_foreign_keys = ON""");
+    assertRefused("INSERT INTO meter VALUES(2, 's1', '')", "stopped");
+    assertThat(site.dumpRows("SELECT note FROM meter WHERE id = 1")).containsExactly("['']");
+    assertRefused("COMMIT", "FOREIGN KEY");
+  }
+
+  @Test
+  void ignoresDuplicateWhoseNullBecomesDefault() {
+    createSite(
+        "CREATE TABLE tag(id INTEGER PRIMARY KEY, name UNIQUE ON CONFLICT IGNORE, n NOT NULL ON CONFLICT REPLACE DEFAULT 0)");
+    site.execute("INSERT INTO tag VALUES(1, 'a', NULL), (2, 'a', NULL)");
+    assertThat(site.dumpRows("SELECT * FROM tag")).containsExactly("[1, 'a', 0]");
+  }
+
   @Test
   void refusesDuplicateBesideRowWithKeyMinusOne() {
     createSite(METER);

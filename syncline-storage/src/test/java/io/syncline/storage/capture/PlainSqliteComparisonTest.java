@@ -60,6 +60,19 @@ class PlainSqliteComparisonTest extends CapturedSiteTestBase {
           END""",
               event, event.equals("DELETE") ? "OLD" : "NEW"));
     }
+    checkRandomStatements(random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSchemas")
+  void reproducesTableWhoseBeforeTriggerWritesTheSameRow(String ddl) {
+    createSite(
+        ddl
+            + "; CREATE TRIGGER clear BEFORE UPDATE OF a ON t BEGIN UPDATE t SET b = NULL WHERE id = OLD.id; END");
+    checkRandomStatements(new Random(ddl.hashCode()));
+  }
+
+  private void checkRandomStatements(Random random) {
     for (int index = 0; index < 1_500; index++) {
       runStatement(site.database, generateStatement(random));
       if (random.nextInt(15) == 0) {
