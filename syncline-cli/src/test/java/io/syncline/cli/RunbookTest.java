@@ -57,6 +57,25 @@ class RunbookTest {
   }
 
   @Test
+  void migrateRefusesAnUnknownUnreplicatedTable() throws IOException {
+    Path directory = root.resolve("migrations");
+    Files.writeString(
+        directory.resolve("V2__salary.sql"), "CREATE TABLE salary(id INTEGER PRIMARY KEY);");
+
+    assertThat(
+            fleet
+                .tryCommand(
+                    "migrate", HEADQUARTERS, directory.toString(), "--yes", "--unreplicated=salry")
+                .checkExitCode(1)
+                .standardError())
+        .contains("'salry' names no new table");
+    fleet.runCommand(
+        "migrate", HEADQUARTERS, directory.toString(), "--yes", "--unreplicated=Salary");
+    assertThat(fleet.readReport("status", HEADQUARTERS).required("unreplicated_tables").toString())
+        .contains("salary");
+  }
+
+  @Test
   void restoreKeepsUnsentEdits() {
     String backupFile = root.resolve("ana.backup").toString();
     fleet.runCommand("backup", "ana", backupFile);

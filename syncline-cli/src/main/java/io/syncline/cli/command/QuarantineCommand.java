@@ -14,6 +14,7 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,12 +70,26 @@ final class QuarantineCommand extends ReplicaCommand {
     if (releasedAuthor != null) {
       report.addField("released_edit_count", releaseEdits(site, replica, releasedAuthor));
     }
-    if (isRetrying || isReplaying || releasedAuthor != null) {
+    boolean isReplayDue = isRetrying || isReplaying || releasedAuthor != null;
+    if (isReplayDue) {
       replayOffline(site);
     }
     addContents(report, site, replica);
     reportOption.printReport(getContext(), report);
+    if (isReplayDue) {
+      checkReplayed(replica);
+    }
     return ExitCode.DONE;
+  }
+
+  private static void checkReplayed(Replica replica) {
+    Optional<String> problem =
+        replica.getStatus().drift().stream()
+            .findFirst()
+            .or(replica.getSchema()::getMigrationFailure);
+    if (problem.isPresent()) {
+      throw new SynclineException("the replay is incomplete: " + problem.get());
+    }
   }
 
   private static long releaseEdits(Site site, Replica replica, String author) {

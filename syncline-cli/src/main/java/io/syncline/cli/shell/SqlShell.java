@@ -3,6 +3,7 @@ package io.syncline.cli.shell;
 import io.syncline.cli.output.RowFormat;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.SynclineException;
+import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import java.io.IOException;
@@ -78,8 +79,17 @@ public final class SqlShell {
   private boolean executeNextInput(String prompt) {
     try {
       String input = reader.readLine(prompt);
-      if (isShellCommand(input)) {
-        return executeShellCommand(input.strip().replaceFirst(";$", ""));
+      // Pasted text is one input, and a shell command ends with its line.
+      while (isShellCommand(input)) {
+        String[] lines = input.stripLeading().split("\\R", 2);
+        if (!executeShellCommand(lines[0].strip().replaceFirst(";$", ""))) {
+          return false;
+        }
+        input = lines.length > 1 ? lines[1] : "";
+      }
+      if (!SqlScript.isComplete(input)) {
+        throw new SynclineException(
+            "the pasted SQL was not run, because its last statement is incomplete");
       }
       executor.executeScript(input);
     } catch (EndOfFileException endOfInput) {

@@ -6,6 +6,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
@@ -106,17 +107,18 @@ public final class ConvertedKeyRepair {
     cursor.removeClock(row.key());
     cursor.finish();
     clocks.flushBlocks();
-    List<Value> formatted = ConvertedKeys.formatKey(table, row.key().getValues());
+    List<Value> converted = KeyVersions.toStoredValues(table, row.key());
+    List<Value> formatted = ConvertedKeys.formatKey(table, converted);
     Optional<List<Value>> stored = findStoredKey(table, formatted);
     if (!row.isVisible()
         && (stored.isPresent()
             || (clocks.findClock(table, key) == null
-                && !hasOnlyUsualSpellings(table, row.key().getValues())))) {
+                && !hasOnlyUsualSpellings(table, converted)))) {
       return Optional.empty();
     }
     List<Value> values =
         row.isVisible()
-            ? stored.or(() -> findStoredKey(table, row.key().getValues())).orElse(formatted)
+            ? stored.or(() -> findStoredKey(table, converted)).orElse(formatted)
             : formatted;
     List<Cell> cells =
         row.cells().stream()
@@ -183,7 +185,7 @@ public final class ConvertedKeyRepair {
   }
 
   private static RowKey formatKey(Table table, RowKey key) {
-    List<Value> values = key.getValues();
+    List<Value> values = KeyVersions.toStoredValues(table, key);
     return ConvertedKeys.isConverted(table, values)
         ? RowKey.of(table, ConvertedKeys.formatKey(table, values))
         : key;

@@ -205,7 +205,9 @@ final class RecordExchange {
           }
           boolean isSetEqual = peer.getSetDigest() == ownSummary.getSetDigest();
           return new Difference(
-              table.listChainSequences(peer.getChainLength()),
+              isChainWithheld(peer)
+                  ? new BitSet()
+                  : table.listChainSequences(peer.getChainLength()),
               isSetEqual ? null : SetReconciler.computeDigests(table));
         });
   }
@@ -264,6 +266,16 @@ final class RecordExchange {
     if (hasPeerRecords && !isLastFramePending) {
       completion.complete(null);
     }
+  }
+
+  /**
+   * An older device pulls no edits, so it would migrate without a migration's rows. One that has
+   * lost its chain needs it to push.
+   */
+  private boolean isChainWithheld(Summary peer) {
+    return peerVersion.isOlder()
+        && !channel.getPeer().role().isDepot()
+        && peer.getChainLength() > 0;
   }
 
   /**

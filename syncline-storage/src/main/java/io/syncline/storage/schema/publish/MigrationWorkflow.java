@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.DropArchive;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The steps at headquarters before migrations are published: {@link #planDirectory}, {@link
@@ -46,7 +48,24 @@ public final class MigrationWorkflow {
         }
       }
     }
+    if (!plans.isEmpty()) {
+      unreplicatedTables.forEach(tableName -> checkUnreplicated(tableName, plans));
+    }
     return plans;
+  }
+
+  private void checkUnreplicated(String tableName, List<MigrationPlan> plans) {
+    boolean isLocal =
+        SqlText.isLocalName(tableName)
+            || Stream.concat(
+                    schema.getMigrations().stream(), plans.stream().map(MigrationPlan::migration))
+                .anyMatch(migration -> migration.getCatalog().hasLocalObject(tableName));
+    if (!isLocal) {
+      throw new SynclineException(
+          Text.format(
+              "--unreplicated '%s' names no new table; repeat the option for each table",
+              tableName));
+    }
   }
 
   /**
