@@ -205,9 +205,7 @@ final class RecordExchange {
           }
           boolean isSetEqual = peer.getSetDigest() == ownSummary.getSetDigest();
           return new Difference(
-              isChainWithheld(peer)
-                  ? new BitSet()
-                  : table.listChainSequences(peer.getChainLength()),
+              isChainWithheld(peer) ? List.of() : table.listChainSequences(peer.getChainLength()),
               isSetEqual ? null : SetReconciler.computeDigests(table));
         });
   }
