@@ -4,9 +4,18 @@ import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One statement that the driver permits, and what it needs from the transaction. */
-record CheckedSql(String text, Access access) {
+/**
+ * One statement that the driver permits, and what it needs from the transaction.
+ *
+ * @param definition the parsed statement if it is DDL, which is checked again at each execution
+ */
+record CheckedSql(String text, Access access, @Nullable SqlStatement definition) {
+  CheckedSql(String text, Access access) {
+    this(text, access, null);
+  }
+
   boolean isRelease() {
     return SqlStatement.parse(text).getTokens().get(0).matches("RELEASE");
   }
@@ -26,8 +35,10 @@ record CheckedSql(String text, Access access) {
      * as a write.
      */
     UTILITY,
-    /** VACUUM, ANALYZE, REINDEX, or a PRAGMA that changes pages. It begins no transaction. */
+    /** VACUUM, or a PRAGMA that reorganizes pages. It begins no transaction. */
     MAINTENANCE,
+    /** ANALYZE, REINDEX, or a PRAGMA that a rollback undoes. */
+    TRANSACTIONAL_MAINTENANCE,
     READ,
     WRITE,
     /** BEGIN, which the driver repeats with the write lock once SQLite has accepted it. */

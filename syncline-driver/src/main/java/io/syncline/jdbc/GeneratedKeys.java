@@ -1,7 +1,6 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.sql.SqlStatement;
-import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -27,25 +26,20 @@ final class GeneratedKeys {
   private GeneratedKeys() {}
 
   /**
-   * Returns {@code statement} with a RETURNING clause, or empty if it is not an insert.
+   * Prepares {@code statement} so that it returns keys. Empty if it is not an insert.
    *
    * @param columnNames empty for the primary key
    */
-  static Optional<CheckedSql> addReturningClause(
+  static Optional<KeyReturningStatement> prepareInsert(
       SynclineConnection connection, CheckedSql statement, String[] columnNames)
       throws SQLException {
     SqlStatement parsed = SqlStatement.parse(statement.text());
-    if (parsed.getKind() != StatementKind.DATA_CHANGE || !parsed.containsSequence("INTO")) {
+    Optional<InsertTarget> target = InsertTarget.findTarget(parsed);
+    if (target.isEmpty()) {
       return Optional.empty();
-    } else if (parsed.containsSequence("RETURNING")) {
-      return Optional.of(statement);
     }
     List<String> names =
-        columnNames.length > 0
-            ? List.of(columnNames)
-            : connection.queryTexts(
-                "SELECT name FROM pragma_table_info(?) WHERE pk ORDER BY pk",
-                parsed.findWrittenTables().get(0));
+        columnNames.length > 0 ? List.of(columnNames) : target.get().listKeyColumns(connection);
     if (names.isEmpty()) {
       return Optional.empty(); // A view, or a local table whose key is the rowid.
     }
@@ -54,8 +48,13 @@ final class GeneratedKeys {
         names.stream()
             .map(name -> "`" + name.replace("`", "``") + "`")
             .collect(Collectors.joining(","));
+    String sql =
+        statement.text()
+            + (parsed.containsSequence("RETURNING") ? "\n, " : "\nRETURNING ")
+            + columns;
     return Optional.of(
-        new CheckedSql(statement.text() + "\nRETURNING " + columns, statement.access()));
+        new KeyReturningStatement(
+            connection, new CheckedSql(sql, statement.access()), names.size()));
   }
 
   /** Returns the names of the target table's columns at the 1-based {@code columnIndexes}. */

@@ -15,9 +15,11 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
   private final List<String> keyColumnNames;
   private final List<Object[]> keyRows = new ArrayList<>();
 
-  KeyReturningStatement(SynclineConnection connection, CheckedSql statement) throws SQLException {
+  /** The last {@code keyColumnCount} result columns of {@code statement} are the key. */
+  KeyReturningStatement(SynclineConnection connection, CheckedSql statement, int keyColumnCount)
+      throws SQLException {
     super(connection, statement);
-    keyColumnNames = List.of(rs.colsMeta);
+    keyColumnNames = List.of(rs.colsMeta).subList(columnCount - keyColumnCount, columnCount);
   }
 
   @Override
@@ -51,6 +53,10 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
+    return ((SynclineConnection) conn).callCancellable(this::insertBatchRows);
+  }
+
+  private long[] insertBatchRows() throws SQLException {
     keyRows.clear();
     long[] counts = new long[batchParameters.size()];
     int index = 0;
@@ -74,7 +80,9 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
 
   private int insertRows() throws SQLException {
     List<Object[]> rows = queryRows();
-    keyRows.addAll(rows);
+    for (Object[] row : rows) {
+      keyRows.add(Arrays.copyOfRange(row, row.length - keyColumnNames.size(), row.length));
+    }
     return rows.size();
   }
 }

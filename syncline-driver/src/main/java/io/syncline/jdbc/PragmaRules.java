@@ -5,6 +5,7 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.util.Text;
+import io.syncline.jdbc.CheckedSql.Access;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -46,14 +47,15 @@ final class PragmaRules {
     }
   }
 
-  /** Returns whether {@code pragma} can write to a database file. */
-  static boolean changesPages(SqlStatement pragma) {
+  static Access classifyPragma(SqlStatement pragma) {
     TokenCursor cursor = new TokenCursor(pragma.getTokens());
     cursor.readToken();
     return switch (SqlText.foldCase(cursor.readQualifiedName())) {
-      case "optimize", "incremental_vacuum" -> true;
-      case "user_version", "auto_vacuum", "default_cache_size" -> cursor.hasNext();
-      default -> false;
+      case "optimize", "incremental_vacuum" -> Access.MAINTENANCE;
+      case "auto_vacuum" -> cursor.hasNext() ? Access.MAINTENANCE : Access.UTILITY;
+      case "user_version", "default_cache_size", "defer_foreign_keys" ->
+          cursor.hasNext() ? Access.TRANSACTIONAL_MAINTENANCE : Access.UTILITY;
+      default -> Access.UTILITY;
     };
   }
 

@@ -1,6 +1,7 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
@@ -129,6 +130,10 @@ final class SharedSite {
         result = replica.replayBatches();
       } while (result.hasProgress());
     }
+  }
+
+  synchronized Catalog getCatalog() {
+    return replica.getSchema().getCatalog();
   }
 
   synchronized ReplicaStatus getStatus() {

@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlSyntaxException;
@@ -9,10 +10,13 @@ import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.UserTriggers;
+import io.syncline.storage.schema.definition.LocalObjectRules;
+import io.syncline.storage.schema.definition.SchemaObject;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies an application's SQL, and refuses what would damage the replica. */
@@ -106,20 +110,66 @@ final class StatementGuard {
                   : Access.END_SAVEPOINT);
       case PRAGMA, MAINTENANCE, OTHER -> {
         checkUtilityStatement(statement);
-        yield new CheckedSql(sql, changesPages(statement) ? Access.MAINTENANCE : Access.UTILITY);
+        yield new CheckedSql(sql, classifyUtilityStatement(statement));
       }
       default -> {
         checkWrite(statement);
         yield new CheckedSql(
-            needsMarkerGuard(statement) ? UserTriggers.addMarkerGuard(sql) : sql, Access.WRITE);
+            needsMarkerGuard(statement) ? UserTriggers.addMarkerGuard(sql) : sql,
+            Access.WRITE,
+            statement.getKind().isDefinition() ? statement : null);
       }
     };
   }
 
-  private static boolean changesPages(SqlStatement statement) {
-    return statement.getKind() == StatementKind.PRAGMA
-        ? PragmaRules.changesPages(statement)
-        : statement.getKind() == StatementKind.MAINTENANCE && !statement.containsSequence("INTO");
+  private static Access classifyUtilityStatement(SqlStatement statement) {
+    if (statement.getKind() == StatementKind.PRAGMA) {
+      return PragmaRules.classifyPragma(statement);
+    } else if (statement.getKind() != StatementKind.MAINTENANCE
+        || statement.containsSequence("INTO")) {
+      return Access.UTILITY;
+    }
+    return statement.getTokens().get(0).matches("VACUUM")
+        ? Access.MAINTENANCE
+        : Access.TRANSACTIONAL_MAINTENANCE;
+  }
+
+  /** Checks {@code definition} against the schema on which it is about to run. */
+  void checkDefinition(SqlStatement definition) throws SQLException {
+    checkWrite(definition);
+    if (definition.getKind() == StatementKind.CREATE_TRIGGER
+        && !definition.isOutsideMainDatabase()
+        && !targetsTemporaryObject(definition)) {
+      checkTrigger(definition);
+    }
+  }
+
+  /** A trigger on a local table can also make an existing trigger write a replicated table. */
+  private void checkTrigger(SqlStatement definition) throws SQLException {
+    List<SchemaObject> triggers = new ArrayList<>();
+    for (String sql :
+        connection.queryTexts(
+            "SELECT sql FROM sqlite_schema WHERE type = 'trigger' AND name NOT GLOB ?",
+            INTERNAL_PREFIX + "*")) {
+      triggers.add(describeTrigger(SqlStatement.parse(sql)));
+    }
+    Catalog catalog = connection.readCatalog();
+    Set<SchemaObject> alreadyHarmful =
+        LocalObjectRules.findHarmfulObjects(triggers, catalog).keySet();
+    triggers.add(describeTrigger(definition));
+    for (var harmful : LocalObjectRules.findHarmfulObjects(triggers, catalog).entrySet()) {
+      if (!alreadyHarmful.contains(harmful.getKey())) {
+        throw new SQLException(
+            Text.format(
+                "cannot create trigger %s, which would stop all merges: %s",
+                definition.getObjectName(), harmful.getValue()));
+      }
+    }
+  }
+
+  private static SchemaObject describeTrigger(SqlStatement definition) {
+    return new SchemaObject(
+        "trigger", definition.getObjectName(), definition.getTableName(), definition.getSql());
   }
 
   /** Key assignment inserts a marker row, which the application's triggers must not see. */

@@ -1,6 +1,7 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.sqlite.Database;
@@ -45,6 +46,8 @@ final class SynclineConnection extends JDBC4Connection {
   /** SQLite forgets an interrupt that arrives while the driver waits for the write lock. */
   private volatile boolean isCancelled;
 
+  private boolean isCallRunning;
+
   private @Nullable PreparedStatement lastRowidQuery;
 
   private SynclineConnection(SharedSite site, ConnectionOptions options) throws SQLException {
@@ -81,16 +84,18 @@ final class SynclineConnection extends JDBC4Connection {
   }
 
   /** Runs {@code call}, which executes {@code statement} and ends its previous result. */
-  synchronized <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
+  <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
       S statement, CheckedSql sql, SqlCall<T> call) throws SQLException {
-    isCancelled = false;
+    return runStatement(statement, sql, null, call);
+  }
+
+  /** Also records the inserted row in {@code rowids}. */
+  synchronized <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
+      S statement, CheckedSql sql, @Nullable InsertedRowids rowids, SqlCall<T> call)
+      throws SQLException {
     openQueries.endResult(statement);
     SqlCall<T> trackedCall =
         () -> {
-          if (isCancelled) {
-            throw new SQLiteException(
-                "the statement was cancelled", SQLiteErrorCode.SQLITE_INTERRUPT);
-          }
           T result = call.call();
           if (sql.access() == Access.READ || sql.access() == Access.NONE) {
             openQueries.addQuery(statement);
@@ -99,7 +104,53 @@ final class SynclineConnection extends JDBC4Connection {
           }
           return result;
         };
-    return statement.callWithQueryTimeout(() -> runStatement(sql, trackedCall));
+    SqlCall<T> checkedCall =
+        () -> {
+          checkNotCancelled();
+          if (sql.definition() != null) {
+            guard.checkDefinition(sql.definition());
+          }
+          return rowids == null ? trackedCall.call() : rowids.callAndRecordKey(sql, trackedCall);
+        };
+    return callCancellable(
+        () -> statement.callWithQueryTimeout(() -> runStatement(sql, checkedCall)));
+  }
+
+  /** Runs {@code call}. After a cancellation, none of its remaining statements starts. */
+  synchronized <T> T callCancellable(SqlCall<T> call) throws SQLException {
+    if (isCallRunning) {
+      return call.call();
+    }
+    isCancelled = false;
+    isCallRunning = true;
+    try {
+      return call.call();
+    } finally {
+      isCallRunning = false;
+      isCancelled = false;
+    }
+  }
+
+  void checkNotCancelled() throws SQLException {
+    if (isCallRunning && isCancelled) {
+      throw new SQLiteException("the statement was cancelled", SQLiteErrorCode.SQLITE_INTERRUPT);
+    }
+  }
+
+  Catalog readCatalog() throws SQLException {
+    try {
+      return site.getCatalog();
+    } catch (SynclineException e) {
+      throw new SQLException(e.getMessage(), e);
+    }
+  }
+
+  /** sqlite-jdbc applies a query timeout again, which would remove the driver's busy handler. */
+  @Override
+  public void setBusyTimeout(int timeoutMillis) throws SQLException {
+    if (!isInitialized || !transactions.hasBusyHandler()) {
+      super.setBusyTimeout(timeoutMillis);
+    }
   }
 
   /** An auto-commit batch cannot be retried after a failure, so it must hold no snapshot. */
@@ -189,10 +240,9 @@ final class SynclineConnection extends JDBC4Connection {
   public PreparedStatement prepareStatement(String sql, String[] columnNames) throws SQLException {
     checkOpen();
     CheckedSql statement = guard.checkSingleStatement(sql);
-    Optional<CheckedSql> insert = GeneratedKeys.addReturningClause(this, statement, columnNames);
-    return insert.isPresent()
-        ? new KeyReturningStatement(this, insert.get())
-        : new SynclinePreparedStatement(this, statement);
+    Optional<KeyReturningStatement> insert =
+        GeneratedKeys.prepareInsert(this, statement, columnNames);
+    return insert.isPresent() ? insert.get() : new SynclinePreparedStatement(this, statement);
   }
 
   @Override

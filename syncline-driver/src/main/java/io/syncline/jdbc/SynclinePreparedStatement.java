@@ -1,11 +1,9 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.sql.SqlText;
 import io.syncline.jdbc.CheckedSql.Access;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreResultSet;
 import org.sqlite.core.DB;
@@ -17,8 +15,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   private final SynclineConnection connection;
   private final CheckedSql checkedSql;
-  private final boolean canInsert;
-  private OptionalLong insertedRowid = OptionalLong.empty();
+  private final InsertedRowids insertedRowids;
 
   SynclinePreparedStatement(SynclineConnection connection, CheckedSql statement)
       throws SQLException {
@@ -41,18 +38,12 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     this.connection = connection;
     SynclineResultSet.installResultSet(this, rs);
     checkedSql = statement;
-    canInsert =
-        statement.access() == Access.WRITE && SqlText.foldCase(statement.text()).contains("into");
+    insertedRowids = new InsertedRowids(connection);
   }
 
   /** Replaces sqlite-jdbc's version, which prepares a new query after every insert. */
   @Override
-  public void updateGeneratedKeys() throws SQLException {
-    insertedRowid =
-        canInsert && getDatabase().changes() > 0
-            ? OptionalLong.of(connection.readLastInsertRowid())
-            : OptionalLong.empty();
-  }
+  public void updateGeneratedKeys() {}
 
   @Override
   public void cancel() throws SQLException {
@@ -61,19 +52,17 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public ResultSet getGeneratedKeys() throws SQLException {
-    return GeneratedKeys.createResultSet(
-        List.of("last_insert_rowid()"),
-        insertedRowid.stream().mapToObj(rowid -> new Object[] {rowid}).toList());
+    return insertedRowids.createResultSet();
   }
 
   @Override
   public boolean execute() throws SQLException {
-    return connection.runStatement(this, checkedSql, super::execute);
+    return executeOnce(super::execute);
   }
 
   @Override
   public ResultSet executeQuery() throws SQLException {
-    return connection.runStatement(this, checkedSql, super::executeQuery);
+    return executeOnce(super::executeQuery);
   }
 
   /** Runs the statement and returns all its rows, with every integer as a Long. */
@@ -91,12 +80,13 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public long executeLargeUpdate() throws SQLException {
-    return connection.runStatement(this, checkedSql, super::executeLargeUpdate);
+    return executeOnce(super::executeLargeUpdate);
   }
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
     try {
+      insertedRowids.clearKeys();
       connection.prepareBatch();
       return connection.runStatement(this, checkedSql, super::executeLargeBatch);
     } finally {
@@ -129,5 +119,20 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
       connection.getStatementCache().returnProgram(checkedSql.text(), program);
     }
     super.internalClose();
+  }
+
+  private <T> T executeOnce(SqlCall<T> call) throws SQLException {
+    insertedRowids.clearKeys();
+    return connection.runStatement(
+        this,
+        checkedSql,
+        insertedRowids,
+        () -> {
+          if (checkedSql.access() == Access.TRANSACTIONAL_MAINTENANCE) {
+            checkOpen();
+            getDatabase().prepare(this); // SQLite applies defer_foreign_keys when it compiles it.
+          }
+          return call.call();
+        });
   }
 }

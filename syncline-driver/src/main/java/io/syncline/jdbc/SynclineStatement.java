@@ -19,6 +19,7 @@ import org.sqlite.jdbc4.JDBC4Statement;
 final class SynclineStatement extends JDBC4Statement implements OpenQueries.Query {
   private final SynclineConnection connection;
   private final List<String> batchSql = new ArrayList<>();
+  private final InsertedRowids insertedRowids;
 
   /** The insert that ran last, if it was asked for its keys. It then holds the results. */
   private @Nullable PreparedStatement keyedInsert;
@@ -26,14 +27,30 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   SynclineStatement(SynclineConnection connection) {
     super(connection);
     this.connection = connection;
+    insertedRowids = new InsertedRowids(connection);
     SynclineResultSet.installResultSet(this, rs);
   }
 
   /** Runs every statement of {@code sql}, and leaves the result of the last. */
   @Override
   public boolean execute(String sql) throws SQLException {
+    return runCall(() -> executeScript(sql));
+  }
+
+  /** Runs one JDBC call, which can consist of several statements. */
+  private <T> T runCall(SqlCall<T> call) throws SQLException {
+    insertedRowids.clearKeys();
+    return connection.callCancellable(call);
+  }
+
+  /** {@link InsertedRowids} replaces sqlite-jdbc's query. */
+  @Override
+  public void updateGeneratedKeys() {}
+
+  private boolean executeScript(String sql) throws SQLException {
     boolean hasRows = false;
     for (CheckedSql statement : connection.getGuard().checkScript(sql)) {
+      insertedRowids.clearKeys();
       hasRows = executeStatement(statement);
     }
     return hasRows;
@@ -43,13 +60,23 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   public ResultSet executeQuery(String sql) throws SQLException {
     closeKeyedInsert();
     CheckedSql statement = connection.getGuard().checkSingleStatement(sql);
-    return connection.runStatement(this, statement, () -> super.executeQuery(statement.text()));
+    return runCall(
+        () ->
+            connection.runStatement(
+                this, statement, insertedRowids, () -> super.executeQuery(statement.text())));
   }
 
   @Override
   public long executeLargeUpdate(String sql) throws SQLException {
+    return runCall(() -> executeUpdates(sql, /* isBatchEntry= */ false));
+  }
+
+  private long executeUpdates(String sql, boolean isBatchEntry) throws SQLException {
     long totalCount = 0;
     for (CheckedSql statement : connection.getGuard().checkScript(sql)) {
+      if (!isBatchEntry) {
+        insertedRowids.clearKeys();
+      }
       if (executeStatement(statement)) {
         updateCount = skipRows(statement);
       }
@@ -113,7 +140,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   @Override
   public ResultSet getGeneratedKeys() throws SQLException {
-    return keyedInsert != null ? keyedInsert.getGeneratedKeys() : super.getGeneratedKeys();
+    return keyedInsert != null ? keyedInsert.getGeneratedKeys() : insertedRowids.createResultSet();
   }
 
   @Override
@@ -145,10 +172,14 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
+    return runCall(this::executeBatchEntries);
+  }
+
+  private long[] executeBatchEntries() throws SQLException {
     long[] counts = new long[batchSql.size()];
     for (int index = 0; index < counts.length; index++) {
       try {
-        counts[index] = executeLargeUpdate(batchSql.get(index));
+        counts[index] = executeUpdates(batchSql.get(index), /* isBatchEntry= */ true);
       } catch (SQLException e) {
         clearBatch();
         throw createBatchFailure(e, Arrays.copyOf(counts, index));
@@ -198,8 +229,11 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
     closeKeyedInsert();
     long changeCount = getDatabase().total_changes();
     boolean hasRows =
-        connection.runStatement(this, statement, () -> super.execute(statement.text()));
-    if (statement.access() != Access.WRITE || getDatabase().total_changes() == changeCount) {
+        connection.runStatement(
+            this, statement, insertedRowids, () -> super.execute(statement.text()));
+    if (statement.access() != Access.WRITE
+        || statement.definition() != null
+        || getDatabase().total_changes() == changeCount) {
       updateCount = 0; // SQLite keeps reporting the count of the previous write.
     }
     return hasRows;
@@ -220,13 +254,13 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   private OptionalLong executeKeyedInsert(String sql, String[] columnNames) throws SQLException {
     closeKeyedInsert();
     internalClose();
-    Optional<CheckedSql> insert =
-        GeneratedKeys.addReturningClause(
+    Optional<KeyReturningStatement> insert =
+        GeneratedKeys.prepareInsert(
             connection, connection.getGuard().checkSingleStatement(sql), columnNames);
     if (insert.isEmpty()) {
       return OptionalLong.empty();
     }
-    keyedInsert = new KeyReturningStatement(connection, insert.get());
+    keyedInsert = insert.get();
     keyedInsert.setQueryTimeout(getQueryTimeout());
     return OptionalLong.of(keyedInsert.executeLargeUpdate());
   }

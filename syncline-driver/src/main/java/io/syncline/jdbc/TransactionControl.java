@@ -8,7 +8,6 @@ import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.List;
-import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 import org.sqlite.core.Codes;
@@ -27,6 +26,14 @@ import org.sqlite.jdbc4.JDBC4PreparedStatement;
 final class TransactionControl {
   /** An open result of DatabaseMetaData keeps a cancellation in force. */
   private static final int MAX_ATTEMPT_COUNT = 1_000;
+
+  /** SQLite has no setter for {@code changes()}, so this rewrites one row that many times. */
+  private static final String RESTORE_CHANGES_SQL =
+      """
+      WITH RECURSIVE repetition(value) AS (SELECT 1 UNION ALL SELECT 1 FROM repetition LIMIT %d)
+      INSERT INTO _syncline_commit_point(sequence, clock, schema_version)
+      SELECT (SELECT max(sequence) FROM _syncline_commit_point), 0, 0 FROM repetition WHERE true
+      ON CONFLICT DO UPDATE SET clock = clock""";
 
   private final DB database;
   private final SafeStmtPtr beginStatement;
@@ -55,7 +62,7 @@ final class TransactionControl {
   private boolean isSerializable = true;
   private long reportedChangeCount;
 
-  TransactionControl(SQLiteConnection connection, SharedSite site, OpenQueries openQueries)
+  TransactionControl(SynclineConnection connection, SharedSite site, OpenQueries openQueries)
       throws SQLException {
     database = connection.getDatabase();
     beginStatement = new JDBC4PreparedStatement(connection, "BEGIN").pointer;
@@ -78,6 +85,10 @@ final class TransactionControl {
    */
   void recordOtherDatabase() {
     hasOtherDatabase = true;
+  }
+
+  boolean hasBusyHandler() {
+    return restarts.hasBusyHandler();
   }
 
   boolean isAutoCommit() {
@@ -124,7 +135,7 @@ final class TransactionControl {
     } finally {
       endRestartProtection();
     }
-    if (access == Access.MAINTENANCE) {
+    if (isMaintenance(access)) {
       return result;
     }
     if (access == Access.BEGIN) {
@@ -179,10 +190,10 @@ final class TransactionControl {
           return callInOwnTransaction(statement);
         }
 
-        if (!isImmediate && (!isReadOnly || access == Access.MAINTENANCE)) {
-          restarts.protectStatement(sql);
-        }
-        T result = statement.call();
+        T result =
+            !isImmediate && (!isReadOnly || isMaintenance(access))
+                ? restarts.callProtected(sql, statement)
+                : statement.call();
         if (access == Access.BEGIN) {
           database._exec("ROLLBACK");
           restarts.beginImmediateTransaction();
@@ -239,7 +250,7 @@ final class TransactionControl {
       restarts.beginImmediateTransaction();
       startWriteTransaction();
     } else if (access == Access.WRITE && site.claimCommitPoint()) {
-      callInOwnTransaction(() -> database._exec(Outbox.RECORD_COMMIT_POINT_SQL));
+      callInOwnTransaction(this::recordCommitPoint);
     }
   }
 
@@ -295,8 +306,23 @@ final class TransactionControl {
     isTransactionExpected = true;
     isImmediate = true;
     if (site.claimCommitPoint()) {
-      database._exec(Outbox.RECORD_COMMIT_POINT_SQL);
+      recordCommitPoint();
     }
+  }
+
+  /** Preserves {@code changes()}, which the application's next statement can read. */
+  private boolean recordCommitPoint() throws SQLException {
+    long previousCount = database.total_changes();
+    database._exec(
+        Outbox.RECORD_COMMIT_POINT_SQL
+            + ";"
+            + Text.format(RESTORE_CHANGES_SQL, database.changes()));
+    reportedChangeCount += database.total_changes() - previousCount;
+    return true;
+  }
+
+  private static boolean isMaintenance(Access access) {
+    return access == Access.MAINTENANCE || access == Access.TRANSACTIONAL_MAINTENANCE;
   }
 
   private void reportCommit(boolean isDeferred) throws SQLException {

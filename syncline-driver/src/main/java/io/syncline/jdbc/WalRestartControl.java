@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
-import org.sqlite.SQLiteConnection;
+import org.sqlite.BusyHandler;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
@@ -25,14 +25,15 @@ final class WalRestartControl implements AutoCloseable {
   private static final String UNSAFE_WRITE_PROBLEM =
       "nothing was written, because a crash could undo it";
 
-  private final SQLiteConnection connection;
+  private final SynclineConnection connection;
   private final OpenQueries openQueries;
   private final WalGuard guard;
   private final RestartBarrier barrier;
   private final WalVerifier verifier;
+  private boolean hasBusyHandler;
 
   WalRestartControl(
-      SQLiteConnection connection, Path file, OpenQueries openQueries, WalVerifier verifier) {
+      SynclineConnection connection, Path file, OpenQueries openQueries, WalVerifier verifier) {
     this.verifier = verifier;
     this.connection = connection;
     this.openQueries = openQueries;
@@ -51,6 +52,7 @@ final class WalRestartControl implements AutoCloseable {
           connection.getDatabase()._exec("BEGIN IMMEDIATE");
           boolean isSafe = false;
           try {
+            connection.checkNotCancelled();
             isSafe = !guard.isRestartDue() && verifier.verifyChecksums();
           } finally {
             if (!isSafe) {
@@ -64,13 +66,32 @@ final class WalRestartControl implements AutoCloseable {
         });
   }
 
-  /** Call before {@code statement} runs on a connection that does not hold the write lock. */
-  void protectStatement(CheckedSql statement) throws SQLException {
-    switch (statement.access()) {
+  /** Runs {@code call}, which executes {@code statement} without holding the write lock first. */
+  <T> T callProtected(CheckedSql statement, SqlCall<T> call) throws SQLException {
+    return switch (statement.access()) {
       // A later restart would make the transaction's snapshot stale, and so fail its first write.
-      case BEGIN_DEFERRED, SAVEPOINT, WRITE, MAINTENANCE ->
-          waitUntil(() -> trySetBarrier() || !writesMainDatabase(statement));
-      default -> {}
+      case BEGIN_DEFERRED, SAVEPOINT, WRITE, MAINTENANCE, TRANSACTIONAL_MAINTENANCE -> {
+        waitUntil(() -> trySetBarrier() || !writesMainDatabase(statement));
+        yield callWithBusyHandler(call);
+      }
+      default -> call.call();
+    };
+  }
+
+  boolean hasBusyHandler() {
+    return hasBusyHandler;
+  }
+
+  private <T> T callWithBusyHandler(SqlCall<T> call) throws SQLException {
+    int timeoutMillis = Integer.parseInt(connection.queryTexts("PRAGMA busy_timeout").get(0));
+    BusyHandler.setHandler(connection, new BarrierBusyHandler(barrier, timeoutMillis));
+    hasBusyHandler = true;
+    try {
+      return call.call();
+    } finally {
+      hasBusyHandler = false;
+      BusyHandler.clearHandler(connection);
+      connection.getDatabase().busy_timeout(timeoutMillis);
     }
   }
 

@@ -247,4 +247,101 @@ class StatementTest extends FleetTestBase {
     assertThat(queryColumn(connection, "SELECT note FROM work_order"))
         .containsExactly("none", "none");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO work_order(id, title) VALUES (1, 'x') ON CONFLICT(id) DO UPDATE SET hours = 1",
+        "INSERT INTO part(code) VALUES (hex(randomblob(8)))",
+        "INSERT INTO local_note VALUES (1), (2)",
+        "INSERT INTO local_view VALUES (1)",
+        "REPLACE INTO local_clustered VALUES (7)"
+      })
+  void returnsNoUnrequestedKeyOfOtherRow(String sql) throws SQLException {
+    statement.execute(
+        """
+        CREATE TABLE local_note(text); CREATE VIEW local_view AS SELECT 1;
+        CREATE TRIGGER local_insert INSTEAD OF INSERT ON local_view BEGIN SELECT 1; END;
+        CREATE TABLE local_clustered(id INTEGER PRIMARY KEY) WITHOUT ROWID;
+        INSERT INTO work_order(id, title) VALUES (1, 'a'), (2, 'b')""");
+    statement.executeUpdate(sql);
+    assertThat(readColumn(statement.getGeneratedKeys())).isEmpty();
+    try (PreparedStatement insert = connection.prepareStatement(sql)) {
+      insert.executeUpdate();
+      assertThat(readColumn(insert.getGeneratedKeys())).isEmpty();
+    }
+  }
+
+  @Test
+  void returnsEveryKeyOfStatementBatch() throws SQLException {
+    statement.addBatch(INSERT);
+    statement.addBatch("UPDATE work_order SET state = 'put into service'");
+    statement.addBatch(
+        "INSERT INTO main.work_order(title) VALUES ('fan') ON CONFLICT(id) DO UPDATE SET hours = 1");
+    statement.executeBatch();
+    assertThat(readColumn(statement.getGeneratedKeys()))
+        .isEqualTo(queryColumn(connection, SELECT_IDS));
+  }
+
+  @Test
+  void returnsKeyOfInsertWithReturningClause() throws SQLException {
+    try (PreparedStatement insert =
+        connection.prepareStatement(
+            INSERT + " RETURNING ?, title -- comment", RETURN_GENERATED_KEYS)) {
+      insert.setInt(1, 5);
+      insert.executeUpdate();
+      assertThat(readColumn(insert.getGeneratedKeys()))
+          .isEqualTo(queryColumn(connection, SELECT_IDS));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 700})
+  void preservesChangesAcrossCommitPoint(int rowCount) throws SQLException {
+    connection.setAutoCommit(false);
+    statement.execute(
+        """
+        WITH RECURSIVE series(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM series LIMIT 1000)
+        INSERT INTO work_order(id, title) SELECT id, id FROM series""");
+    statement.execute("UPDATE work_order SET hours = 1 WHERE id <= " + rowCount);
+    connection.commit();
+    assertThat(
+            queryColumn(
+                connection, "SELECT changes() FROM _syncline_commit_point WHERE sequence > 1000"))
+        .containsExactly(Integer.toString(rowCount));
+  }
+
+  @Test
+  void checksPreparedDropAtEachExecution() throws SQLException {
+    statement.execute("CREATE TEMP TABLE part(code)");
+    try (PreparedStatement drop = connection.prepareStatement("DROP TABLE IF EXISTS part")) {
+      drop.execute();
+      assertThatThrownBy(drop::execute).hasMessageContaining("syncline migrate");
+    }
+  }
+
+  @Test
+  void refusesTriggerThatCompletesWriteToReplicatedTable() throws SQLException {
+    statement.execute(
+        """
+        CREATE TABLE local_note(text);
+        CREATE TRIGGER local_log AFTER DELETE ON part BEGIN INSERT INTO local_note VALUES (1); END""");
+    assertThatThrownBy(
+            () ->
+                statement.execute(
+                    "CREATE TRIGGER purge AFTER INSERT ON local_note BEGIN DELETE FROM work_order; END"))
+        .hasMessageContaining("would stop all merges");
+  }
+
+  @Test
+  void beginsTransactionAtPreparedPragma() throws SQLException {
+    connection.setAutoCommit(false);
+    try (PreparedStatement pragma = connection.prepareStatement("PRAGMA defer_foreign_keys = ON")) {
+      pragma.execute();
+    }
+    statement.execute(
+        "INSERT INTO part VALUES ('p', 1); INSERT INTO work_order(id, title) VALUES (1, 'a')");
+    connection.commit();
+    assertThat(queryColumn(connection, "SELECT code FROM part")).containsExactly("p");
+  }
 }

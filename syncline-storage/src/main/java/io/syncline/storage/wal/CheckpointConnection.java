@@ -73,6 +73,13 @@ final class CheckpointConnection implements AutoCloseable {
     return handler.hasRun;
   }
 
+  /** Probes the checkpoint lock of {@code file} with a passive checkpoint. */
+  static boolean isCheckpointRunning(Path file) {
+    try (CheckpointConnection probe = new CheckpointConnection(file)) {
+      return !probe.runPassiveCheckpoint();
+    }
+  }
+
   /** Returns false if another checkpoint is running. */
   boolean runPassiveCheckpoint() {
     return database.checkpointWal();

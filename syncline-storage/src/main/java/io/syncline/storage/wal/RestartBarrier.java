@@ -45,6 +45,16 @@ public final class RestartBarrier implements AutoCloseable {
     return isEffective;
   }
 
+  public boolean isCheckpointRunning() {
+    return CheckpointConnection.isCheckpointRunning(file);
+  }
+
+  /** Ends the read transaction. No write is safe until {@link #trySetBarrier} succeeds again. */
+  public void suspendBarrier() {
+    isEffective = false;
+    reader.clearBarrier();
+  }
+
   /** Clears the barrier, and runs the automatic checkpoint that it has kept from completing. */
   public void clearBarrier() {
     isSet = false;

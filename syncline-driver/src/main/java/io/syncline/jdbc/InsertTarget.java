@@ -1,0 +1,49 @@
+package io.syncline.jdbc;
+
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.sql.TokenCursor;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/** The table or view of an insert. {@code schemaName} is empty for an unqualified name. */
+record InsertTarget(String schemaName, String tableName) {
+  /** Returns empty if {@code statement} is not an insert. */
+  static Optional<InsertTarget> findTarget(SqlStatement statement) {
+    if (statement.getKind() != StatementKind.DATA_CHANGE || !statement.containsSequence("INTO")) {
+      return Optional.empty();
+    }
+    TokenCursor cursor = new TokenCursor(statement.getTokens());
+    cursor.skipPast("INTO");
+    String firstName = cursor.readToken().getName();
+    return Optional.of(
+        cursor.skipIfAt(".")
+            ? new InsertTarget(firstName, cursor.readToken().getName())
+            : new InsertTarget("", firstName));
+  }
+
+  List<String> listKeyColumns(SynclineConnection connection) throws SQLException {
+    return connection.queryTexts(
+        "SELECT name FROM " + formatPragmaCall("table_info") + " WHERE pk ORDER BY pk",
+        listArguments());
+  }
+
+  /** Returns whether it is a table whose primary key is the rowid, or that declares none. */
+  boolean hasRowidKey(SynclineConnection connection) throws SQLException {
+    return !connection
+            .queryTexts("SELECT type FROM pragma_table_list(?)", tableName)
+            .contains("view")
+        && !connection
+            .queryTexts("SELECT origin FROM " + formatPragmaCall("index_list"), listArguments())
+            .contains("pk");
+  }
+
+  private String formatPragmaCall(String pragmaName) {
+    return "pragma_" + pragmaName + (schemaName.isEmpty() ? "(?)" : "(?, ?)");
+  }
+
+  private String[] listArguments() {
+    return schemaName.isEmpty() ? new String[] {tableName} : new String[] {tableName, schemaName};
+  }
+}
