@@ -1,7 +1,6 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
-import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
@@ -11,6 +10,7 @@ import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +27,7 @@ final class BackgroundSync implements AutoCloseable {
   private final ConflictMonitor conflicts;
   private final NettyRuntime runtime = new NettyRuntime(1);
   private final ListenerQueue listeners = new ListenerQueue();
+  private @Nullable EmbeddedEnvironment environment;
   private volatile @Nullable DeviceNode node;
   private boolean isWatching;
 
@@ -34,6 +35,13 @@ final class BackgroundSync implements AutoCloseable {
   BackgroundSync(Site site, ConflictMonitor conflicts) {
     this.conflicts = conflicts;
     this.site = site;
+  }
+
+  void reportChanges(MergeResult result) {
+    MergeResult copy = new MergeResult(); // The caller can still add to its result.
+    copy.addResult(result);
+    listeners.postChanges(copy);
+    listeners.postConflictCheck(conflicts);
   }
 
   void addListener(SiteListener listener) {
@@ -68,6 +76,7 @@ final class BackgroundSync implements AutoCloseable {
     node = null;
     isWatching = false;
     if (runningNode != null) {
+      Objects.requireNonNull(environment).limitLockWaits();
       runningNode.close();
     }
   }
@@ -90,9 +99,9 @@ final class BackgroundSync implements AutoCloseable {
 
   private DeviceNode getNode() {
     if (node == null) {
-      node =
-          new DeviceNode(
-              runtime.createEnvironment(site.getClock()), site, SyncSettings.DEFAULT, new Relay());
+      environment =
+          new EmbeddedEnvironment(runtime.createEnvironment(site.getClock()), this::reportChanges);
+      node = new DeviceNode(environment, site, SyncSettings.DEFAULT, new Relay());
     }
     return node;
   }
@@ -104,14 +113,6 @@ final class BackgroundSync implements AutoCloseable {
       listeners.postProgress(progress);
       if (progress.phase() == SyncProgress.Phase.PUSH) {
         listeners.postConflictCheck(conflicts); // A seal lists the edits that had already lost.
-      }
-    }
-
-    @Override
-    public void onMerge(MergeResult result, VersionVector appliedVector) {
-      if (!result.getChangedTables().isEmpty()) {
-        listeners.postChanges(result);
-        listeners.postConflictCheck(conflicts);
       }
     }
 

@@ -32,7 +32,7 @@ final class BarrierBusyHandler extends BusyHandler {
     try {
       boolean isProbeDue = previousCallCount % POLLS_PER_PROBE == POLLS_PER_PROBE - 1;
       boolean canRetry =
-          isProbeDue && barrier.isCheckpointRunning() ? awaitCheckpoint() : pauseBeforeRetry();
+          (isProbeDue && barrier.isCheckpointRunning()) ? awaitCheckpoint() : pauseBeforeRetry();
       return canRetry ? 1 : 0;
     } catch (SynclineException e) {
       LoggerFactory.getLogger(BarrierBusyHandler.class).warn("cannot wait for the write lock", e);

@@ -1,6 +1,7 @@
 package io.syncline.jdbc;
 
-import io.syncline.core.row.RowKey;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.value.Value;
 import io.syncline.storage.merge.MergeResult;
 import java.util.List;
 import java.util.Objects;
@@ -25,16 +26,23 @@ public final class ChangeSet {
 
   /**
    * Returns the distinct primary keys in {@code tableName}, each as its Long, Double, String or
-   * byte[] values in key order. Empty if there are more than {@value MergeResult#MAX_KEY_COUNT}, or
-   * after a snapshot; reload the table then.
+   * byte[] values in key order. Empty if there are more than {@value MergeResult#MAX_KEY_COUNT},
+   * after a snapshot, a migration or a failed merge, and if a key column has no type or a collation
+   * other than BINARY; reload the table then. As in SQL, the letter case of {@code tableName} is
+   * ignored.
    */
   public Optional<List<List<Object>>> findKeys(String tableName) {
+    String storedName =
+        getTableNames().stream()
+            .filter(name -> SqlText.isSameName(name, tableName))
+            .findFirst()
+            .orElse(tableName);
     return result
-        .findChangedKeys(tableName)
+        .findChangedKeys(storedName)
         .map(keys -> keys.stream().distinct().map(ChangeSet::toObjects).toList());
   }
 
-  private static List<Object> toObjects(RowKey key) {
-    return key.getValues().stream().map(value -> Objects.requireNonNull(value.toObject())).toList();
+  private static List<Object> toObjects(List<Value> key) {
+    return key.stream().map(value -> Objects.requireNonNull(value.toObject())).toList();
   }
 }

@@ -48,6 +48,10 @@ record CheckedSql(String text, Access access, @Nullable SqlStatement definition)
     ROLLBACK,
     SAVEPOINT,
     /** RELEASE or ROLLBACK TO. */
-    END_SAVEPOINT
+    END_SAVEPOINT;
+
+    boolean isMaintenance() {
+      return this == MAINTENANCE || this == TRANSACTIONAL_MAINTENANCE;
+    }
   }
 }

@@ -3,17 +3,18 @@ package io.syncline.jdbc;
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.ChangeReporter;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.wal.WalVerifier;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -43,10 +44,9 @@ final class SharedSite {
   private final Path directory;
   private final AtomicLong changesSinceCommitPoint = new AtomicLong();
   private final ScheduledExecutorService sampler;
-  private final WalVerifier walVerifier;
 
   /** Guarded by {@code this}. */
-  private final Replica replica;
+  private SharedDatabase database;
 
   private volatile @Nullable BackgroundSync sync;
   private int referenceCount;
@@ -56,9 +56,7 @@ final class SharedSite {
     SqliteVersion.checkVersion();
     this.key = key;
     this.directory = directory;
-    replica = Site.openReplicaOnly(directory, key.databaseFile, key.clock);
-    walVerifier = new WalVerifier(key.databaseFile);
-    sampleClock();
+    database = new SharedDatabase(directory, key.databaseFile, key.clock);
     sampler =
         Executors.newSingleThreadScheduledExecutor(task -> createDaemon(task, "syncline-clock"));
     var unused =
@@ -103,8 +101,27 @@ final class SharedSite {
     return thread;
   }
 
-  WalVerifier getWalVerifier() {
-    return walVerifier;
+  /** Returns the open {@code data.db}, after reopening it if another file has taken its path. */
+  synchronized SharedDatabase getDatabase() {
+    if (!isClosed && database.getLockMonitor().isDatabaseReplaced()) {
+      try (SharedDatabase unused = replaceDatabase()) {
+        reportChanges(ChangeReporter.createAllTablesResult(getCatalog()));
+      }
+    }
+    return database;
+  }
+
+  private SharedDatabase replaceDatabase() {
+    SharedDatabase previous = database;
+    database = new SharedDatabase(directory, key.databaseFile, key.clock);
+    return previous;
+  }
+
+  private void reportChanges(MergeResult result) {
+    BackgroundSync openSync = sync;
+    if (openSync != null && !sampler.isShutdown()) {
+      openSync.reportChanges(result);
+    }
   }
 
   Path getDatabaseFile() {
@@ -118,7 +135,21 @@ final class SharedSite {
   /**
    * Pins the site, then applies the migrations and held edits up to the pin that it has received.
    */
-  synchronized void pinSchema(int version) {
+  void pinSchema(int version) {
+    if (getDatabase()
+        .queryReplica(
+            replica ->
+                replica.getSchema().getVersion() == version
+                    && replica.getSchema().getPin().equals(OptionalInt.of(version)))) {
+      return;
+    }
+    try (Replica replica = Replica.open(key.databaseFile, key.clock)) {
+      replica.getChangeReporter().setListener(this::reportChanges);
+      pinSchema(replica, version);
+    }
+  }
+
+  private void pinSchema(Replica replica, int version) {
     ReplicaSchema schema = replica.getSchema();
     schema.setPin(version);
     if (schema.getVersion() < version) {
@@ -132,16 +163,17 @@ final class SharedSite {
     }
   }
 
-  synchronized Catalog getCatalog() {
-    return replica.getSchema().getCatalog();
+  Catalog getCatalog() {
+    return getDatabase().queryReplica(replica -> replica.getSchema().getCatalog());
   }
 
-  synchronized ReplicaStatus getStatus() {
-    return replica.getStatus();
+  ReplicaStatus getStatus() {
+    return getDatabase().queryReplica(Replica::getStatus);
   }
 
-  synchronized long queryConflicts(ToLongFunction<Conflicts> query) {
-    return query.applyAsLong(new Conflicts(replica.getDatabase()));
+  long queryConflicts(ToLongFunction<Conflicts> query) {
+    return getDatabase()
+        .queryReplica(replica -> query.applyAsLong(new Conflicts(replica.getDatabase())));
   }
 
   /** Loads the network stack on first use. */
@@ -166,34 +198,17 @@ final class SharedSite {
         && changesSinceCommitPoint.getAndSet(0) >= COMMIT_POINT_CHANGE_COUNT;
   }
 
-  private synchronized void maintainOutbox() {
-    sampleClock();
+  private void maintainOutbox() {
     try {
-      if (!isClosed) {
-        replica.getOutbox().checkpointEditCount();
-        walVerifier.verifyChecksums(); // Leaves few of a merge's frames to the next save.
-      }
+      getDatabase().runMaintenance();
     } catch (SynclineException e) {
-      LOGGER.warn("cannot store the outbox's edit count; the next interval retries", e);
-    }
-  }
-
-  private synchronized void sampleClock() {
-    try {
-      if (!isClosed) {
-        replica.getOutbox().recordClockSample();
-      }
-    } catch (SynclineException e) {
-      LOGGER.warn("cannot record a clock sample; the next one will retry", e);
+      LOGGER.warn("cannot maintain the outbox; the next interval retries: {}", e.getMessage());
     }
   }
 
   private synchronized void closeReplica() {
-    sampleClock();
     isClosed = true;
-    try (replica) {
-      walVerifier.close();
-    }
+    database.close();
   }
 
   private static Path findDatabaseFile(Path directory, Clock clock) {

@@ -5,6 +5,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.LockWaitLimit;
 import io.syncline.storage.sqlite.SqlClock;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -50,13 +52,14 @@ final class SynclineConnection extends JDBC4Connection {
 
   private @Nullable PreparedStatement lastRowidQuery;
 
-  private SynclineConnection(SharedSite site, ConnectionOptions options) throws SQLException {
+  private SynclineConnection(SharedSite site, SharedDatabase database, ConnectionOptions options)
+      throws SQLException {
     super(
         ConnectionOptions.URL_PREFIX + options.directory(),
         Database.toUri(site.getDatabaseFile()),
         options.createSqliteProperties());
     this.site = site;
-    transactions = new TransactionControl(this, site, openQueries);
+    transactions = new TransactionControl(this, site, database, openQueries);
     guard = new StatementGuard(this, transactions::recordOtherDatabase);
     isInitialized = true;
     getDatabase()._exec(Database.ENABLE_FULL_FSYNC_SQL);
@@ -67,11 +70,13 @@ final class SynclineConnection extends JDBC4Connection {
     SharedSite site = null;
     try {
       site = SharedSite.acquire(options.directory(), clock);
-      options.schemaVersion().ifPresent(site::pinSchema);
+      IntConsumer pinner = site::pinSchema;
+      LockWaitLimit.runWithLimit(
+          options::busyTimeoutMillis, () -> options.schemaVersion().ifPresent(pinner));
       if (options.isSyncEnabled()) {
         site.getSync().startWatching();
       }
-      Connection connection = new SynclineConnection(site, options);
+      Connection connection = new SynclineConnection(site, site.getDatabase(), options);
       site = null;
       return connection;
     } catch (SynclineException e) {

@@ -42,6 +42,7 @@ final class TransactionControl {
   private final SharedSite site;
   private final OpenQueries openQueries;
   private final WalRestartControl restarts;
+  private final ConnectionLocks locks;
 
   /** Whether the application has started a transaction and has not ended it. */
   private boolean isTransactionExpected;
@@ -62,7 +63,11 @@ final class TransactionControl {
   private boolean isSerializable = true;
   private long reportedChangeCount;
 
-  TransactionControl(SynclineConnection connection, SharedSite site, OpenQueries openQueries)
+  TransactionControl(
+      SynclineConnection connection,
+      SharedSite site,
+      SharedDatabase sharedDatabase,
+      OpenQueries openQueries)
       throws SQLException {
     database = connection.getDatabase();
     beginStatement = new JDBC4PreparedStatement(connection, "BEGIN").pointer;
@@ -72,7 +77,8 @@ final class TransactionControl {
     this.openQueries = openQueries;
     restarts =
         new WalRestartControl(
-            connection, site.getDatabaseFile(), openQueries, site.getWalVerifier());
+            connection, site.getDatabaseFile(), openQueries, sharedDatabase.getWalVerifier());
+    locks = new ConnectionLocks(connection, sharedDatabase.getLockMonitor());
   }
 
   /** Call before the connection closes. */
@@ -135,7 +141,7 @@ final class TransactionControl {
     } finally {
       endRestartProtection();
     }
-    if (isMaintenance(access)) {
+    if (access.isMaintenance()) {
       return result;
     }
     if (access == Access.BEGIN) {
@@ -157,6 +163,9 @@ final class TransactionControl {
   }
 
   void rollbackTransaction() throws SQLException {
+    if (isTransactionExpected) {
+      locks.checkWrite();
+    }
     isRollbackPending = true;
     tryStatement(rollbackStatement);
     isRollbackPending = false;
@@ -191,7 +200,7 @@ final class TransactionControl {
         }
 
         T result =
-            !isImmediate && (!isReadOnly || isMaintenance(access))
+            !isImmediate && (!isReadOnly || access.isMaintenance())
                 ? restarts.callProtected(sql, statement)
                 : statement.call();
         if (access == Access.BEGIN) {
@@ -231,6 +240,11 @@ final class TransactionControl {
     if (!isTransactionExpected) {
       isImmediate = false;
       savepointNames.clear();
+      locks.prepareTransaction();
+    } else if (access == Access.WRITE) {
+      locks.checkWrite();
+    } else if (access != Access.READ) {
+      locks.checkCommit();
     }
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
@@ -263,14 +277,18 @@ final class TransactionControl {
         result = statement.call();
       } catch (SQLException e) {
         if (e.getErrorCode() == Codes.SQLITE_CONSTRAINT) {
+          locks.checkCommit();
           tryStatement(commitStatement);
         }
         throw e;
       }
+      locks.checkCommit();
       database._exec("COMMIT");
       return result;
     } catch (SQLException | RuntimeException | Error e) {
-      rollbackTransaction();
+      if (!database.isClosed()) {
+        rollbackTransaction();
+      }
       throw e;
     }
   }
@@ -319,10 +337,6 @@ final class TransactionControl {
             + Text.format(RESTORE_CHANGES_SQL, database.changes()));
     reportedChangeCount += database.total_changes() - previousCount;
     return true;
-  }
-
-  private static boolean isMaintenance(Access access) {
-    return access == Access.MAINTENANCE || access == Access.TRANSACTIONAL_MAINTENANCE;
   }
 
   private void reportCommit(boolean isDeferred) throws SQLException {

@@ -148,7 +148,7 @@ final class WalRestartControl implements AutoCloseable {
 
   private boolean writesMainDatabase(CheckedSql statement) throws SQLException {
     if (statement.access() != CheckedSql.Access.WRITE) {
-      return statement.access() == CheckedSql.Access.MAINTENANCE;
+      return statement.access().isMaintenance();
     }
     try (PreparedStatement query =
             new JDBC4PreparedStatement(connection, "EXPLAIN " + statement.text());

@@ -144,4 +144,59 @@ class EmbeddingTest extends FleetTestBase {
       assertThat(queryColumn(plain, "SELECT * FROM syncline_restamping")).isEmpty();
     }
   }
+
+  @Test
+  void reportsStoredKeysAndRaisedPin() throws Exception {
+    fleet.publishMigration(
+        "CREATE TABLE Gauge(size REAL PRIMARY KEY); CREATE TABLE tag(name TEXT PRIMARY KEY COLLATE RTRIM)");
+    Path directory = fleet.joinDevice("reader");
+    BlockingQueue<ChangeSet> changeSets = new LinkedBlockingQueue<>();
+    try (Syncline reader = Syncline.open(directory, 2);
+        Syncline writer = Syncline.open(fleet.joinDevice("writer"));
+        Connection connection = writer.openConnection()) {
+      reader.addListener(
+          new SiteListener() {
+            @Override
+            public void onChange(ChangeSet changes) {
+              changeSets.add(changes);
+            }
+          });
+      executeSql(
+          connection, "BEGIN; INSERT INTO Gauge VALUES (2); INSERT INTO tag VALUES ('a '); COMMIT");
+      writer.syncOnce().get();
+      reader.syncOnce().get();
+      ChangeSet changes = changeSets.take();
+      assertThat(changes.findKeys("GAUGE")).contains(List.of(List.of(2.0)));
+      assertThat(changes.findKeys("tag")).isEmpty();
+
+      fleet.publishMigration("UPDATE work_order SET hours = hours * 60");
+      while (reader.getStatus().latestSchemaVersion() < 3) {
+        reader.syncOnce().get();
+      }
+      reader.stopSync();
+      Syncline.open(directory, 3).close();
+      assertThat(changeSets.take().findKeys("work_order")).isEmpty();
+    }
+  }
+
+  @Test
+  void ignoresQuotesThatLocalRenameRewrites() throws Exception {
+    fleet.publishMigration(
+        """
+        CREATE TABLE job(id INTEGER PRIMARY KEY, code, state CHECK (state IN ("open", 'open', "it's")));
+        CREATE UNIQUE INDEX open_job ON job(code) WHERE state = "open";
+        CREATE VIEW open_jobs AS SELECT 'state', "state" FROM job WHERE state = "open";""");
+    try (Syncline site = Syncline.open(fleet.joinDevice("laptop"));
+        Connection connection = site.openConnection()) {
+      executeSql(
+          connection, "CREATE TABLE local_draft(a, b); ALTER TABLE local_draft DROP COLUMN b");
+      assertThat(site.getStatus().drift()).isEmpty();
+      fleet.publishMigration("ALTER TABLE job ADD note");
+      while (site.getStatus().latestSchemaVersion() < 3) {
+        site.syncOnce().get();
+      }
+      assertThat(site.getStatus().schemaVersion()).isEqualTo(3);
+      assertThat(site.getStatus().drift()).isEmpty();
+    }
+  }
 }

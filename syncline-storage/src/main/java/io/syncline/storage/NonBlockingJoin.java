@@ -22,12 +22,16 @@ public final class NonBlockingJoin {
         new SnapshotCrossCheck(replica, clock)
             .checkJoin(
                 snapshotFile,
-                () -> {
-                  Optional<MergeResult> joined =
-                      replica.getSnapshotLoader().tryJoinSnapshot(snapshotFile);
-                  isLoaded.set(joined.isPresent());
-                  return joined.orElseGet(MergeResult::new);
-                });
+                () ->
+                    replica
+                        .getChangeReporter()
+                        .callAndReport(
+                            () -> {
+                              Optional<MergeResult> joined =
+                                  replica.getSnapshotLoader().tryJoinSnapshot(snapshotFile);
+                              isLoaded.set(joined.isPresent());
+                              return joined.orElseGet(MergeResult::new);
+                            }));
     return isLoaded.get() ? Optional.of(result) : Optional.empty();
   }
 }

@@ -19,6 +19,7 @@ import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStart;
@@ -70,6 +71,7 @@ public final class Replica implements AutoCloseable {
   private final WalManager walManager;
   private final WriteScheduler scheduler;
   private final SealPreparer sealPreparer;
+  private final ChangeReporter changeReporter;
   private @Nullable Merger merger;
   private MergeResult unreportedResult = new MergeResult();
   private WriterMode writerMode = WriterMode.readProperty();
@@ -80,6 +82,7 @@ public final class Replica implements AutoCloseable {
     this.clock = clock;
     siteId = (int) new Metadata(database).getLong(SITE_ID);
     schema = new ReplicaSchema(database, siteId, clock);
+    changeReporter = new ChangeReporter(schema);
     outbox = new Outbox(database, siteId, clock);
     sealPreparer =
         new SealPreparer(
@@ -206,6 +209,10 @@ public final class Replica implements AutoCloseable {
     return schema;
   }
 
+  public ChangeReporter getChangeReporter() {
+    return changeReporter;
+  }
+
   public Outbox getOutbox() {
     return outbox;
   }
@@ -269,7 +276,7 @@ public final class Replica implements AutoCloseable {
 
   /** Runs {@link ReplicaSchema#applyPendingMigrations}. */
   public void applyPendingMigrations() {
-    schema.applyPendingMigrations();
+    changeReporter.runAndReportMigrations(schema::applyPendingMigrations);
   }
 
   /** Runs {@link ResidualMerger#mergeBatches} in the open transaction of {@link #getDatabase}. */
@@ -297,7 +304,8 @@ public final class Replica implements AutoCloseable {
    */
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
-    return getMerger().mergeBatches(batches, start, streamOffsets);
+    return changeReporter.callAndReport(
+        () -> getMerger().mergeBatches(batches, start, streamOffsets));
   }
 
   /**
@@ -307,7 +315,10 @@ public final class Replica implements AutoCloseable {
    */
   public MergeResult replayBatches() {
     scheduler.trimIdleWal(database);
-    MergeResult result = heldBatches.isEmpty() ? new MergeResult() : getMerger().replayBatches();
+    MergeResult result =
+        heldBatches.isEmpty()
+            ? new MergeResult()
+            : changeReporter.callAndReport(() -> getMerger().replayBatches());
     result.addResult(unreportedResult);
     unreportedResult = new MergeResult();
     return result;
@@ -375,7 +386,9 @@ public final class Replica implements AutoCloseable {
   public MergeResult mergeSnapshot(Path snapshotFile) {
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
     return new SnapshotCrossCheck(this, clock)
-        .checkJoin(snapshotFile, () -> getMerger().mergeSnapshot(snapshotFile));
+        .checkJoin(
+            snapshotFile,
+            () -> changeReporter.callAndReport(() -> getMerger().mergeSnapshot(snapshotFile)));
   }
 
   /**
@@ -401,8 +414,11 @@ public final class Replica implements AutoCloseable {
         .checkRebuild(
             snapshotFile,
             () ->
-                getMerger()
-                    .rebuildFromSnapshot(snapshotFile, () -> sealEdits(clockCheck), removalCheck));
+                changeReporter.callAndReport(
+                    () ->
+                        getMerger()
+                            .rebuildFromSnapshot(
+                                snapshotFile, () -> sealEdits(clockCheck), removalCheck)));
   }
 
   /** Returns a row's merged and sealed timestamps with the values that the table holds. */
@@ -426,6 +442,11 @@ public final class Replica implements AutoCloseable {
 
   public SnapshotLoader getSnapshotLoader() {
     return getMerger().getSnapshotLoader();
+  }
+
+  /** Runs {@link RowRepairer#applyRepairs}. */
+  public MergeResult applyRepairs(List<RowRepair> repairs) {
+    return changeReporter.callAndReport(() -> getRepairer().applyRepairs(repairs));
   }
 
   public RowRepairer getRepairer() {

@@ -72,7 +72,7 @@ final class SnapshotCrossCheck {
         new ScanPosition(tableId, false, RowKey.MINIMUM),
         isSampled ? JOIN_BYTE_LIMIT : Long.MAX_VALUE);
     MergeResult result = join.get();
-    forEachRepairGroup(repairs -> replica.getRepairer().applyRepairs(repairs));
+    forEachRepairGroup(repairs -> replica.applyRepairs(repairs));
     return result;
   }
 

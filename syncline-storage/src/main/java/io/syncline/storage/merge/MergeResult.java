@@ -1,6 +1,10 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Affinity;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.core.value.Value.IntegerValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,7 +21,7 @@ public final class MergeResult {
   /** Beyond this many rows of a table, a result names only the table. */
   public static final int MAX_KEY_COUNT = 1_000;
 
-  private final Map<String, List<RowKey>> changedKeys = new TreeMap<>();
+  private final Map<String, List<List<Value>>> changedKeys = new TreeMap<>();
   private final Set<String> replacedTables = new HashSet<>();
   private long appliedEditCount;
   private long heldEditCount;
@@ -44,10 +48,10 @@ public final class MergeResult {
   }
 
   /**
-   * Returns the keys that received changes. Empty if they exceed {@link #MAX_KEY_COUNT}, or if a
-   * snapshot has replaced the table.
+   * Returns the keys that received changes. Empty if they exceed {@link #MAX_KEY_COUNT}, if any row
+   * can have changed, or if a key has several spellings.
    */
-  public Optional<List<RowKey>> findChangedKeys(String tableName) {
+  public Optional<List<List<Value>>> findChangedKeys(String tableName) {
     return Optional.of(changedKeys.getOrDefault(tableName, List.of()))
         .filter(keys -> keys.size() <= MAX_KEY_COUNT && !replacedTables.contains(tableName));
   }
@@ -77,21 +81,39 @@ public final class MergeResult {
     failedBatchCount++;
   }
 
-  void addReplacedTable(String tableName) {
+  /** Records that any row of the table can have changed. */
+  public void addReplacedTable(String tableName) {
     replacedTables.add(tableName);
-    addChangedKeys(tableName, Stream.empty());
+    addKeyValues(tableName, Stream.empty());
   }
 
   void addChangedKeys(TableChanges changes) {
     if (!changes.rows().isEmpty()) {
-      addChangedKeys(
-          changes.table().getName(),
-          changes.rows().stream().map(row -> row.key().toStoredKey(changes.table())));
+      addChangedKeys(changes.table(), changes.rows().stream().map(row -> row.key()));
     }
   }
 
-  void addChangedKeys(String tableName, Stream<RowKey> newKeys) {
-    List<RowKey> keys = changedKeys.computeIfAbsent(tableName, name -> new ArrayList<>());
+  void addChangedKeys(Table table, Stream<RowKey> newKeys) {
+    if (table.hasAmbiguousKey()) {
+      addReplacedTable(table.getName()); // A RowKey has neither the old nor the new spelling.
+    } else {
+      addKeyValues(table.getName(), newKeys.map(key -> getStoredValues(table, key)));
+    }
+  }
+
+  private static List<Value> getStoredValues(Table table, RowKey key) {
+    List<Value> values = new ArrayList<>(key.toStoredKey(table).getValues());
+    for (int index = 0; index < values.size(); index++) {
+      if (table.getKeyColumns().get(index).affinity() == Affinity.REAL
+          && values.get(index) instanceof IntegerValue integer) {
+        values.set(index, Value.ofReal((double) integer.value()));
+      }
+    }
+    return values;
+  }
+
+  private void addKeyValues(String tableName, Stream<List<Value>> newKeys) {
+    List<List<Value>> keys = changedKeys.computeIfAbsent(tableName, name -> new ArrayList<>());
     newKeys.limit(MAX_KEY_COUNT + 1L - keys.size()).forEach(keys::add);
   }
 
@@ -103,6 +125,6 @@ public final class MergeResult {
     replacedTables.addAll(other.replacedTables);
     other.editCountsByWriter.forEach(
         (choice, editCount) -> editCountsByWriter.merge(choice, editCount, Long::sum));
-    other.changedKeys.forEach((tableName, keys) -> addChangedKeys(tableName, keys.stream()));
+    other.changedKeys.forEach((tableName, keys) -> addKeyValues(tableName, keys.stream()));
   }
 }

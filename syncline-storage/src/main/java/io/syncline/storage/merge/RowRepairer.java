@@ -107,7 +107,7 @@ public final class RowRepairer {
       case REPLACE -> {
         replaceRow(compared, Objects.requireNonNull(repair.other()));
         differences.addDifference(repair, true, stores.clock.getEpochMillis());
-        result.addChangedKeys(compared.table().getName(), Stream.of(compared.key()));
+        result.addChangedKeys(compared.table(), Stream.of(compared.key()));
         result.addAppliedEdits(1);
       }
       case REPLICATE -> {

@@ -83,7 +83,7 @@ final class TableReplacer {
   private void changeRows(String sql, MergeResult result) {
     database.forEachRow(
         sql + " RETURNING " + joinNames(table.getKeyColumns()),
-        row -> result.addChangedKeys(table.getName(), Stream.of(readKey(row))));
+        row -> result.addChangedKeys(table, Stream.of(readKey(row))));
   }
 
   private RowKey readKey(Statement row) {

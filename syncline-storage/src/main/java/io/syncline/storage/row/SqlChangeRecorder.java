@@ -8,6 +8,7 @@ import io.syncline.storage.page.RowEditor;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
+import io.syncline.storage.wal.WriteLocks;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -87,6 +88,7 @@ public final class SqlChangeRecorder implements AutoCloseable {
   public List<RowChanges> recordChanges(Runnable work) {
     List<RecordedRows> changes = new ArrayList<>();
     database.runAndRollBack(
+        () -> WriteLocks.beginWithPinnedSnapshot(database),
         () -> {
           database.runAndRollBack(
               () -> {

@@ -247,8 +247,17 @@ public final class Database implements AutoCloseable {
 
   /** Runs {@code work} in a write transaction, or in a savepoint if one is open, and undoes it. */
   public void runAndRollBack(Runnable work) {
+    runAndRollBack(() -> execute("BEGIN IMMEDIATE"), work);
+  }
+
+  /** Like {@link #runAndRollBack(Runnable)}, where {@code begin} runs BEGIN IMMEDIATE. */
+  public void runAndRollBack(Runnable begin, Runnable work) {
     boolean isNested = isInTransaction();
-    execute(isNested ? "SAVEPOINT nested" : "BEGIN IMMEDIATE");
+    if (isNested) {
+      execute("SAVEPOINT nested");
+    } else {
+      begin.run();
+    }
     callAndEnd(
         () -> {
           work.run();
@@ -369,7 +378,12 @@ public final class Database implements AutoCloseable {
   private <T> T callScheduled(TransactionScheduler transactionScheduler, Supplier<T> work) {
     transactionScheduler.beginTransaction(this);
     try {
-      return callAndEnd(work, () -> execute("COMMIT"));
+      return callAndEnd(
+          work,
+          () -> {
+            transactionScheduler.checkCommit(this);
+            execute("COMMIT");
+          });
     } finally {
       transactionScheduler.endTransaction(this);
     }

@@ -47,7 +47,8 @@ public final class WalGuard implements AutoCloseable {
     for (long waitedNanos = 0;
         !tryBeginTransaction(database, begin, beforeTruncation);
         waitedNanos += WriteLocks.pauseBeforeRetry(waitedNanos)) {
-      if (TimeUnit.NANOSECONDS.toMillis(waitedNanos) > WriteLocks.readBusyTimeoutMillis(database)) {
+      if (TimeUnit.NANOSECONDS.toMillis(waitedNanos)
+          > WriteLocks.applyWaitLimit(WriteLocks.readBusyTimeoutMillis(database))) {
         throw new StorageException(
             file,
             new SQLiteException(

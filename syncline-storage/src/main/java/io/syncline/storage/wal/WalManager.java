@@ -155,7 +155,11 @@ public final class WalManager implements AutoCloseable {
       // A running checkpoint clears the barrier when it ends, unless this transaction retains it.
       releaseBarrier();
       try {
-        WriteLocks.beginTransaction(database, timeoutMillis - waitedMillis);
+        if (isSnapshotPinned) {
+          WriteLocks.beginWithPinnedSnapshot(database);
+        } else {
+          WriteLocks.beginTransaction(database, timeoutMillis - waitedMillis);
+        }
       } finally {
         retainBarrier();
       }
@@ -174,7 +178,7 @@ public final class WalManager implements AutoCloseable {
         return -1;
       }
       waitedMillis += attemptMillis;
-      if (waitedMillis >= timeoutMillis || !isCheckpointLarge()) {
+      if (waitedMillis >= WriteLocks.applyWaitLimit(timeoutMillis) || !isCheckpointLarge()) {
         break;
       }
       try (CheckpointConnection probe = new CheckpointConnection(file)) {

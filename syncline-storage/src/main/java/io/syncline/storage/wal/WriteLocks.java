@@ -1,12 +1,15 @@
 package io.syncline.storage.wal;
 
+import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.LockWaitLimit;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Takes SQLite's write lock by polling, because its busy handler sleeps for up to 100 ms. */
-final class WriteLocks {
+public final class WriteLocks {
+  private static final long CHECKPOINT_PROBE_MILLIS = 50;
   private static final long MIN_POLL_NANOS = 50_000;
   private static final long MAX_POLL_NANOS = 10_000_000;
 
@@ -35,7 +38,8 @@ final class WriteLocks {
           database.execute("BEGIN IMMEDIATE");
           return;
         } catch (StorageException e) {
-          if (!e.isBusy() || TimeUnit.NANOSECONDS.toMillis(waitedNanos) >= timeoutMillis) {
+          if (!e.isBusy()
+              || TimeUnit.NANOSECONDS.toMillis(waitedNanos) >= applyWaitLimit(timeoutMillis)) {
             throw e;
           }
         }
@@ -43,6 +47,34 @@ final class WriteLocks {
     } finally {
       database.executeScript("PRAGMA busy_timeout = " + previousTimeoutMillis);
     }
+  }
+
+  /**
+   * Runs BEGIN IMMEDIATE for a caller that holds a snapshot.
+   *
+   * @throws PageWriteAbortedException if a blocking checkpoint holds the lock, since it waits for
+   *     that snapshot
+   */
+  public static void beginWithPinnedSnapshot(Database database) {
+    long timeoutMillis = readBusyTimeoutMillis(database);
+    boolean wasCheckpointRunning = false;
+    for (long waitedMillis = 0;
+        waitedMillis < applyWaitLimit(timeoutMillis);
+        waitedMillis += CHECKPOINT_PROBE_MILLIS) {
+      if (tryBeginTransaction(database, CHECKPOINT_PROBE_MILLIS)) {
+        return;
+      }
+      boolean isCheckpointRunning = CheckpointConnection.isCheckpointRunning(database.getFile());
+      if (isCheckpointRunning && wasCheckpointRunning) {
+        throw new PageWriteAbortedException("a client's checkpoint holds the write lock");
+      }
+      wasCheckpointRunning = isCheckpointRunning;
+    }
+    beginTransaction(database, 0);
+  }
+
+  static long applyWaitLimit(long timeoutMillis) {
+    return Math.min(timeoutMillis, LockWaitLimit.getLimitMillis().getAsLong());
   }
 
   static long readBusyTimeoutMillis(Database database) {

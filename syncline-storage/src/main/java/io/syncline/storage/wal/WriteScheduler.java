@@ -1,10 +1,15 @@
 package io.syncline.storage.wal;
 
 import io.syncline.core.time.Clock;
+import io.syncline.storage.page.file.LockMonitor;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
 import io.syncline.storage.sqlite.TransactionScheduler;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 
 /**
  * Begins every write transaction of a replica, and leaves the write lock to applications between
@@ -32,8 +37,10 @@ public final class WriteScheduler implements TransactionScheduler {
   /** The earliest time since which a client can have been waiting. */
   private long waitStartMillis;
 
+  private boolean isCacheStale;
   private long acquireMillis;
   private long releaseMillis;
+  private BooleanSupplier hasLostLocks = () -> false;
 
   /** {@code sleeper} blocks the calling thread for the given nanoseconds. */
   public WriteScheduler(WalManager walManager, Clock clock, LongConsumer sleeper) {
@@ -63,6 +70,7 @@ public final class WriteScheduler implements TransactionScheduler {
   @Override
   public void beginTransaction(Database database) {
     awaitWaitingWriters();
+    hasLostLocks = LockMonitor.watchLocks(database.getFile());
     walManager.beginTransaction(database);
     acquireMillis = getNowMillis();
     if (getRemainingPauseMillis() <= 0) {
@@ -71,9 +79,24 @@ public final class WriteScheduler implements TransactionScheduler {
   }
 
   @Override
+  public void checkCommit(Database database) {
+    if (hasLostLocks.getAsBoolean()) {
+      isCacheStale = true;
+      throw new StorageException(
+          database.getFile(),
+          new SQLiteException(LockMonitor.LOCK_LOSS_PROBLEM, SQLiteErrorCode.SQLITE_BUSY));
+    }
+  }
+
+  @Override
   public void endTransaction(Database database) {
     releaseMillis = getNowMillis();
     walManager.endTransaction(database);
+    if (isCacheStale) {
+      // ROLLBACK adopts other processes' commits without invalidating the page cache.
+      database.executeScript("PRAGMA shrink_memory");
+      isCacheStale = false;
+    }
   }
 
   /** Returns when each client that earlier transactions have blocked for long has retried. */

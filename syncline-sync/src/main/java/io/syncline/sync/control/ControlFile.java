@@ -44,13 +44,15 @@ final class ControlFile {
   }
 
   /**
-   * Fails while a process of the previous release has the site open. Every Syncline process, and no
+   * Fails while a process of the previous release has the site open. Every syncing process, and no
    * application's own client, keeps {@code control.db} open, and it is the first file to be
    * upgraded.
    */
   static void checkNoOlderProcess(Path file, Clock clock) {
     for (int attempt = 1;
-        hasEarlierVersion(file, clock) && DatabaseFiles.isInUse(file);
+        hasEarlierVersion(file, clock)
+            && (DatabaseFiles.isInUse(file)
+                || OlderDrivers.isConnected(file.resolveSibling("data.db"), clock));
         attempt++) {
       if (attempt == MAX_EXCLUSIVE_ATTEMPT_COUNT) {
         throw new SynclineException(

@@ -49,7 +49,7 @@ final class RepairWriter {
   private static MergeResult writeRows(Replica replica, List<RowRepair> repairs) {
     MergeResult result;
     try {
-      result = replica.getRepairer().applyRepairs(repairs);
+      result = replica.applyRepairs(repairs);
     } catch (StorageException e) {
       if (!e.isCorrupt()) {
         throw e;
@@ -58,7 +58,7 @@ final class RepairWriter {
           .map(repair -> repair.compared().table().getName())
           .distinct()
           .forEach(replica.getRepairer()::rebuildIndexes);
-      result = replica.getRepairer().applyRepairs(repairs);
+      result = replica.applyRepairs(repairs);
     }
     if (result.hasProgress()) {
       replica.getQuarantine().retryFailedBatches();

@@ -1,5 +1,7 @@
 package io.syncline.sync.protocol;
 
+import com.github.luben.zstd.util.Native;
+import io.syncline.core.SynclineException;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
@@ -39,7 +41,11 @@ public final class NodeServices {
     this.environment = environment;
     this.site = site;
     this.settings = settings;
-    Supplier<StreamLog> logOpener = site::openLog;
+    Supplier<StreamLog> logOpener =
+        () -> {
+          loadCompressionLibrary();
+          return site.openLog();
+        };
     control = new ControlService(environment, site.getControlStore(), settings.heartbeatMillis());
     log = new LogService(environment, logOpener, settings.logReaderCount());
     replica = createReplicaWorker("replica");
@@ -97,7 +103,10 @@ public final class NodeServices {
     StorageWorker<Replica> worker =
         new StorageWorker<>(
             environment.createWorker(name),
-            () -> site.openReplica().setExecutors(environment.createStorageExecutors()),
+            () -> {
+              loadCompressionLibrary();
+              return environment.configureReplica(site.openReplica());
+            },
             Replica::close);
     worker.setFailureListener(
         failure ->
@@ -210,6 +219,18 @@ public final class NodeServices {
       log.getHeads()
           .listMissing(applied)
           .forEach(gap -> log.skipStream(gap.streamId(), gap.endOffset()));
+    }
+  }
+
+  /** A failure here can be retried. One in zstd's class initializers lasts until the JVM exits. */
+  private static void loadCompressionLibrary() {
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new SynclineException(
+          "cannot load zstd's native library; check that java.io.tmpdir has free space: "
+              + e.getMessage(),
+          e);
     }
   }
 }

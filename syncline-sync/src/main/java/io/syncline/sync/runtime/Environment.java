@@ -1,6 +1,7 @@
 package io.syncline.sync.runtime;
 
 import io.syncline.core.time.Clock;
+import io.syncline.storage.Replica;
 import io.syncline.storage.merge.StorageExecutors;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -35,6 +36,11 @@ public interface Environment {
   /** Returns the threads for one replica's merges and checkpoints. */
   default StorageExecutors createStorageExecutors() {
     return StorageExecutors.PARALLEL.withCheckpointExecutor(createSerialExecutor("checkpoint"));
+  }
+
+  /** Configures a replica that one of the node's workers has just opened. */
+  default Replica configureReplica(Replica replica) {
+    return replica.setExecutors(createStorageExecutors());
   }
 
   /** Returns empty if writes to the files in {@code directory} cannot be observed. */

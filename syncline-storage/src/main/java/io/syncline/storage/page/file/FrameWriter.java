@@ -154,6 +154,7 @@ final class FrameWriter {
     int[] stagedPageNumbers = staged.getPageNumbers();
     int[] pageNumbers = Arrays.copyOf(stagedPageNumbers, stagedPageNumbers.length + 1);
     pageNumbers[stagedPageNumbers.length] = 1;
+    lock.checkLocks();
     database.getWalIndex().addFrames(state.frameCount(), pageNumbers);
     try {
       staged.appendCommitFrame(firstPage, pageCount);

@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileLock;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file on which SQLite holds locks. On POSIX, closing any descriptor of a file releases all of
  * the process's locks on it, so the descriptors stay open and reachable until the file is unlinked.
- * They are never used through a FileChannel, which an interrupt would close.
+ * They are never read or written through a FileChannel, which an interrupt would close.
  */
 final class LockPreservingFile implements PositionalFile {
   private static final int MAX_DESCRIPTOR_COUNT = 8;
@@ -35,6 +36,9 @@ final class LockPreservingFile implements PositionalFile {
   private final @Nullable Object inode;
 
   private final Descriptor[] descriptors;
+
+  /** Guarded by the first descriptor. */
+  private @Nullable FileLock sharedLock;
 
   /** One file position, guarded by this object's monitor. */
   private final class Descriptor {
@@ -94,7 +98,7 @@ final class LockPreservingFile implements PositionalFile {
     }
   }
 
-  private static @Nullable Object readInode(Path file) throws IOException {
+  static @Nullable Object readInode(Path file) throws IOException {
     return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 
@@ -181,6 +185,17 @@ final class LockPreservingFile implements PositionalFile {
   public void releaseFile() throws IOException {
     if (inode == null) {
       closeDescriptors();
+    }
+  }
+
+  /** Takes a read lock on the byte at {@code position}, replacing that of an earlier call. */
+  boolean tryLockShared(long position) throws IOException {
+    synchronized (descriptors[0]) {
+      if (sharedLock != null) {
+        sharedLock.release();
+      }
+      sharedLock = descriptors[0].getHandle().getChannel().tryLock(position, 1, true);
+      return sharedLock != null;
     }
   }
 

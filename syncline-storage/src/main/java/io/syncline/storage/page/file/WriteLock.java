@@ -2,10 +2,12 @@ package io.syncline.storage.page.file;
 
 import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.LockWaitLimit;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * SQLite's write lock, for one transaction. Thread-safe; a thread that needs the lock to stay held
@@ -34,6 +36,8 @@ final class WriteLock {
   private final Database connection;
   private final Clock clock;
   private final BooleanSupplier isCheckpointRunning;
+  private final LongSupplier waitLimitMillis = LockWaitLimit.getLimitMillis();
+  private final BooleanSupplier hasLostLocks;
   private boolean isHeld;
   private long burstStartNanos;
   private long acquireNanos;
@@ -44,6 +48,7 @@ final class WriteLock {
   WriteLock(Database connection, Clock clock, BooleanSupplier isCheckpointRunning) {
     this.isCheckpointRunning = isCheckpointRunning;
     this.connection = connection;
+    hasLostLocks = LockMonitor.watchLocks(connection.getFile());
     this.clock = clock;
     pauseEndNanos = clock.getMonotonicNanos();
     releaseNanos = pauseEndNanos - MIN_PAUSE_NANOS;
@@ -76,6 +81,7 @@ final class WriteLock {
         checkpointProbeCount = isCheckpointRunning.getAsBoolean() ? checkpointProbeCount + 1 : 0;
       }
       if (waitedNanos > TIMEOUT_NANOS
+          || TimeUnit.NANOSECONDS.toMillis(waitedNanos) > waitLimitMillis.getAsLong()
           || checkpointProbeCount > 1
           || Thread.currentThread().isInterrupted()) {
         throw new PageWriteAbortedException("another connection holds the write lock");
@@ -88,6 +94,14 @@ final class WriteLock {
     acquireNanos = clock.getMonotonicNanos();
     if (acquireNanos - releaseNanos >= MIN_PAUSE_NANOS) {
       burstStartNanos = acquireNanos;
+    }
+    checkLocks();
+  }
+
+  /** Aborts if the process has lost its locks since the transaction began. */
+  void checkLocks() {
+    if (hasLostLocks.getAsBoolean()) {
+      throw new PageWriteAbortedException(LockMonitor.LOCK_LOSS_PROBLEM);
     }
   }
 

@@ -14,9 +14,11 @@ import java.util.zip.CRC32C;
 /** The replicated and capture objects as Syncline last left them, each with a checksum. */
 public final class SchemaBaseline {
   private final Database database;
+  private final DoubleQuotedStrings doubleQuotedStrings;
 
   public SchemaBaseline(Database database) {
     this.database = database;
+    doubleQuotedStrings = new DoubleQuotedStrings(database);
   }
 
   public static void createTables(Database database) {
@@ -73,7 +75,7 @@ public final class SchemaBaseline {
             "INSERT INTO _syncline_schema_object VALUES (?, ?, ?)",
             object.getKey(),
             object.tableName(),
-            computeChecksum(object));
+            computeChecksum(object.sql()));
       }
     }
   }
@@ -115,9 +117,9 @@ public final class SchemaBaseline {
   }
 
   /** Ignores index masks, and quotes, which SQLite adds to names when a rename is undone. */
-  private static long computeChecksum(SchemaObject object) {
+  private static long computeChecksum(String sql) {
     return computeChecksum(
-        IndexMasks.removeMasks(object.sql()).replace("\"", "").getBytes(StandardCharsets.UTF_8));
+        IndexMasks.removeMasks(sql).replace("\"", "").getBytes(StandardCharsets.UTF_8));
   }
 
   private static long computeChecksum(byte[] bytes) {
@@ -127,9 +129,24 @@ public final class SchemaBaseline {
   }
 
   /** An expected object. */
-  public record Entry(String tableName, long checksum) {
+  public final class Entry {
+    private final String tableName;
+    private final long checksum;
+
+    private Entry(String tableName, long checksum) {
+      this.tableName = tableName;
+      this.checksum = checksum;
+    }
+
+    public String tableName() {
+      return tableName;
+    }
+
     public boolean matches(SchemaObject object) {
-      return checksum == computeChecksum(object);
+      return checksum == computeChecksum(object.sql())
+          || doubleQuotedStrings
+              .listOriginals(object.sql())
+              .anyMatch(sql -> checksum == computeChecksum(sql));
     }
   }
 }

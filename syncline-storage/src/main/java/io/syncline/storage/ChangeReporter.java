@@ -1,0 +1,88 @@
+package io.syncline.storage;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.StorageException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports a replica's changed rows on the thread that committed them, so that no later failure or
+ * cancellation can lose the report.
+ */
+public final class ChangeReporter {
+  private final ReplicaSchema schema;
+  private @Nullable Consumer<MergeResult> listener;
+
+  ChangeReporter(ReplicaSchema schema) {
+    this.schema = schema;
+  }
+
+  /** {@code listener} must not block. */
+  public void setListener(@Nullable Consumer<MergeResult> listener) {
+    this.listener = listener;
+  }
+
+  /** Returns a result in which any row can have changed. */
+  public static MergeResult createAllTablesResult(Catalog catalog) {
+    MergeResult result = new MergeResult();
+    catalog.getLiveTables().forEach(table -> result.addReplacedTable(table.getName()));
+    return result;
+  }
+
+  /** Runs {@code merge}, which writes through the merge connection and can fail after a commit. */
+  public MergeResult callAndReport(Supplier<MergeResult> merge) {
+    if (listener == null) {
+      return merge.get();
+    }
+    Catalog catalog = schema.getCatalog();
+    long dataVersion = readDataVersion();
+    MergeResult result = null;
+    try {
+      result = merge.get();
+      return result;
+    } finally {
+      if (result != null) {
+        reportChanges(result);
+      } else if (mayHaveCommitted(dataVersion)) {
+        reportChanges(createAllTablesResult(catalog));
+      }
+    }
+  }
+
+  /** Runs {@code migrations}. Their cascades and triggers can change any table. */
+  void runAndReportMigrations(Runnable migrations) {
+    if (listener == null) {
+      migrations.run();
+      return;
+    }
+    int version = schema.getVersion();
+    try {
+      migrations.run();
+    } finally {
+      if (schema.getVersion() != version) {
+        reportChanges(createAllTablesResult(schema.getCatalog()));
+      }
+    }
+  }
+
+  private void reportChanges(MergeResult result) {
+    if (listener != null && !result.getChangedTables().isEmpty()) {
+      listener.accept(result);
+    }
+  }
+
+  private boolean mayHaveCommitted(long dataVersion) {
+    try {
+      return readDataVersion() != dataVersion;
+    } catch (StorageException e) {
+      return true;
+    }
+  }
+
+  private long readDataVersion() {
+    return schema.getDatabase().queryLong("PRAGMA data_version");
+  }
+}

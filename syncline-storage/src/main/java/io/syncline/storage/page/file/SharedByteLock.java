@@ -1,0 +1,110 @@
+package io.syncline.storage.page.file;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read lock that SQLite takes once and holds until the process's last connection closes. Only
+ * Linux shows a process its own locks; elsewhere the lock is assumed to be held.
+ */
+final class SharedByteLock implements AutoCloseable {
+  private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
+  private static final Path INFO_DIRECTORY = Path.of("/proc/self/fdinfo");
+
+  private final Path file;
+  private final boolean isWritable;
+  private final long offset;
+  private final @Nullable Object inode;
+
+  /**
+   * Matches the range of a lock on the file. Null if locks are not observable, or after closing.
+   */
+  private @Nullable Pattern rangePattern;
+
+  /** The descriptor through which the lock was last held. */
+  private @Nullable String descriptor;
+
+  SharedByteLock(Path file, boolean isWritable, long offset) throws IOException {
+    this.file = file;
+    this.isWritable = isWritable;
+    this.offset = offset;
+    inode = LockPreservingFile.readInode(file);
+    if (Files.isDirectory(INFO_DIRECTORY)) {
+      rangePattern = Pattern.compile(":" + Files.getAttribute(file, "unix:ino") + " (\\d+) (\\d+)");
+      if (!isHeld(rangePattern)) {
+        rangePattern = null;
+      }
+    }
+  }
+
+  boolean isFileReplaced() {
+    return inode != null && !hasSameInode(file);
+  }
+
+  /** Takes the lock again and returns true if it was released. */
+  boolean restoreLock() throws IOException {
+    if (rangePattern == null || isHeld(rangePattern)) {
+      return false;
+    }
+    if (!isFileReplaced() && !LockPreservingFile.openFile(file, isWritable).tryLockShared(offset)) {
+      throw new IOException("they were released, and another process holds an exclusive lock");
+    }
+    return true;
+  }
+
+  private boolean isHeld(Pattern pattern) throws IOException {
+    if (descriptor != null && holdsLock(descriptor, pattern)) {
+      return true;
+    }
+    String[] candidates = DESCRIPTOR_DIRECTORY.toFile().list();
+    if (candidates == null) {
+      throw new IOException("cannot list " + DESCRIPTOR_DIRECTORY);
+    }
+    for (String candidate : candidates) {
+      if (hasSameInode(DESCRIPTOR_DIRECTORY.resolve(candidate)) && holdsLock(candidate, pattern)) {
+        descriptor = candidate;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean holdsLock(String candidate, Pattern pattern) throws IOException {
+    File infoFile = INFO_DIRECTORY.resolve(candidate).toFile();
+    // Unlike a channel, this stream ignores an interrupt.
+    try (FileInputStream input = new FileInputStream(infoFile)) {
+      return pattern
+          .matcher(new String(input.readAllBytes(), StandardCharsets.US_ASCII))
+          .results()
+          .anyMatch(
+              range ->
+                  Long.parseLong(range.group(1)) <= offset
+                      && offset <= Long.parseLong(range.group(2)));
+    } catch (IOException e) {
+      if (infoFile.exists()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private boolean hasSameInode(Path path) {
+    try {
+      return Objects.equals(inode, LockPreservingFile.readInode(path));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    rangePattern = null;
+  }
+}
