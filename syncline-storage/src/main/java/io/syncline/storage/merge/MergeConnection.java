@@ -52,6 +52,11 @@ final class MergeConnection implements AutoCloseable {
     return connection;
   }
 
+  /** Call after a rollback to a savepoint, which can reload the schema. */
+  void hideTriggers() {
+    triggerFilter.hideTriggers();
+  }
+
   void checkTriggersHidden() {
     triggerFilter.checkTriggersHidden();
   }

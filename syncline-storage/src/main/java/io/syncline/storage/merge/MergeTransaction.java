@@ -5,20 +5,16 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.row.Horizon;
-import io.syncline.storage.schema.definition.TableOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Applies or holds received batches inside one transaction. */
@@ -154,49 +150,8 @@ final class MergeTransaction {
     stores.advanceClock(maxClock);
   }
 
-  /**
-   * Lets a local trigger read the merged rows of its parents and of the tables without triggers.
-   * Keeps the creation order if sorting would move a delete before a trigger that may read the row.
-   */
-  private List<Table> sortForLocalTriggers(DecodedBatches decoded) {
-    List<Table> tables = decoded.listTables(catalog);
-    Set<Integer> triggeredTableIds = stores.getTriggeredTableIds();
-    if (triggeredTableIds.isEmpty() || tables.size() < 2) {
-      return tables;
-    }
-    List<Table> sortedTables =
-        TableOrder.sortParentsFirst(
-            stores.database,
-            tables.stream()
-                .sorted(Comparator.comparing(table -> triggeredTableIds.contains(table.getId())))
-                .toList(),
-            Table::getName);
-    int minLaterTriggeredId = Integer.MAX_VALUE;
-    for (int index = sortedTables.size() - 1; index >= 0; index--) {
-      Table table = sortedTables.get(index);
-      if (table.getId() > minLaterTriggeredId && decoded.hasDeletes(table)) {
-        return tables;
-      }
-      if (triggeredTableIds.contains(table.getId())) {
-        minLaterTriggeredId = Math.min(minLaterTriggeredId, table.getId());
-      }
-    }
-    return sortedTables;
-  }
-
   private void writeRows(List<Batch> batches) {
-    try (DecodedBatches decoded = stores.createDecodedBatches();
-        ChangeWriter writer = new ChangeWriter(stores, catalog)) {
-      decoded.selectBatches(batches);
-      writer.prepareMerge();
-      decoded.foldRows(
-          sortForLocalTriggers(decoded),
-          changes -> {
-            writer.writeReceivedRows(changes);
-            result.addChangedKeys(changes);
-          });
-      writer.flushWrites();
-    }
+    result.addResult(new OrderedRowWriter(stores, catalog, batches).writeRows());
   }
 
   private void checkSchemaHash(BatchHeader header) {

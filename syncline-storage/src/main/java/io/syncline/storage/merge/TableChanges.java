@@ -41,6 +41,21 @@ record TableChanges(
     }
   }
 
+  /** Returns only the deleted rows if {@code selectsDeletes}, and otherwise everything else. */
+  TableChanges selectRows(boolean selectsDeletes) {
+    TableChanges selected =
+        new TableChanges(
+            table, new ArrayList<>(), new ArrayList<>(), selectsDeletes ? List.of() : droppedRows);
+    forEachRow(
+        (row, unfolded) -> {
+          if ((row.deleteTime() != null && !row.isVisible()) == selectsDeletes) {
+            selected.rows.add(row);
+            selected.unfoldedRows.addAll(unfolded);
+          }
+        });
+    return selected;
+  }
+
   /** Folds in a change whose key is not less than the previous one's. */
   void addChange(RowState change) {
     RowState live = separateDroppedCells(change);

@@ -3,6 +3,7 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
@@ -68,6 +69,7 @@ final class BrokenLocalObjects {
             .ifPresent(obstacles::add);
       }
     }
+    obstacles.addAll(SiteObjects.listRemovedObjects(database));
     return obstacles;
   }
 
@@ -135,7 +137,24 @@ final class BrokenLocalObjects {
             Text.format(
                 "SELECT * FROM %s LIMIT %d",
                 quoteIdentifier(object.name()), object.isView() ? 0 : 1))
+        .or(() -> findQuotedDroppedColumn(object))
         .filter(error -> error.contains("no such column") || error.contains("no such table"));
+  }
+
+  /** SQLite reads a double-quoted name as a string once its column is gone. */
+  private Optional<String> findQuotedDroppedColumn(SchemaObject object) {
+    if (!object.isView()) {
+      return Optional.empty();
+    }
+    return catalog.getTables().stream()
+        .flatMap(
+            table ->
+                table.getColumns().stream()
+                    .filter(column -> table.isDropped() || column.isDropped()))
+        .map(Column::name)
+        .distinct()
+        .flatMap(name -> ReferenceRules.findQuotedReferenceError(database, object, name).stream())
+        .findFirst();
   }
 
   private Optional<String> findError(String sql) {

@@ -11,6 +11,7 @@ import io.syncline.storage.schema.definition.MaskedIndexes;
 import io.syncline.storage.schema.definition.ReferenceRules;
 import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.step.StepRunner;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import java.util.List;
@@ -117,7 +118,10 @@ public final class MigrationRunner {
       runWithoutCapture(
           catalog,
           catalog,
-          () -> migration.getTrailingSteps().forEach(step -> database.executeScript(step.sql())));
+          () ->
+              migration
+                  .getTrailingSteps()
+                  .forEach(step -> StepRunner.executeSql(database, step.sql())));
       SchemaTable.reloadSchema(database);
       checkLocalTriggers(catalog);
     }

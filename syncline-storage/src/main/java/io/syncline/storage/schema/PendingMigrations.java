@@ -90,6 +90,16 @@ public final class PendingMigrations {
     }
   }
 
+  /** Like {@link #runMigrations}, but also adapts the site's own objects. */
+  void runSiteMigrations(List<Migration> migrations) {
+    try {
+      new SiteObjects(schema).runPreservingObjects(migrations, () -> runMigrations(migrations));
+    } catch (RuntimeException e) {
+      schema.discardInspection();
+      throw e;
+    }
+  }
+
   /** Sets the function that merges a migration's residual batches in its transaction. */
   public void setResidualMerger(Consumer<List<Batch>> residualMerger) {
     this.residualMerger = residualMerger;
@@ -130,6 +140,7 @@ public final class PendingMigrations {
   private boolean needsOwnTransaction(Migration migration) {
     return !migration.getResidualEffects().batches().isEmpty()
         || new StagedEdits(database).hasEdits(migration)
+        || !SiteObjects.listReplacedTables(migration).isEmpty()
         || !new DropArchive(schema).findDrops(migration).isEmpty();
   }
 
@@ -195,7 +206,7 @@ public final class PendingMigrations {
     if (firstVersion == schema.getVersion() + 1
         && firstVersion + group.size() - 1 <= getTargetVersion()) {
       new DropArchive(schema).writeArchive(group.get(0));
-      runMigrations(group);
+      runSiteMigrations(group);
     }
   }
 

@@ -10,8 +10,6 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.schema.definition.SchemaBaseline;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
@@ -108,9 +106,7 @@ public final class ReplicaSchema implements SchemaHistory {
     if (isCaptureIncomplete()) {
       database.runInTransaction(this::restoreCaptureObjects);
     }
-    if (!inspectSchema().getUnreplicatedObjects().isEmpty() && isMigrationDue()) {
-      dropCollidingIndexes();
-    }
+
     pendingMigrations.applyAll();
     if (getVersion() > startVersion && startVersion > 0) {
       findBrokenLocalObjects()
@@ -280,18 +276,5 @@ public final class ReplicaSchema implements SchemaHistory {
             || current.hasVersionDependentIndex()
             || !Capture.isCurrent(database))
         && current.getDrift().isEmpty();
-  }
-
-  /** An index holds no data, so a published object takes over the name of one of this site. */
-  private void dropCollidingIndexes() {
-    int targetVersion = Math.min(getLatestVersion(), getPin().orElse(Integer.MAX_VALUE));
-    try (Database target =
-        MigrationPlanner.createEmptyCopy(getMigrations().subList(0, targetVersion))) {
-      inspectSchema().getUnreplicatedObjects().stream()
-          .filter(
-              object ->
-                  object.isIndex() && SchemaObject.find(target, "index", object.name()).isPresent())
-          .forEach(index -> index.drop(database));
-    }
   }
 }

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Fires new local triggers for the stored rows of a table by deleting and inserting one row at a
  * time. The original insertion order is unknown, so a trigger sees all other rows, except those of
- * child tables whose triggers later write the same local table.
+ * child tables whose triggers later write the same local table, and the later rows for {@link
+ * PeerQueries}.
  */
 final class StoredRowReplay {
   private final Database database;
@@ -134,6 +135,9 @@ final class StoredRowReplay {
       database.executeScript("DELETE FROM main." + quoteIdentifier(child.tableName));
     }
     copyRows();
+    if (PeerQueries.hasOnlyPeerQueries(triggers)) {
+      database.executeScript("DELETE FROM main." + quoteIdentifier(tableName));
+    }
     triggers.forEach(trigger -> database.executeScript(trigger.sql()));
     reinsertRows();
     triggers.forEach(trigger -> trigger.drop(database));

@@ -6,8 +6,10 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
@@ -59,6 +61,37 @@ public final class ReferenceRules {
       }
     }
     return obstacles;
+  }
+
+  /** Creates the index or trigger {@code object} if it compiles, and returns whether it did. */
+  public static boolean tryCreateObject(Database database, SchemaObject object) {
+    if (findCompileError(database, object.sql()).isPresent()) {
+      return false;
+    } else if (object.isIndex()) {
+      MaskedIndexes.createIndex(database, object.sql());
+      return true;
+    }
+    database.executeScript(object.sql());
+    boolean canCompile = findBrokenObjects(database, List.of(object)).isEmpty();
+    if (!canCompile) {
+      object.drop(database);
+    }
+    return canCompile;
+  }
+
+  /**
+   * Returns the error that {@code view} would have if SQLite never read {@code "columnName"} as a
+   * string.
+   */
+  public static Optional<String> findQuotedReferenceError(
+      Database database, SchemaObject view, String columnName) {
+    String strictSql = replaceDoubleQuotes(view, columnName);
+    if (strictSql.equals(view.sql())) {
+      return Optional.empty();
+    }
+    TokenCursor cursor = SqlStatement.parse(strictSql).skipObjectName();
+    cursor.skipPast("AS");
+    return findCompileError(database, strictSql.substring(cursor.readToken().start()));
   }
 
   /** Returns why this connection cannot build {@code index}, such as an application's function. */

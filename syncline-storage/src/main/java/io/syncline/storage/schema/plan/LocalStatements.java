@@ -22,6 +22,7 @@ final class LocalStatements {
   private final List<MigrationScript.Entry> trailingEntries = new ArrayList<>();
   private final TransformTriggers transformTriggers;
   private final LocalDataFlow dataFlow;
+  private final EarlyLocalReads earlyReads;
   private boolean isLeading = true;
   private OptionalInt residualIndex = OptionalInt.empty();
 
@@ -30,6 +31,7 @@ final class LocalStatements {
     this.draft = draft;
     this.diagnostics = diagnostics;
     transformTriggers = new TransformTriggers(draft, trailingEntries);
+    earlyReads = new EarlyLocalReads(draft);
   }
 
   TransformTriggers getTransformTriggers() {
@@ -50,16 +52,20 @@ final class LocalStatements {
   }
 
   /** Records that {@code statement}, the last one so far, can cause residual edits. */
-  void recordResidualStatement(SqlStatement statement) {
+  void recordResidualStatement(SqlStatement statement, boolean isCopy) {
+    earlyReads.traceResidualStatement(statement, trailingEntries.size(), isCopy);
     residualIndex = OptionalInt.of(trailingEntries.size());
     transformTriggers.traceResidualStatement(statement);
   }
 
   /** Call after the last statement, and before the methods that return results. */
-  void finishScript() {
+  void finishScript(List<TableSuccession.Successor> successors) {
     transformTriggers.checkUpdateCoverage(diagnostics);
     if (residualIndex.isPresent()) {
-      residualIndex = OptionalInt.of(transformTriggers.coverEarlyFills(residualIndex.getAsInt()));
+      int mergeIndex =
+          earlyReads.chooseMergeIndex(
+              residualIndex.getAsInt(), trailingEntries, successors, diagnostics);
+      residualIndex = OptionalInt.of(transformTriggers.coverEarlyFills(mergeIndex));
     }
   }
 
@@ -74,6 +80,7 @@ final class LocalStatements {
       (isLeading ? leadingEntries : trailingEntries).add(entry);
       dataFlow.traceLocalStatement(statement, !isLeading);
       transformTriggers.traceLocalStatement(statement);
+      earlyReads.traceLocalEntry(entry, trailingEntries.size() - 1);
       if (statement.getKind().isDefinition()) {
         transformTriggers.invalidateDefinitions();
       }

@@ -152,8 +152,7 @@ public final class MigrationPlanner implements AutoCloseable {
       Migration migration =
           new Migration(
               header,
-              new StepPlanner(nextSchema, catalog, target, diagnostics)
-                  .planSteps(draft.getLocalStatements()),
+              new StepPlanner(nextSchema, catalog, target, diagnostics).planSteps(draft),
               target.catalog(),
               ResidualEffects.NONE);
       checkSize(migration, diagnostics);

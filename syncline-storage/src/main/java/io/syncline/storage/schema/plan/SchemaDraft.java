@@ -10,6 +10,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.ReferenceRules;
 import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.step.ForeignKeyActions;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.Collection;
@@ -35,6 +36,7 @@ public final class SchemaDraft implements AutoCloseable {
   private final LocalDataFlow localDataFlow;
   private final LocalStatements localStatements;
   private final ScriptSession session;
+  private final RebuiltTableObjects rebuiltTableObjects;
   private boolean dependsOnRows;
 
   /**
@@ -60,6 +62,7 @@ public final class SchemaDraft implements AutoCloseable {
     definitionTracer = new DefinitionTracer(objects, session, dataTracer, diagnostics);
     localDataFlow = new LocalDataFlow(objects, previous, diagnostics);
     localStatements = new LocalStatements(objects, localDataFlow, diagnostics);
+    rebuiltTableObjects = new RebuiltTableObjects(objects, previous, diagnostics);
   }
 
   /** Runs one statement and records its obstacles. Returns false if it could not run. */
@@ -97,7 +100,7 @@ public final class SchemaDraft implements AutoCloseable {
     }
     session.finishScript();
     localDataFlow.checkTrailingReads();
-    localStatements.finishScript();
+
     SchemaObject.readTemporaryObjects(database).stream()
         .filter(SchemaObject::isTable)
         .map(table -> objects.findLineage(table.name()))
@@ -105,15 +108,21 @@ public final class SchemaDraft implements AutoCloseable {
         .forEach(objects::removeLineage);
     List<TableSuccession.Successor> tables =
         new TableSuccession(objects, evaluator, diagnostics).findSuccessors();
+    localStatements.finishScript(tables);
     tables.stream()
         .filter(table -> table.previous() == null)
         .forEach(table -> recordNewTable(table.lineage()));
+    rebuiltTableObjects.restoreObjects(tables);
     return new TargetSchemaBuilder(
             objects, previous, evaluator, definitionTracer.getLocations(), diagnostics)
-        .buildSchema(tables);
+        .buildSchema(tables, rebuiltTableObjects.listKeptNames());
   }
 
-  public LocalStatements getLocalStatements() {
+  RebuiltTableObjects getRebuiltTableObjects() {
+    return rebuiltTableObjects;
+  }
+
+  LocalStatements getLocalStatements() {
     return localStatements;
   }
 
@@ -167,6 +176,7 @@ public final class SchemaDraft implements AutoCloseable {
     } else if (!entry.getKind().isDefinition()) {
       session.executeStatement(entry);
     } else if (new StatementRules(objects, diagnostics).checkStatement(statement)) {
+      rebuiltTableObjects.traceDefinition(entry);
       localStatements.recordIfLocal(entry);
       dependsOnRows |= definitionTracer.applyStatement(entry);
       recordEffect(entry, "");
@@ -178,7 +188,10 @@ public final class SchemaDraft implements AutoCloseable {
 
   private void traceDataStatement(MigrationScript.Entry entry) {
     session.compileStatement(entry);
-    if (localStatements.recordIfLocal(entry)) {
+    String stepSql =
+        (session.isEnforcingForeignKeys() ? ForeignKeyActions.STEP_PREFIX : "") + entry.sql();
+    if (localStatements.recordIfLocal(
+        new MigrationScript.Entry(stepSql, entry.line(), entry.parsed(), entry.isOutline()))) {
       diagnostics.addLineEffect(entry.line(), "runs on every site, on its own rows");
       return;
     }
@@ -189,7 +202,7 @@ public final class SchemaDraft implements AutoCloseable {
       boolean isTransform = dataTracer.traceStatement(entry, session.isEnforcingForeignKeys());
       // A copy becomes residual if its target does not continue its source.
       if (!isTransform || entry.parsed().containsSequence("INTO")) {
-        localStatements.recordResidualStatement(entry.parsed());
+        localStatements.recordResidualStatement(entry.parsed(), isTransform);
       }
       recordEffect(
           entry,
@@ -200,7 +213,7 @@ public final class SchemaDraft implements AutoCloseable {
   private void recordEffect(MigrationScript.Entry entry, String effectWithoutFootprint) {
     List<String> tableNames = footprint.drainTableNames();
     if (!tableNames.isEmpty()) {
-      localStatements.recordResidualStatement(entry.parsed());
+      localStatements.recordResidualStatement(entry.parsed(), false);
       dependsOnRows = true;
       diagnostics.addLineEffect(
           entry.line(), "runs once at headquarters; " + describeMissedEdits(tableNames));

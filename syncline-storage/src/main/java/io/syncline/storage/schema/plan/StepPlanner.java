@@ -44,6 +44,7 @@ public final class StepPlanner {
   private final List<MigrationStep> steps = new ArrayList<>();
   private final Map<String, SchemaObject> targetsByKey = new HashMap<>();
   private final Set<String> suspendedKeys = new HashSet<>();
+  private final Set<String> keptKeys = new HashSet<>();
   private final Map<String, SchemaObject> renamedObjectsByKey = new HashMap<>();
   private boolean isAfterResidualEdits;
 
@@ -58,7 +59,11 @@ public final class StepPlanner {
   }
 
   /** Returns the steps, and records their changes and the obstacles in the objects that change. */
-  public List<MigrationStep> planSteps(LocalStatements localStatements) {
+  public List<MigrationStep> planSteps(SchemaDraft draft) {
+    LocalStatements localStatements = draft.getLocalStatements();
+    SchemaObject.readApplicationObjects(database).stream()
+        .filter(draft.getRebuiltTableObjects()::isKept)
+        .forEach(trigger -> keptKeys.add(trigger.getKey()));
     try {
       TableSteps tableSteps = new TableSteps(database, steps, diagnostics);
       ObjectRules rules = new ObjectRules(database, previous, target, diagnostics);
@@ -239,6 +244,7 @@ public final class StepPlanner {
               && SchemaObject.find(database, "table", object.tableName()).isPresent();
       if (!object.isTable()
           && !isOnLocalTable
+          && !keptKeys.contains(object.getKey())
           && filter.test(object)
           && (!isCurrent(object) || reorderedTriggers.contains(object))) {
         executeStep(object.getDropSql());

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Assigns permanent ids to the final objects of a draft, and rewrites them for replication. */
 final class TargetSchemaBuilder {
@@ -38,7 +39,8 @@ final class TargetSchemaBuilder {
     uniqueIndexes = new UniqueIndexes(database, previous, locations.keySet());
   }
 
-  TargetSchema buildSchema(List<TableSuccession.Successor> successors) {
+  TargetSchema buildSchema(
+      List<TableSuccession.Successor> successors, List<String> keptLocalNames) {
     int version = previous.getVersion() + 1;
     successors.forEach(
         table -> uniqueIndexes.nameConstraints(table.info(), table.lineage().getDefinition()));
@@ -70,7 +72,10 @@ final class TargetSchemaBuilder {
     Set<TableLineage> keylessTables = new HashSet<>(draft.getLineages());
     successors.forEach(successor -> keylessTables.remove(successor.lineage()));
     List<String> localNames =
-        objects.stream().filter(draft::isLocal).map(SchemaObject::name).toList();
+        Stream.concat(
+                objects.stream().filter(draft::isLocal).map(SchemaObject::name),
+                keptLocalNames.stream())
+            .toList();
     return new TargetSchema(
         new Catalog(version, tables, (int) database.queryLong("PRAGMA user_version"), localNames),
         targetTables,

@@ -83,7 +83,7 @@ final class TransformTriggers {
           .anyMatch(name -> isSameName(name, tableName));
     }
 
-    private static String readEvent(SchemaObject trigger) {
+    static String readEvent(SchemaObject trigger) {
       TokenCursor cursor = trigger.parseSql().skipObjectName();
       cursor.readUntil("INSERT", "UPDATE", "DELETE");
       return foldCase(cursor.readToken().text());
@@ -128,6 +128,13 @@ final class TransformTriggers {
             .forEach(version -> version.firingWrites.add(write));
       }
     }
+  }
+
+  /**
+   * Returns whether {@code other} has the event of {@code trigger} and writes one of its tables.
+   */
+  static boolean isReplacement(SchemaObject trigger, SchemaObject other) {
+    return new TriggerVersion(trigger, false).isReplacedBy(other);
   }
 
   /** Call for each definition of a local table, which can rename what a trigger uses. */

@@ -195,8 +195,7 @@ public final class Adoption {
       Migration migration =
           new Migration(
               createHeader(createdAtMillis, Hash.ZERO),
-              new StepPlanner(target, Catalog.EMPTY, schema, diagnostics)
-                  .planSteps(draft.getLocalStatements()),
+              new StepPlanner(target, Catalog.EMPTY, schema, diagnostics).planSteps(draft),
               schema.catalog(),
               ResidualEffects.NONE);
       schema.catalog().getLiveTables().forEach(table -> checkRowOrder(table.getName()));

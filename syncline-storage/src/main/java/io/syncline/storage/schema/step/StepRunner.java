@@ -53,9 +53,11 @@ public final class StepRunner {
     }
   }
 
-  /** Runs {@code sql} so that no stored row fails a new index or an ADD COLUMN. */
+  /** Runs the step {@code sql} so that no stored row fails a new index or an ADD COLUMN. */
   public static void executeSql(Database database, String sql) {
-    if (sql.startsWith("CREATE INDEX ")) {
+    if (sql.startsWith(ForeignKeyActions.STEP_PREFIX)) {
+      ForeignKeyActions.executeStatement(database, sql);
+    } else if (sql.startsWith("CREATE INDEX ")) {
       MaskedIndexes.createIndex(database, sql);
     } else if (!sql.startsWith("ALTER TABLE ") || !tryAddColumnUnchecked(database, sql)) {
       database.executeScript(sql);

@@ -1,0 +1,75 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.isSameName;
+
+import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
+import io.syncline.storage.schema.definition.SchemaObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Recognizes a trigger's queries on its own table that match NEW only by equality of one column, as
+ * in {@code category = NEW.category}. Every insertion order is valid for them. A lookup such as
+ * {@code id = NEW.parent_id} needs one particular row to exist.
+ */
+final class PeerQueries {
+  private static final String[] EQUALITY_OPERATORS = {"=", "==", "!=", "<>", "IS"};
+
+  private PeerQueries() {}
+
+  /** Returns whether {@code triggers} query their table, and only in that way. */
+  static boolean hasOnlyPeerQueries(List<SchemaObject> triggers) {
+    List<List<Token>> queries = new ArrayList<>();
+    for (SchemaObject trigger : triggers) {
+      List<Token> tokens = trigger.parseSql().getTokens();
+      for (int index = 1; index < tokens.size(); index++) {
+        if (tokens.get(index - 1).matchesAny("FROM", "JOIN", ",", ".")
+            && tokens.get(index).isIdentifier()
+            && trigger.belongsTo(tokens.get(index).getName())) {
+          queries.add(readQuery(tokens.subList(index, tokens.size())));
+        }
+      }
+    }
+    return !queries.isEmpty() && queries.stream().allMatch(PeerQueries::isPeerQuery);
+  }
+
+  /**
+   * Returns {@code tokens} up to the end of their query, without NOT and qualifiers other than NEW.
+   */
+  private static List<Token> readQuery(List<Token> tokens) {
+    List<Token> query = new ArrayList<>();
+    int depth = 0;
+    for (TokenCursor cursor = new TokenCursor(tokens);
+        cursor.hasNext() && depth >= 0 && !cursor.isAt(";"); ) {
+      Token token = cursor.readToken();
+      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+      if (cursor.skipIfAt(".") ? isNewRow(token) : !token.matches("NOT")) {
+        query.add(token);
+      }
+    }
+    return query;
+  }
+
+  private static boolean isPeerQuery(List<Token> query) {
+    return query.stream().anyMatch(PeerQueries::isNewRow)
+        && IntStream.range(0, query.size() - 1)
+            .filter(index -> isNewRow(query.get(index)))
+            .allMatch(
+                index ->
+                    isSameColumnTest(query, index - 2, index + 1)
+                        || isSameColumnTest(query, index + 1, index + 3));
+  }
+
+  private static boolean isSameColumnTest(List<Token> query, int leftIndex, int rightIndex) {
+    return leftIndex >= 0
+        && rightIndex < query.size()
+        && query.get(leftIndex + 1).matchesAny(EQUALITY_OPERATORS)
+        && isSameName(query.get(leftIndex).getName(), query.get(rightIndex).getName());
+  }
+
+  private static boolean isNewRow(Token token) {
+    return token.isIdentifier() && isSameName(token.getName(), "new");
+  }
+}

@@ -1,0 +1,118 @@
+package io.syncline.storage.schema.plan;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.isSameName;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.ReferenceRules;
+import io.syncline.storage.schema.definition.SchemaObject;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps the published local triggers and indexes that only the DROP TABLE of a rebuild removes. A
+ * migration tool does not know of them, so it does not create them again.
+ */
+final class RebuiltTableObjects {
+  private final DraftObjects draft;
+  private final Catalog previous;
+  private final Diagnostics diagnostics;
+
+  /** The previous version's objects that the file has not dropped or replaced, by folded name. */
+  private final Map<String, SchemaObject> objectsByName = new LinkedHashMap<>();
+
+  private final Set<String> detachedNames = new HashSet<>();
+  private final Set<String> keptKeys = new HashSet<>();
+  private final Set<String> droppedNames = new HashSet<>();
+
+  RebuiltTableObjects(DraftObjects draft, Catalog previous, Diagnostics diagnostics) {
+    this.draft = draft;
+    this.previous = previous;
+    this.diagnostics = diagnostics;
+    draft.getObjects().stream()
+        .filter(object -> object.isLocal() && draft.findLineage(object.tableName()) != null)
+        .forEach(object -> objectsByName.put(foldCase(object.name()), object));
+  }
+
+  /** Call for each definition, before the draft runs it. */
+  void traceDefinition(MigrationScript.Entry entry) {
+    SqlStatement statement = entry.parsed();
+    String name = foldCase(statement.getObjectName());
+    switch (entry.getKind()) {
+      case DROP_TABLE, DROP_VIEW -> droppedNames.add(name);
+      case DROP_TRIGGER, DROP_INDEX, CREATE_INDEX, CREATE_TRIGGER -> objectsByName.remove(name);
+      default -> {}
+    }
+    if (entry.isRebuildDrop()) {
+      draft.getObjects().stream()
+          .filter(object -> object.belongsTo(name))
+          .forEach(object -> detachedNames.add(foldCase(object.name())));
+    } else if (entry.getKind() == StatementKind.CREATE_TRIGGER) {
+      SchemaObject trigger =
+          new SchemaObject("trigger", name, statement.getTableName(), entry.sql());
+      objectsByName
+          .values()
+          .removeIf(
+              object ->
+                  isDetached(object)
+                      && object.isTrigger()
+                      && object.belongsTo(trigger.tableName())
+                      && TransformTriggers.isReplacement(object, trigger));
+    }
+  }
+
+  /** Call after the last statement, before the target schema is built. */
+  void restoreObjects(List<TableSuccession.Successor> successors) {
+    droppedNames.removeIf(
+        name -> draft.getObjects().stream().anyMatch(object -> isSameName(object.name(), name)));
+    for (SchemaObject object : objectsByName.values()) {
+      if (!isDetached(object) || droppedNames.stream().anyMatch(name -> usesTable(object, name))) {
+        continue;
+      }
+      Table table = previous.findLiveTable(object.tableName()).orElseThrow();
+      if (object.isTrigger()
+          && successors.stream().anyMatch(successor -> table.equals(successor.previous()))) {
+        keptKeys.add(object.getKey());
+      } else if (!ReferenceRules.tryCreateObject(draft.getDatabase(), object)) {
+        diagnostics.addWarning(
+            Text.format(
+                "The rebuild drops %s, which does not compile on the new table.", object.getKey()));
+      }
+    }
+    draft.invalidateObjects();
+  }
+
+  /** Returns whether sites keep {@code object} throughout, although the draft lacks it. */
+  boolean isKept(SchemaObject object) {
+    return keptKeys.contains(object.getKey());
+  }
+
+  List<String> listKeptNames() {
+    return objectsByName.values().stream().filter(this::isKept).map(SchemaObject::name).toList();
+  }
+
+  private boolean isDetached(SchemaObject object) {
+    return detachedNames.contains(foldCase(object.name()));
+  }
+
+  /** Ignores qualifiers, because a rebuild can name its temporary table old or new. */
+  private static boolean usesTable(SchemaObject object, String tableName) {
+    for (TokenCursor cursor = object.parseSql().skipObjectName(); cursor.hasNext(); ) {
+      Token token = cursor.readToken();
+      if (token.isIdentifier() && isSameName(token.getName(), tableName) && !cursor.isAt(".")) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

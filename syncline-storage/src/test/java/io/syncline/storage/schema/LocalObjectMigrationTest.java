@@ -1,0 +1,193 @@
+package io.syncline.storage.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.schema.Obstacle;
+import io.syncline.core.util.Text;
+import io.syncline.storage.Replica;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Migrations, merges and joins keep local objects consistent with the replicated rows. */
+class LocalObjectMigrationTest {
+  private static final String SEARCH_SQL =
+      """
+      CREATE VIRTUAL TABLE local_search USING fts5(notes, content='job');
+      CREATE TRIGGER local_search_insert AFTER INSERT ON job BEGIN
+        INSERT INTO local_search(rowid, notes) VALUES (new.rowid, new.notes); END;
+      CREATE TRIGGER local_search_delete AFTER DELETE ON job BEGIN
+        INSERT INTO local_search(local_search, rowid, notes) VALUES ('delete', old.rowid, old.notes); END;
+      CREATE TRIGGER local_search_update AFTER UPDATE ON job BEGIN
+        INSERT INTO local_search(local_search, rowid, notes) VALUES ('delete', old.rowid, old.notes);
+        INSERT INTO local_search(rowid, notes) VALUES (new.rowid, new.notes); END;
+      CREATE INDEX local_search_notes ON job(notes);
+      """;
+
+  private MigrationFleet fleet;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) {
+    fleet = new MigrationFleet(directory);
+    fleet.migrate("CREATE TABLE job(code TEXT NOT NULL PRIMARY KEY, notes TEXT)");
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void keepsSearchIndexesThroughGeneratedMigrations(int seed) {
+    Random random = new Random(seed);
+    fleet.migrate(SEARCH_SQL);
+    fleet.replicas.forEach(
+        site -> site.getDatabase().executeScript(SEARCH_SQL.replace("local_search", "local_own")));
+    for (int index = 0; index < 6; index++) {
+      fleet.editRows(fleet.laptop, "INSERT INTO job VALUES ('j" + index + "', 'pump leak')");
+      fleet.syncAll();
+      String sql =
+          generateWrite(random, "a" + index)
+              + generateRebuild(random)
+              + generateWrite(random, "b" + index);
+      fleet.migrate(sql);
+      fleet.assertEqualsPlainSqlite();
+      for (Replica site : fleet.replicas) {
+        for (String name : List.of("local_search", "local_own")) {
+          assertThatCode(
+                  () ->
+                      site.getDatabase()
+                          .executeScript(
+                              Text.format(
+                                  "INSERT INTO %1$s(%1$s, rank) VALUES ('integrity-check', 1)",
+                                  name)))
+              .as("%s after %s", name, sql)
+              .doesNotThrowAnyException();
+        }
+        assertThat(
+                TestSite.queryRows(
+                    site.getDatabase(),
+                    "SELECT name FROM sqlite_schema WHERE tbl_name = 'job' AND name GLOB 'local_*'"))
+            .as(sql)
+            .hasSize(8);
+      }
+    }
+    assertThat(
+            TestSite.queryRows(
+                fleet.joinFromSnapshot().getDatabase(),
+                "SELECT count(*) FROM local_search('pump')"))
+        .isEqualTo(
+            TestSite.queryRows(fleet.plain, "SELECT count(*) FROM job WHERE notes LIKE 'pump%'"));
+  }
+
+  private static String generateWrite(Random random, String code) {
+    return List.of(
+            "",
+            "UPDATE job SET notes = notes || ' " + code + "';",
+            "INSERT INTO job VALUES ('" + code + "', 'valve');",
+            "DELETE FROM job WHERE code = (SELECT min(code) FROM job);")
+        .get(random.nextInt(4));
+  }
+
+  private static String generateRebuild(Random random) {
+    String definition =
+        Text.format(
+            "(code TEXT NOT NULL PRIMARY KEY, notes TEXT DEFAULT '%d')%s;",
+            random.nextInt(9), random.nextInt(3) == 0 ? " STRICT" : "");
+    return List.of(
+            "",
+            "CREATE TABLE copy"
+                + definition
+                + "INSERT INTO copy SELECT * FROM job; DROP TABLE job; ALTER TABLE copy RENAME TO job;",
+            "ALTER TABLE job RENAME TO old; CREATE TABLE job"
+                + definition
+                + "INSERT INTO job SELECT * FROM old; DROP TABLE old;")
+        .get(random.nextInt(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "SET NULL", "SET DEFAULT"})
+  void runsForeignKeyActions(String action) {
+    fleet.migrate(
+        Text.format(
+            """
+        CREATE TABLE local_node(id INTEGER PRIMARY KEY, parent_id DEFAULT 9 REFERENCES local_node ON DELETE %1$s ON UPDATE %1$s);
+        CREATE TABLE local_leaf(node_id DEFAULT 9 REFERENCES local_node(id) ON DELETE %1$s ON UPDATE %1$s);
+        INSERT INTO local_node VALUES (9, NULL), (1, NULL), (2, 1), (3, 2), (4, NULL), (5, 4), (6, NULL), (7, NULL);
+        INSERT INTO local_leaf SELECT id FROM local_node""",
+            action));
+    fleet.migrate(
+        """
+        PRAGMA foreign_keys = ON; DELETE FROM local_node WHERE id = 1; INSERT INTO job VALUES ('a', '');
+        UPDATE local_node SET id = 40 WHERE id = 4; REPLACE INTO local_node VALUES (6, 9);
+        PRAGMA foreign_keys = OFF; DELETE FROM local_node WHERE id = 7""");
+    fleet.joinFromSnapshot();
+    assertPlainRows("SELECT * FROM local_node");
+    assertPlainRows("SELECT * FROM local_leaf");
+  }
+
+  @Test
+  void fillsLocalTableBetweenDataStatements() {
+    String sql =
+        "INSERT INTO job VALUES ('a', 'pump'); CREATE TABLE local_copy AS SELECT * FROM job;";
+    assertThatThrownBy(() -> fleet.migrate(sql + "DELETE FROM job"))
+        .hasMessageContaining("split the file");
+    fleet.migrate(sql + "CREATE TABLE flag(id INTEGER PRIMARY KEY); INSERT INTO flag VALUES (1)");
+    assertPlainRows("SELECT * FROM local_copy");
+  }
+
+  @Test
+  void reportsObjectsThatRebuildBreaks() {
+    fleet
+        .laptop
+        .getDatabase()
+        .executeScript(SEARCH_SQL + "CREATE VIEW local_view AS SELECT \"notes\" FROM job");
+    fleet.migrate(
+        "CREATE TABLE copy(code TEXT PRIMARY KEY) STRICT; INSERT INTO copy SELECT code FROM job; DROP TABLE job; ALTER TABLE copy RENAME TO job");
+    assertThat(fleet.laptop.getSchema().findBrokenLocalObjects())
+        .extracting(Obstacle::object)
+        .contains("local_search_insert", "local_search_notes", "view local_view");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mill", "brewery"})
+  void mergesReplacedParent(String name) {
+    fleet.migrate(
+        """
+        CREATE TABLE visit(id INTEGER PRIMARY KEY, site_id REFERENCES site);
+        CREATE TABLE site(id INTEGER PRIMARY KEY, name TEXT);
+        CREATE TABLE local_name(name UNIQUE); CREATE TABLE local_visit(name);
+        CREATE TRIGGER local_add AFTER INSERT ON site BEGIN INSERT INTO local_name VALUES (new.name); END;
+        CREATE TRIGGER local_remove AFTER DELETE ON site BEGIN DELETE FROM local_name WHERE name = old.name; END;
+        CREATE TRIGGER local_first AFTER INSERT ON visit
+        WHEN NOT EXISTS (SELECT 1 FROM visit v WHERE new.site_id = v.site_id AND v.id <> new.id) BEGIN
+          INSERT INTO local_visit SELECT name FROM site WHERE id = new.site_id AND name <> 'mill'; END;
+        INSERT INTO site VALUES (1, 'mill')""");
+    fleet.editRows(
+        fleet.laptop,
+        "DELETE FROM site; INSERT INTO site VALUES (2, '"
+            + name
+            + "'); INSERT INTO visit VALUES (1, 2), (2, 2)");
+    fleet.syncAll();
+    fleet.joinFromSnapshot();
+    fleet.assertEqualsPlainSqlite();
+    assertPlainRows("SELECT * FROM local_name UNION ALL SELECT * FROM local_visit");
+  }
+
+  private void assertPlainRows(String query) {
+    for (Replica site : fleet.replicas) {
+      assertThat(TestSite.queryRows(site.getDatabase(), query))
+          .as(query)
+          .isEqualTo(TestSite.queryRows(fleet.plain, query));
+    }
+  }
+}
