@@ -5,7 +5,6 @@ restored, old edits overwrote later ones. No release had it.
 
 **Cause.** The older records were appended after the backup's, and timestamps increase along an outbox.
 
-**Fix.** If a carried record precedes one of the backup in sequence and wall time, the backup's outbox is sealed first. Cost: that
-seal has no clock check.
+**Fix.** The two outboxes are [merged in the order of time](file45-restore-seals-unchecked.md).
 
 **Tests.** `repro/operations/second_restore_redates_edits.py`.

@@ -14,6 +14,7 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -198,6 +199,101 @@ class SalvageFuzzTest {
       assertThat(successor.getStatus().pendingEditCount()).isOne();
       assertThat(successor.getStatus().quarantinedEditCount()).isOne();
       assertThat(queryRows(successor, ROWS_SQL)).isEqualTo(queryRows(depot, ROWS_SQL));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void overwritesNoLaterWriteWithWritesThatAreRecordedAgain(int seed) throws IOException {
+    Path snapshotFile = directory.resolve("successor.db");
+    depot.writeSnapshot(snapshotFile);
+    for (int index = 0; index < 200; index++) {
+      fleet.executeSql(laptop, Text.format("INSERT INTO tag VALUES ('%d', 'earlier')", index));
+      fleet.executeSql(depot, Text.format("INSERT INTO tag VALUES ('%d', 'later')", index));
+      fleet.executeSql(laptop, Text.format("INSERT INTO tag VALUES ('own%d', 'own')", index));
+    }
+    Path file = damagePages(new SplittableRandom(seed), "_syncline_outbox");
+
+    try (Replica successor = Replica.createFromSnapshot(snapshotFile, laptop.getSiteId(), fleet)) {
+      assertThat(
+              ReplicaSalvage.copyIntoSnapshot(file, successor, directory, hash -> Optional.empty()))
+          .anyMatch(loss -> loss.contains("recorded again"));
+      ReplicaFixture.mergeBatches(successor, ReplicaFixture.sealBatch(depot));
+      sendEdits(successor);
+      assertThat(queryRows(depot, "SELECT label, count(*) FROM tag GROUP BY 1"))
+          .containsExactly("'later',200", "'own',200");
+    }
+  }
+
+  /** Restores random backups, older and newer ones, between transactions and seals. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void sealsAndRedatesNothingInRepeatedRestores(int seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Path> backupFiles = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      commitTransactions(random, 2);
+      fleet.executeSql(
+          laptop, Text.format("INSERT INTO tag VALUES ('shared%d', 'earlier')", index));
+      fleet.commitBatch(depot, Text.format("INSERT INTO tag VALUES ('shared%d', 'later')", index));
+      backupFiles.add(directory.resolve("backup" + index));
+      DatabaseFiles.copyPages(laptop.getDatabase(), backupFiles.get(index));
+      if (index < 3 || random.nextInt(4) == 0) {
+        laptop.sealEdits();
+        continue;
+      }
+      Path file =
+          Files.copy(backupFiles.get(random.nextInt(index)), directory.resolve("restored" + index));
+      try (Replica previous = laptop) {
+        laptop = Replica.open(file, fleet);
+        assertThat(
+                ReplicaSalvage.copyIntoBackup(
+                    previous.getDatabase().getFile(),
+                    laptop,
+                    Files.createTempDirectory(directory, "scratch"),
+                    hash -> Optional.empty()))
+            .isEmpty();
+        assertThat(laptop.getSealedBatches().getChainHead())
+            .isEqualTo(previous.getSealedBatches().getChainHead());
+      }
+    }
+    try (Replica restored = laptop) {
+      restored.sealEdits();
+      depot.mergeBatches(restored.getSealedBatches().listBatches(0, Integer.MAX_VALUE), Map.of());
+      assertThat(queryRows(depot, "SELECT DISTINCT label FROM tag WHERE name GLOB 'shared*'"))
+          .containsExactly("'later'");
+      assertThat(queryRows(restored, "SELECT count(*) FROM tag WHERE label = 'earlier'"))
+          .containsExactly("8");
+      assertThat(queryRows(restored, ROWS_SQL))
+          .map(row -> row.replace("earlier", "later"))
+          .isEqualTo(queryRows(depot, ROWS_SQL));
+    }
+  }
+
+  @Test
+  void sealsOnlyEditsBeforeHorizonAndChecksTheirClock() throws IOException {
+    fleet.executeSql(
+        laptop, "INSERT INTO tag VALUES ('x', 'old'); " + Outbox.RECORD_COMMIT_POINT_SQL);
+    Replica headquarters = fleet.joinFrom(depot);
+    new Horizon(Timestamp.toClock(fleet.getEpochMillis() + 1), 1).storeHorizon(depot.getDatabase());
+    fleet.executeSql(laptop, "UPDATE tag SET label = 'new'");
+    Path file = damagePages(new SplittableRandom(0), "_syncline_vector");
+
+    try (Replica successor = createSuccessor()) {
+      List<Long> checkedEditCounts = new ArrayList<>();
+      ReplicaSalvage.copyIntoSnapshot(
+          file,
+          successor,
+          directory,
+          hash -> Optional.empty(),
+          outbox -> checkedEditCounts.add(outbox.getEditCount()));
+      assertThat(checkedEditCounts).containsExactly(2L);
+      assertThat(successor.getOutbox().getEditCount()).isOne();
+
+      successor.sealEdits();
+      headquarters.mergeBatches(
+          successor.getSealedBatches().listBatches(0, Integer.MAX_VALUE), Map.of());
+      assertThat(queryRows(headquarters, "SELECT * FROM tag")).containsExactly("'x','new'");
     }
   }
 

@@ -15,6 +15,8 @@ public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offs
     READING,
     /** A failed clock check against a depot whose own clock is verified. */
     REFUSAL,
+    /** A refusal by a depot whose uptime connected it to a confirmed time, without slewing. */
+    CONFIRMED_REFUSAL,
     /** A failed clock check that counts as a reading until the depot's clock is confirmed. */
     UNCONFIRMED_REFUSAL,
     /** A passed clock check. */
@@ -33,6 +35,11 @@ public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offs
 
   /** Returns the error that a check attributes to the clock. An accepted clock counts as right. */
   long getErrorMillis() {
-    return kind == Kind.REFUSAL ? offsetMillis : 0;
+    return isRefusal() ? offsetMillis : 0;
+  }
+
+  /** Returns whether this is a refusal that counts as a measurement of the clock's error. */
+  boolean isRefusal() {
+    return kind == Kind.REFUSAL || kind == Kind.CONFIRMED_REFUSAL;
   }
 }

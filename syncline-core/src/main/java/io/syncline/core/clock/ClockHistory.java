@@ -73,7 +73,7 @@ public final class ClockHistory {
    */
   private boolean isValidCheck(int spanIndex, @Nullable ClockEvent previousCheck) {
     ClockEvent check = spans.get(spanIndex).end;
-    if (check.kind() != Kind.REFUSAL) {
+    if (!check.isRefusal()) {
       return check.kind() == Kind.ACCEPTANCE;
     }
     long stepMillis = 0;
@@ -86,10 +86,34 @@ public final class ClockHistory {
         boolean isUnmoved =
             stepMillis <= Math.min(MAX_SKEW_MILLIS, changeMillis / 2)
                 && (isMeasured || (previousCheck != null && isDatedAfter(previousCheck, check)));
-        return !isUnmoved && !isDatedAfter(check, span.end);
+        return (!isUnmoved || isSlewed(previousCheck, check, span.end))
+            && !isDatedAfter(check, span.end);
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether slewing explains that a clock passed {@code acceptance} without a step. It does
+   * not if the uptime since {@code previousCheck} shows that the clock was right at {@code
+   * refusal}.
+   */
+  private static boolean isSlewed(
+      @Nullable ClockEvent previousCheck, ClockEvent refusal, ClockEvent acceptance) {
+    OptionalLong predictedMillis =
+        previousCheck == null
+            ? OptionalLong.empty()
+            : previousCheck.predictOffset(refusal.sample());
+    boolean isContradicted =
+        predictedMillis.isPresent()
+            && Math.abs(predictedMillis.getAsLong()) <= MAX_SKEW_MILLIS
+            && Math.abs(predictedMillis.getAsLong() - refusal.offsetMillis()) > MAX_SKEW_MILLIS;
+    return refusal.kind() == Kind.CONFIRMED_REFUSAL
+        && !isContradicted
+        && (previousCheck == null || !isDatedAfter(previousCheck, refusal))
+        && ClockSample.canSlew(
+            refusal.offsetMillis() - acceptance.offsetMillis(),
+            acceptance.getDepotMillis() - refusal.getDepotMillis());
   }
 
   private static boolean isDatedAfter(ClockEvent check, ClockEvent other) {

@@ -12,6 +12,17 @@ public record ClockSample(long wallMillis, Uptime uptime) {
   /** The rates of the two clocks differ by at most one part in this many. */
   private static final long DRIFT_DIVISOR = 10_000;
 
+  /** Linux slews a clock by at most 10.05 percent, and chrony by default by one part in 12. */
+  private static final long SLEW_DIVISOR = 9;
+
+  /**
+   * Returns whether slewing can change a clock's error by {@code changeMillis} within {@code
+   * elapsedMillis}. It changes the uptime equally, so {@link #measureStep} does not show it.
+   */
+  public static boolean canSlew(long changeMillis, long elapsedMillis) {
+    return Math.abs(changeMillis) <= elapsedMillis / SLEW_DIVISOR;
+  }
+
   public static ClockSample read(Clock clock) {
     Uptime uptime = clock.getUptime();
     return new ClockSample(clock.getEpochMillis(), uptime);

@@ -49,8 +49,7 @@ final class StepSolver {
    */
   List<ClockCorrection> computeCorrections() {
     ClockEvent end = spans.get(spans.size() - 1).end;
-    boolean isChecked =
-        end.kind() == ClockEvent.Kind.ACCEPTANCE || end.kind() == ClockEvent.Kind.REFUSAL;
+    boolean isChecked = end.kind() == ClockEvent.Kind.ACCEPTANCE || end.isRefusal();
     long backwardMillis = gaps.stream().mapToLong(gap -> gap.backwardStepMillis).sum();
     long endErrorMillis = isChecked ? end.getErrorMillis() : assumeEndError(backwardMillis);
     unassignedMillis = endErrorMillis - startErrorMillis + backwardMillis;
@@ -60,6 +59,7 @@ final class StepSolver {
       // A clock that was set back can pass a check although it is now slow.
       unassignedMillis -= Math.max(0, endErrorMillis - end.offsetMillis());
       closeGapsOfSlowPeriods(endErrorMillis);
+      completeEarlierCorrection(endErrorMillis);
       assignForwardSteps(endErrorMillis);
       if (unassignedMillis < 0 && endErrorMillis < -MAX_SKEW_MILLIS) {
         assignBackwardStep(-unassignedMillis); // The sizes matched only within the tolerance.
@@ -109,6 +109,23 @@ final class StepSolver {
       }
     }
     return corrections;
+  }
+
+  /**
+   * An excess over the uptime that equals the refused offset began at the right time. So the
+   * backward step before it ended the earlier error, and a pause hid a part of that step.
+   */
+  private void completeEarlierCorrection(long endErrorMillis) {
+    long hiddenMillis = endErrorMillis - unassignedMillis;
+    for (Span span : spans) {
+      if (hiddenMillis > MATCH_TOLERANCE_MILLIS
+          && Math.abs(span.getUnassignedExcessMillis() - endErrorMillis)
+              <= MATCH_TOLERANCE_MILLIS) {
+        Gap.findLastBackwardStep(gaps.subList(0, gaps.indexOf(span.gaps.get(0))), MAX_SKEW_MILLIS)
+            .ifPresent(gap -> enlargeBackwardStep(gap, hiddenMillis));
+        return;
+      }
+    }
   }
 
   /** A slow period that one gap can have ended, or begun, contains no smaller forward step. */

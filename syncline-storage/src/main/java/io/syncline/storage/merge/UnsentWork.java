@@ -7,6 +7,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.conflict.SnapshotConflicts;
 import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
@@ -14,6 +15,7 @@ import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Makes the tables show unsealed edits that were carried over from another file of the site. */
 public final class UnsentWork {
@@ -53,13 +55,21 @@ public final class UnsentWork {
         });
   }
 
-  /** Joins each edited row with its edits, as a merge of that row does. */
-  public void showEdits() {
+  /**
+   * Joins each edited row with its edits, as a merge of that row does.
+   *
+   * @param clockCheckRecorder stores a depot's clock check, if there was one. It is called only if
+   *     edits are to be sealed here.
+   */
+  public void showEdits(Consumer<Outbox> clockCheckRecorder) {
     stores.connection.callInTransaction(
         false,
         () -> {
           Catalog catalog = stores.schema.getCatalog();
-          mergeEditsBeforeHorizon(catalog);
+          if (findHorizonSequence(catalog) > 0) {
+            clockCheckRecorder.accept(stores.outbox);
+            mergeEditsBeforeHorizon(catalog);
+          }
           try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
             writer.prepareMerge();
             stores.unsealedRows.updateIndex(catalog);
@@ -77,26 +87,44 @@ public final class UnsentWork {
         });
   }
 
+  /** Returns the first commit point after the edits before the horizon, or 0 if there are none. */
+  private long findHorizonSequence(Catalog catalog) {
+    Horizon horizon = Horizon.readHorizon(stores.database);
+    long sequence = 0;
+    try (EditCursor edits = stores.outbox.readEdits(catalog)) {
+      while (edits.hasNext()) {
+        UnsealedEdit edit = edits.next();
+        if (horizon.exceedsHorizon(
+            new Horizon(edit.change().getMaxClock(), edit.schemaVersion()))) {
+          sequence = edit.sequence();
+        }
+      }
+    }
+    return sequence == 0
+        ? 0
+        : stores.database.queryLong(
+            "SELECT coalesce(min(sequence), ?) FROM main._syncline_commit_point WHERE sequence >= ?",
+            stores.outbox.getLastSequence(),
+            sequence);
+  }
+
   /**
    * An edit before the horizon can lose to a write whose clock is collected. Only a held batch gets
-   * those clocks back, so such an outbox becomes batches at once.
+   * those clocks back, so such edits become batches at once.
    */
   private void mergeEditsBeforeHorizon(Catalog catalog) {
-    try (EditCursor edits = stores.outbox.readEdits(catalog)) {
-      UnsealedEdit first = edits.hasNext() ? edits.next() : null;
-      if (first == null
-          || !Horizon.readHorizon(stores.database)
-              .exceedsHorizon(new Horizon(first.change().getMaxClock(), first.schemaVersion()))) {
-        return;
-      }
+    long maxSequence = findHorizonSequence(catalog);
+    if (maxSequence == 0) {
+      return;
     }
     SealedBatches sealedBatches = new SealedBatches(stores.database);
     long headSequence = sealedBatches.getChainHead().sequence();
     EncodedEdits.Source source =
         new EncodedEdits.Source(stores.database, stores.outbox, stores.schema, stores.siteId);
-    while (!stores.outbox.isEmpty()) {
+    for (long sealedSequence = 0; sealedSequence < maxSequence; ) {
       try (EncodedEdits encoded = new EncodedEdits(source, null)) {
-        encoded.encodeEdits(source, stores.outbox.getLastSequence(), () -> false);
+        encoded.encodeEdits(source, maxSequence, () -> false);
+        sealedSequence = encoded.getLastSequence();
         stores.outbox.removeThrough(encoded.getLastSequence(), encoded.getLastClock());
         encoded
             .getBatches()

@@ -44,6 +44,7 @@ final class ClockSamples {
 
   static void createTables(Database database) {
     database.executeScript(CREATE_EVENT_TABLE_SQL);
+    ProvisionalRefusals.extendTable(database);
     database.executeScript(
         """
         CREATE TABLE _syncline_clock_refusal(
@@ -105,6 +106,13 @@ final class ClockSamples {
 
   /** Stores a sample of the present time. Needs the write lock, so that every edit precedes it. */
   void recordEvent(Kind kind, long offsetMillis) {
+    recordEvent(kind, offsetMillis, null);
+  }
+
+  /**
+   * Takes the clock of a refusing depot as {@code depotSample}, for {@link ProvisionalRefusals}.
+   */
+  void recordEvent(Kind kind, long offsetMillis, @Nullable ClockSample depotSample) {
     ClockEvent event =
         new ClockEvent(getLastSequence(), kind, ClockSample.read(clock), offsetMillis);
     // After another process has stored an event, the earlier reading would be out of order.
@@ -112,17 +120,21 @@ final class ClockSamples {
         && lastEventId == getLastEventId()
         && !lastReading.sample().isContinuedBy(event.sample())) {
       insertEvent(lastReading);
-    } else if (findLastEvent("").filter(last -> isRepetition(last, event)).isPresent()) {
+    } else if (depotSample == null
+        && findLastEvent("").filter(last -> isRepetition(last, event)).isPresent()) {
       lastEventId = getLastEventId();
       insertEvent(event);
       database.execute("DELETE FROM _syncline_clock_event WHERE id = ?", lastEventId);
       return;
     }
     insertEvent(event);
+    if (depotSample != null) {
+      new ProvisionalRefusals(database).addRefusal(lastEventId, depotSample);
+    }
   }
 
   Optional<ClockEvent> findLastCheck() {
-    return findLastEvent("WHERE kind IN ('ACCEPTANCE', 'REFUSAL')");
+    return findLastEvent("WHERE kind IN ('ACCEPTANCE', 'REFUSAL', 'CONFIRMED_REFUSAL')");
   }
 
   void setRefusal(long offsetMillis) {
@@ -155,7 +167,6 @@ final class ClockSamples {
 
   void clear() {
     database.execute("DELETE FROM _syncline_clock_event");
-    new ProvisionalRefusals(database).clearRefusals();
     clearRefusal();
   }
 
@@ -221,7 +232,10 @@ final class ClockSamples {
 
   private void insertEvent(ClockEvent event) {
     database.execute(
-        "INSERT INTO _syncline_clock_event VALUES(NULL, ?, ?, ?, ?, ?, ?)",
+        """
+        INSERT INTO _syncline_clock_event(
+          sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis)
+        VALUES(?, ?, ?, ?, ?, ?)""",
         event.sequence(),
         event.kind().name(),
         event.sample().wallMillis(),

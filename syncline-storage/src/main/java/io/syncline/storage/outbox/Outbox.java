@@ -71,6 +71,11 @@ public final class Outbox {
     RestampedRanges.createTable(database);
   }
 
+  /** Adds what format version 3 has added to the clock evidence. Idempotent. */
+  public static void extendClockTables(Database database) {
+    ProvisionalRefusals.extendTable(database);
+  }
+
   /** Returns a number that grows with every attempted local write and is never reused. O(1). */
   public long getLastSequence() {
     return clockSamples.getLastSequence();
@@ -281,20 +286,33 @@ public final class Outbox {
   }
 
   /**
-   * Like {@link #recordClockRefusal}, but {@link #resolveProvisionalRefusals} can overrule {@code
-   * isDepotClockTrusted}.
+   * Like {@link #recordClockRefusal}, but a confirmed refusal also counts if slewing corrects the
+   * clock.
+   *
+   * @param depotSample if not null, {@link #resolveProvisionalRefusals} can overrule {@code
+   *     isDepotClockConfirmed}
    */
   public void recordProvisionalRefusal(
-      long offsetMillis, boolean isDepotClockTrusted, ClockSample depotSample) {
+      long offsetMillis, boolean isDepotClockConfirmed, @Nullable ClockSample depotSample) {
     database.runInTransaction(
         () -> {
-          recordClockRefusal(offsetMillis, isDepotClockTrusted);
-          new ProvisionalRefusals(database).addRefusal(clockSamples.getLastEventId(), depotSample);
+          clockSamples.setRefusal(offsetMillis);
+          clockSamples.recordEvent(
+              isDepotClockConfirmed
+                  ? ClockEvent.Kind.CONFIRMED_REFUSAL
+                  : ClockEvent.Kind.UNCONFIRMED_REFUSAL,
+              offsetMillis,
+              depotSample);
         });
   }
 
+  /** Returns the uptime origins of the depots whose refusals are still provisional. */
+  public List<Long> listRefusingOriginIds() {
+    return new ProvisionalRefusals(database).listDepotOriginIds();
+  }
+
   /**
-   * Call with the clock of a depot that has accepted this site's, before {@link
+   * Call with each confirmed sample of a depot's clock, oldest first, before {@link
    * #recordClockAccepted}.
    */
   public void resolveProvisionalRefusals(ClockSample depotSample) {

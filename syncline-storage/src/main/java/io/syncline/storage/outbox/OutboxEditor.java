@@ -11,6 +11,7 @@ import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.sqlite.Affinities;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -106,6 +107,23 @@ public final class OutboxEditor {
             "INSERT INTO %s(sequence, operation) VALUES (coalesce(%s, 1) - 1, ?1), (%s + 1, ?1)",
             OutboxSql.TABLE, OutboxSql.FIRST_SEQUENCE, OutboxSql.LAST_SEQUENCE),
         RecordKind.CONTINUATION.code);
+  }
+
+  /**
+   * Gives each edit its earliest possible timestamp, just after what the site had received. For a
+   * copy of the file: the site's own seal of these edits supersedes that of the copy.
+   */
+  public void clearWallTimes() {
+    database.execute(
+        // Statements keep distinct wall times, by which WriteReader separates them.
+        Text.format(
+            """
+            UPDATE %1$s SET v0 = ? + ranked.millis / 86400000.0
+            FROM (SELECT sequence, dense_rank() OVER (ORDER BY v0) AS millis FROM %1$s WHERE %2$s) AS ranked
+            WHERE ranked.sequence = %1$s.sequence""",
+            OutboxSql.TABLE, RecordKind.IS_START_SQL),
+        Value.ofReal(JulianDay.fromEpochMillis(0)));
+    database.execute("DELETE FROM _syncline_clock_event");
   }
 
   /** Gives the recorded values of {@code table} the affinities of its published columns. */

@@ -5,72 +5,129 @@ import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.core.time.Uptime;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Metadata;
-import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.List;
 
 /**
- * The latest refusals by a depot whose clock no other site had confirmed. When that depot accepts
- * this site's clock, its uptime shows which of the two was corrected. Needs the write lock.
+ * The refusals that are stored with a sample of the refusing depot's clock. A later, confirmed
+ * sample of that clock shows which of the two clocks was corrected. Writes need the write lock.
  */
 final class ProvisionalRefusals {
-  private static final String FIRST_EVENT_ID = "refusal_first_event_id";
-  private static final String LAST_EVENT_ID = "refusal_last_event_id";
-  private static final String WALL_MILLIS = "refusal_depot_wall_millis";
-  private static final String ORIGIN_ID = "refusal_depot_origin_id";
-  private static final String UPTIME_MILLIS = "refusal_depot_uptime_millis";
-
   private final Database database;
-  private final Metadata metadata;
+
+  private record Refusal(
+      long eventId,
+      long sequence,
+      Kind kind,
+      long offsetMillis,
+      ClockSample sample,
+      ClockSample depotSample) {}
 
   ProvisionalRefusals(Database database) {
     this.database = database;
-    metadata = new Metadata(database);
   }
 
-  void addRefusal(long eventId, ClockSample depotSample) {
-    if (findDepotSample().filter(sample -> sample.isContinuedBy(depotSample)).isEmpty()) {
-      metadata.setValue(FIRST_EVENT_ID, eventId);
+  /** Adds the columns of the depot's sample to the events, if they are missing. */
+  static void extendTable(Database database) {
+    for (String column : List.of("depot_wall_millis", "depot_origin_id", "depot_uptime_millis")) {
+      if (database.queryLong(
+              "SELECT 1 FROM pragma_table_info('_syncline_clock_event') WHERE name = ?", column)
+          == 0) {
+        database.executeScript("ALTER TABLE _syncline_clock_event ADD " + column + " INTEGER");
+      }
     }
-    metadata.setValue(LAST_EVENT_ID, eventId);
-    metadata.setValue(WALL_MILLIS, depotSample.wallMillis());
-    metadata.setValue(ORIGIN_ID, depotSample.uptime().originId());
-    metadata.setValue(UPTIME_MILLIS, depotSample.uptime().millis());
   }
 
   /**
-   * The refusals count if the depot's clock has not stepped, and are void if it has stepped by
-   * their offset.
+   * Adds {@code depotSample} to the newest event, {@code eventId}. Of the retries at one depot
+   * without an edit or a step between them, only the first and the last are kept.
    */
-  void resolveRefusals(ClockSample depotSample) {
-    OptionalLong stepMillis =
-        findDepotSample()
-            .map(sample -> sample.measureStep(depotSample))
-            .orElse(OptionalLong.empty());
-    if (stepMillis.isPresent()) {
-      database.execute(
-          """
-          UPDATE _syncline_clock_event SET kind = ?1 WHERE id BETWEEN ?2 AND ?3
-            AND kind IN ('REFUSAL', 'UNCONFIRMED_REFUSAL') AND (?4 = 0 OR abs(offset_millis - ?4) <= ?5)""",
-          (stepMillis.getAsLong() == 0 ? Kind.REFUSAL : Kind.UNCONFIRMED_REFUSAL).name(),
-          metadata.getLong(FIRST_EVENT_ID),
-          metadata.getLong(LAST_EVENT_ID),
-          stepMillis.getAsLong(),
-          Clock.MAX_SKEW_MILLIS);
-      clearRefusals();
+  void addRefusal(long eventId, ClockSample depotSample) {
+    database.execute(
+        """
+        UPDATE _syncline_clock_event
+        SET depot_wall_millis = ?, depot_origin_id = ?, depot_uptime_millis = ? WHERE id = ?""",
+        depotSample.wallMillis(),
+        depotSample.uptime().originId(),
+        depotSample.uptime().millis(),
+        eventId);
+    List<Refusal> refusals = listRefusals();
+    Refusal last = refusals.remove(refusals.size() - 1);
+    refusals.stream()
+        .filter(
+            refusal ->
+                refusal.sequence == last.sequence
+                    && refusal.kind == last.kind
+                    && refusal.sample.isContinuedBy(last.sample)
+                    && refusal.depotSample.isContinuedBy(depotSample))
+        .skip(1)
+        .forEach(
+            refusal ->
+                database.execute(
+                    "DELETE FROM _syncline_clock_event WHERE id = ?", refusal.eventId));
+  }
+
+  /**
+   * A refusal counts if its depot's clock has not stepped until {@code confirmedSample}, and is
+   * void if it has stepped by the refusal's offset.
+   */
+  void resolveRefusals(ClockSample confirmedSample) {
+    for (Refusal refusal : listRefusals()) {
+      refusal
+          .depotSample
+          .measureStep(confirmedSample)
+          .ifPresent(
+              stepMillis -> {
+                if (stepMillis == 0) {
+                  long elapsedMillis =
+                      confirmedSample.wallMillis() - refusal.depotSample.wallMillis();
+                  boolean canDepotHaveSlewed =
+                      refusal.kind != Kind.CONFIRMED_REFUSAL
+                          && ClockSample.canSlew(refusal.offsetMillis, elapsedMillis);
+                  setFinalKind(
+                      refusal,
+                      canDepotHaveSlewed ? Kind.REFUSAL : Kind.CONFIRMED_REFUSAL,
+                      refusal.offsetMillis);
+                } else if (Math.abs(refusal.offsetMillis - stepMillis) <= Clock.MAX_SKEW_MILLIS) {
+                  setFinalKind(refusal, Kind.READING, 0);
+                } else if (refusal.kind == Kind.UNCONFIRMED_REFUSAL
+                    && Math.abs(stepMillis) <= Clock.MAX_SKEW_MILLIS) {
+                  // A time service usually makes a small step after a boot.
+                  setFinalKind(refusal, Kind.REFUSAL, refusal.offsetMillis - stepMillis);
+                }
+              });
     }
   }
 
-  void clearRefusals() {
-    database.execute("DELETE FROM _syncline_meta WHERE name GLOB 'refusal_*'");
+  List<Long> listDepotOriginIds() {
+    return listRefusals().stream()
+        .map(refusal -> refusal.depotSample.uptime().originId())
+        .distinct()
+        .toList();
   }
 
-  private Optional<ClockSample> findDepotSample() {
-    return metadata.getLong(FIRST_EVENT_ID) == 0
-        ? Optional.empty()
-        : Optional.of(
-            new ClockSample(
-                metadata.getLong(WALL_MILLIS),
-                new Uptime(metadata.getLong(ORIGIN_ID), metadata.getLong(UPTIME_MILLIS))));
+  private void setFinalKind(Refusal refusal, Kind kind, long offsetMillis) {
+    database.execute(
+        """
+        UPDATE _syncline_clock_event SET kind = ?, offset_millis = ?,
+          depot_wall_millis = NULL, depot_origin_id = NULL, depot_uptime_millis = NULL WHERE id = ?""",
+        kind.name(),
+        offsetMillis,
+        refusal.eventId);
+  }
+
+  private List<Refusal> listRefusals() {
+    return database.queryList(
+        """
+        SELECT id, sequence, kind, offset_millis, wall_millis, origin_id, uptime_millis,
+          depot_wall_millis, depot_origin_id, depot_uptime_millis
+        FROM _syncline_clock_event WHERE depot_origin_id NOT NULL ORDER BY id""",
+        row ->
+            new Refusal(
+                row.getLong(0),
+                row.getLong(1),
+                Kind.valueOf(row.getString(2)),
+                row.getLong(3),
+                new ClockSample(row.getLong(4), new Uptime(row.getLong(5), row.getLong(6))),
+                new ClockSample(row.getLong(7), new Uptime(row.getLong(8), row.getLong(9)))));
   }
 }

@@ -36,6 +36,7 @@ final class OutboxRecovery {
   private final ReplicaSchema schema;
   private final Outbox outbox;
   private final SalvageReport report;
+  private final ClearedRanges clearedRanges;
 
   OutboxRecovery(ReadableCopy copy, SalvageReport report) {
     this.copy = copy;
@@ -43,6 +44,7 @@ final class OutboxRecovery {
     database = copy.getDatabase();
     schema = copy.replica().getSchema();
     outbox = copy.replica().getOutbox();
+    clearedRanges = new ClearedRanges(database, schema.getCatalog());
   }
 
   /** Takes a replica without unsealed edits that has the copy's sealed batches, or null. */
@@ -57,8 +59,9 @@ final class OutboxRecovery {
       if (!areTablesComplete || !tryRepair(reference, /* comparesAllTables= */ true)) {
         database.runInTransaction(() -> truncateAtCommitPoint(intactSequence));
       } else {
+        database.runInTransaction(() -> clearedRanges.moveRecoveredWrites(lastSequence));
         report.addLoss(
-            "the times of the edits that were recorded again from the tables (they now have the present time, and local_superseded_* keeps those that another site's write replaced)");
+            "the times of the edits that were recorded again from the tables (they now have their earliest possible times, and local_superseded_* keeps those that another site's write replaced)");
       }
     } else if (schema.findDrift().isEmpty()) {
       database.runInTransaction(() -> outbox.reconcileRows(schema.getCatalog()));
@@ -88,6 +91,10 @@ final class OutboxRecovery {
     if (copy.isAnyDamaged("_syncline_commit_point") && !tryRecreateCommitPoint()) {
       // A record cannot be decoded without the schema version of its commit point.
       boolean hasRecords = !outbox.isEmpty() || copy.isAnyDamaged(OutboxSql.TABLE);
+      long afterSequence =
+          database.queryLong(
+              "SELECT sequence - (operation <> 0) FROM _syncline_outbox ORDER BY sequence");
+      clearedRanges.addRange(afterSequence, afterSequence, Long.MAX_VALUE);
       clearRecords(Long.MIN_VALUE, Long.MAX_VALUE);
       outbox.recordSchemaVersion(schema.getVersion());
       outbox.recordReceivedClock(Merger.readMaxClock(database));
@@ -151,14 +158,15 @@ final class OutboxRecovery {
             database.queryLong(
                 "SELECT sequence - 1" + START_RECORDS + " AND sequence <= ? ORDER BY sequence DESC",
                 previousSequence));
-    clearRecords(
-        afterSequence,
+    long lastSequence =
         database
             .queryFirst(
                 "SELECT sequence - 1" + START_RECORDS + " AND sequence >= ? ORDER BY sequence",
                 row -> row.getLong(0),
                 nextSequence)
-            .orElse(Long.MAX_VALUE));
+            .orElse(Long.MAX_VALUE);
+    clearedRanges.addRange(afterSequence, previousSequence, lastSequence);
+    clearRecords(afterSequence, lastSequence);
     for (long sequence = previousSequence + 1; sequence < nextSequence; sequence++) {
       database.execute("INSERT INTO _syncline_outbox(sequence, operation) VALUES (?, 0)", sequence);
     }

@@ -15,8 +15,9 @@ import java.util.Optional;
  * commit points and clock evidence. The target's tables do not show them yet.
  */
 final class OutboxTransfer {
-  private static final String RECORD_COLUMNS =
-      "operation, " + OutboxSql.listSlots(RecordKind.SLOT_COUNT);
+  static final String EVENT_COLUMNS =
+      "kind, wall_millis, origin_id, uptime_millis, offset_millis, depot_wall_millis, depot_origin_id, depot_uptime_millis";
+  static final String RECORD_COLUMNS = "operation, " + OutboxSql.listSlots(RecordKind.SLOT_COUNT);
 
   private OutboxTransfer() {}
 
@@ -33,8 +34,19 @@ final class OutboxTransfer {
     if (commonSequence.isEmpty()) {
       return false;
     }
-    long afterSequence = commonSequence.get();
     outbox.reconcileRows(target.getSchema().getCatalog());
+    if (hasStartRecordAfter(database, commonSequence.get())) {
+      new OutboxInterleaver(database).interleaveRecords();
+    } else {
+      appendRecordsAfter(database, outbox, commonSequence.get());
+    }
+    outbox.markReconciled();
+    outbox.recordSchemaVersion(target.getSchema().getVersion());
+    outbox.recordReceivedClock(Merger.readMaxClock(database));
+    return true;
+  }
+
+  private static void appendRecordsAfter(Database database, Outbox outbox, long afterSequence) {
     if (outbox.isEmpty()) {
       // Restamped ranges and seen rows refer to the sequences of the source.
       for (String name :
@@ -57,37 +69,24 @@ final class OutboxTransfer {
             """
             REPLACE INTO main._syncline_commit_point SELECT max(sequence, ?1) + ?2, clock, schema_version
             FROM source._syncline_commit_point ORDER BY sequence""",
-            """
-            INSERT INTO main._syncline_clock_event
-            SELECT NULL, max(sequence, ?1) + ?2, kind, wall_millis, origin_id, uptime_millis, offset_millis
+            Text.format(
+                """
+            INSERT INTO main._syncline_clock_event SELECT NULL, max(sequence, ?1) + ?2, %s
             FROM source._syncline_clock_event WHERE (sequence, kind, wall_millis) NOT IN (
-              SELECT sequence, kind, wall_millis FROM main._syncline_clock_event) ORDER BY id""")) {
+              SELECT sequence, kind, wall_millis FROM main._syncline_clock_event) ORDER BY id""",
+                EVENT_COLUMNS))) {
       database.execute(sql, afterSequence, offset);
     }
-    outbox.markReconciled();
-    outbox.recordSchemaVersion(target.getSchema().getVersion());
-    outbox.recordReceivedClock(Merger.readMaxClock(database));
-    return true;
   }
 
   /**
-   * Returns whether {@code source} has a record that precedes one of the target in both sequence
-   * and wall time, as a file that is older than its backup can. Timestamps increase along an
-   * outbox, so appending that record would give it a later time.
+   * Such a record of the target can be later than the source's, if the source is the older file.
    */
-  static boolean hasEarlierRecord(Database database) {
-    return findCommonSequence(database)
-        .filter(
-            sequence ->
-                database.queryLong(
-                        Text.format(
-                            """
-            SELECT 1 FROM main._syncline_outbox WHERE sequence > ?1 AND %s
-              AND v0 > (SELECT v0 FROM source._syncline_outbox WHERE sequence = ?1 + 1)""",
-                            RecordKind.IS_START_SQL),
-                        sequence)
-                    != 0)
-        .isPresent();
+  private static boolean hasStartRecordAfter(Database database, long sequence) {
+    return database.queryLong(
+            "SELECT 1 FROM main._syncline_outbox WHERE sequence > ? AND " + RecordKind.IS_START_SQL,
+            sequence)
+        != 0;
   }
 
   /** Returns the sequence before the first write that only {@code source} has. */

@@ -9,6 +9,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.merge.UnsentWork;
 import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.ResidualBlocks;
 import io.syncline.storage.sqlite.Database;
@@ -23,8 +24,8 @@ import java.util.function.Function;
 /**
  * Carries what only a site's previous {@code data.db} holds over to the replica that replaces it.
  * The previous file can be corrupt or of an earlier format, and is not written. Unsealed edits stay
- * unsealed, so the ordinary seal checks their clock. Those of a backup are sealed here if the
- * previous file has earlier ones.
+ * unsealed, so the ordinary seal checks their clock. Only those before the target's horizon are
+ * sealed here.
  */
 public final class ReplicaSalvage {
   private static final String UNSENT_EDITS = "the unsent edits";
@@ -71,13 +72,23 @@ public final class ReplicaSalvage {
       Replica target,
       Path scratchDirectory,
       Function<Hash, Optional<byte[]>> blockFinder) {
+    return copyIntoSnapshot(previousFile, target, scratchDirectory, blockFinder, outbox -> {});
+  }
+
+  /** Calls {@code clockCheckRecorder} to store a depot's clock check before it seals any edit. */
+  public static List<String> copyIntoSnapshot(
+      Path previousFile,
+      Replica target,
+      Path scratchDirectory,
+      Function<Hash, Optional<byte[]>> blockFinder,
+      Consumer<Outbox> clockCheckRecorder) {
     return runSalvage(
         previousFile,
         target,
         scratchDirectory,
         blockFinder,
         "the unsent edits and the local objects",
-        ReplicaSalvage::copyContents);
+        salvage -> salvage.copyContents(clockCheckRecorder));
   }
 
   /**
@@ -121,7 +132,7 @@ public final class ReplicaSalvage {
     return report.getLosses();
   }
 
-  private void copyContents() {
+  private void copyContents(Consumer<Outbox> clockCheckRecorder) {
     int version = Math.max(copySchema.getVersion(), targetSchema.getVersion());
     OptionalInt pin = copySchema.getPin();
     if (copy.isAnyDamaged("_syncline_schema_state")) {
@@ -149,7 +160,7 @@ public final class ReplicaSalvage {
         () -> new DroppedValues(target.getDatabase()).copyFrom(copy.getDatabase()));
     SITE_TABLES.forEach(table -> copySiteTable(table.getKey(), table.getValue()));
     if (isOutboxValid) {
-      report.tryStep(UNSENT_EDITS, () -> copyOutbox(/* isTargetNewer= */ true));
+      report.tryStep(UNSENT_EDITS, () -> copyOutbox(/* isTargetNewer= */ true, clockCheckRecorder));
     }
     report.tryStep("the local objects", new LocalObjectTransfer(copy, target, report)::copyObjects);
   }
@@ -175,7 +186,7 @@ public final class ReplicaSalvage {
       migrateTarget();
       new SealedBatchTransfer(copy, target, report).copyBatches();
       attachCopy();
-      copyOutbox(/* isTargetNewer= */ false);
+      copyOutbox(/* isTargetNewer= */ false, outbox -> {});
     }
   }
 
@@ -231,13 +242,10 @@ public final class ReplicaSalvage {
                         "INSERT OR IGNORE INTO main.%1$s SELECT * FROM source.%1$s", name)));
   }
 
-  private void copyOutbox(boolean isTargetNewer) {
+  private void copyOutbox(boolean isTargetNewer, Consumer<Outbox> clockCheckRecorder) {
     // A record that cannot be decoded would stop every seal of the target.
     try (EditCursor edits = copy.replica().getOutbox().readEdits(copySchema.getCatalog())) {
       edits.forEachRemaining(edit -> {});
-    }
-    if (OutboxTransfer.hasEarlierRecord(target.getDatabase())) {
-      target.sealEdits();
     }
     boolean hasEdits =
         target.getDatabase().callInTransaction(() -> OutboxTransfer.appendRecords(target));
@@ -254,7 +262,7 @@ public final class ReplicaSalvage {
       }
     }
     if (hasEdits) {
-      work.showEdits();
+      work.showEdits(clockCheckRecorder);
     }
   }
 }

@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.storage.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
-/** A clock reads 2099 twice, and an edit is made at the right time in between. */
+/** A clock has several errors between two passed checks. */
 class RepeatedClockErrorTest extends RestampingTestBase {
   @Test
-  @ExpectedFailure("clock9")
   void keepsTimeOfEditBetweenTwoErrorsAfterPause() {
     assertEditKeepsItsTime(8 * HOUR);
   }
@@ -18,6 +17,22 @@ class RepeatedClockErrorTest extends RestampingTestBase {
     assertEditKeepsItsTime(0);
   }
 
+  /** The stored readings equal those of a right edit that one step of two hours follows. */
+  @Test
+  @ExpectedFailure("clock9")
+  void movesEditBetweenTwoUnobservedForwardSteps() {
+    sealEdits();
+    clock.setError(HOUR);
+    commitEdit();
+    clock.advanceTime(4 * HOUR);
+    clock.setError(2 * HOUR);
+    outbox.recordClockRefusal(2 * HOUR, true);
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  /** The clock reads 2099 twice, and the edit is made at the right time in between. */
   private void assertEditKeepsItsTime(long pauseMillis) {
     clock.setError(YEAR_2099_ERROR);
     outbox.recordClockRefusal(YEAR_2099_ERROR, true);

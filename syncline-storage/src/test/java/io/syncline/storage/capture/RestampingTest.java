@@ -67,6 +67,54 @@ class RestampingTest extends RestampingTestBase {
     assertThat(sealEdits()).isEqualTo(trueMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2 * HOUR, 10 * MINUTE})
+  void movesEditsBackWhenSlewingCorrectsARefusedClock(long errorMillis) {
+    clock.setError(errorMillis);
+    commitEdit();
+    while (clock.getError() > 5 * MINUTE) {
+      outbox.recordProvisionalRefusal(clock.getError(), true, readDepotClock());
+      clock.advanceTime(12 * MINUTE);
+      clock.slewClock(-MINUTE);
+    }
+    clock.advanceTime(HOUR);
+    clock.slewClock(-clock.getError());
+    assertThat(site.database.queryLong("SELECT count(*) FROM _syncline_clock_event")).isEqualTo(3);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 48", "false, 12"})
+  void assumesNoSlewingThatTheUptimeOrTheRateExcludes(boolean isCheckedSinceBoot, int hours) {
+    if (isCheckedSinceBoot) {
+      sealEdits();
+    }
+    commitEditAfter(DAY);
+    outbox.recordProvisionalRefusal(2 * HOUR, true, readDepotClock());
+    commitEdit();
+    clock.advanceTime(hours * HOUR);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void movesSlowEditByRefusalOfDepotThatWasPausedToo() {
+    sealEdits();
+    clock.suspendMachine(2 * DAY);
+    setErrorAndSample(-12 * 365 * DAY);
+    commitEdit();
+    outbox.recordProvisionalRefusal(clock.getError(), false, readDepotClock());
+    clock.setError(0);
+    outbox.resolveProvisionalRefusals(readDepotClock());
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  private ClockSample readDepotClock() {
+    return new ClockSample(clock.getTrueMillis(), new Uptime(7, clock.getTrueMillis()));
+  }
+
   @Test
   void roundsUnmeasuredErrorUpToWholeHours() {
     clock.setError(2 * HOUR);

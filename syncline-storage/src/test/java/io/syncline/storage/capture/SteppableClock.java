@@ -37,6 +37,12 @@ final class SteppableClock implements Clock {
     errorMillis = millis;
   }
 
+  /** Changes the wall clock and the monotonic time equally. */
+  void slewClock(long millis) {
+    errorMillis += millis;
+    monotonicMillis += millis;
+  }
+
   long getError() {
     return errorMillis;
   }

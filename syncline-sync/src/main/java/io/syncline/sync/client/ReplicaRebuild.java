@@ -80,6 +80,7 @@ final class ReplicaRebuild {
   boolean isDue(OutboundHandshake.Agreement agreement) {
     FleetView view = services.getControl().getView();
     if (isAttempted
+        || !agreement.welcome().getPushRefusal().isEmpty() // A rebuild seals the outbox.
         || staleDepotIds.contains(agreement.link().getPeer().siteId())
         || services.getSite().getIdentity().role().isDepot()) {
       return false;

@@ -121,7 +121,8 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
                 services.getReplica().submit(SchemaState::read),
                 (unused, schema) -> createHello(schema))
             .thenCombine(
-                services.getClockRecorder().readContinuity(), Hello.Builder::setClockContinuity)
+                services.getClockRecorder().readHelloFields(),
+                (created, fields) -> created.mergeFrom(fields))
             .thenCombine(rebuild.readState(), (created, unused) -> created);
     services.getReplica().executeAhead(Replica::prepareSeal);
     return hello;

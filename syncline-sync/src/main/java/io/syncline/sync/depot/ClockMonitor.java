@@ -9,6 +9,7 @@ import io.syncline.sync.wire.ClockComparison;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * serve. A depot that is neither accepts pushes while its clock is <em>plausible</em>.
  *
  * <p>A clock that has stepped since its own last check has no vote, so that sites which take one
- * wrong time from a common source do not confirm each other.
+ * wrong time from a common source do not confirm each other. Machines can also boot with one wrong
+ * time, so clocks that no uptime connects to a confirmed time need a quorum.
  */
 final class ClockMonitor {
   /** Longer than the longest delay between two attempts to reach a neighbor. */
@@ -36,6 +38,9 @@ final class ClockMonitor {
   /** The weight of one steady clock, or of two whose machines have restarted. */
   private static final int SUFFICIENT_WEIGHT = 2;
 
+  /** This many other sites that have rebooted form a quorum with a rebooted depot. */
+  private static final int REBOOTED_QUORUM_COUNT = 3;
+
   private static final int MAX_CONFIRMING_PEER_COUNT = 32;
 
   private final Clock clock;
@@ -43,6 +48,11 @@ final class ClockMonitor {
   private final Map<Integer, Disagreement> disagreements = new TreeMap<>();
   private final Map<Integer, Disagreement> deviceDisagreements = new TreeMap<>();
   private final Map<Integer, Integer> weightsByConfirmingPeer = new TreeMap<>();
+
+  /** The other sites whose clocks agree. */
+  private final Map<Integer, ClockContinuity> continuitiesBySite = new TreeMap<>();
+
+  private Set<Integer> otherDepotIds = Set.of();
   private ClockStepDetector stepsSinceReset;
 
   /** The last check that another site took part in, or else the start of this process. */
@@ -54,7 +64,10 @@ final class ClockMonitor {
   private boolean isOnlyDepot;
   private boolean hasConfirmingDevice;
   private boolean hasEveryDepotConfirmed;
-  private boolean hasJumpedInProcess;
+
+  /** False if {@link #reference} can be a check that an only depot made of itself. */
+  private boolean isReferenceConfirmed;
+
   private @Nullable Disagreement majority;
 
   /** A site with another time. The offset is this depot's time minus that site's. */
@@ -64,8 +77,9 @@ final class ClockMonitor {
    * What earlier processes have stored.
    *
    * @param agreementMillis when the clock last agreed with the peers, or 0
+   * @param isConfirmed whether the uptime connects the clock to a time that another site confirmed
    */
-  record StoredState(long agreementMillis, @Nullable ClockEvent lastCheck) {}
+  record StoredState(long agreementMillis, @Nullable ClockEvent lastCheck, boolean isConfirmed) {}
 
   /**
    * The state of the links to other depots.
@@ -86,6 +100,7 @@ final class ClockMonitor {
     this.clock = clock;
     agreedClock = new AgreedClock(clock);
     agreementMillis = stored.agreementMillis();
+    isReferenceConfirmed = stored.isConfirmed();
     stepsSinceReset = new ClockStepDetector(clock);
     ClockSample start = ClockSample.read(clock);
     ClockEvent check = stored.lastCheck();
@@ -99,6 +114,7 @@ final class ClockMonitor {
   void recordDisagreement(
       int depotId, long offsetMillis, boolean isPeerVerified, ClockContinuity continuity) {
     weightsByConfirmingPeer.remove(depotId);
+    continuitiesBySite.remove(depotId);
     disagreements.put(
         depotId,
         new Disagreement(offsetMillis, isPeerVerified, getWeight(continuity), heartbeatCount));
@@ -111,8 +127,14 @@ final class ClockMonitor {
     }
   }
 
-  /** Notes a site whose clock agrees. One depot suffices unless either clock has stepped. */
+  /** Notes another site whose clock agrees. */
   void recordConfirmingPeer(int siteId, Role role, ClockContinuity continuity) {
+    continuitiesBySite.put(siteId, continuity);
+    recordAgreeingProcess(siteId, role, continuity);
+  }
+
+  /** Notes a process whose clock agrees. One of this site counts toward no quorum. */
+  void recordAgreeingProcess(int siteId, Role role, ClockContinuity continuity) {
     disagreements.remove(siteId);
     deviceDisagreements.remove(siteId);
     hasConfirmingDevice |= !role.isDepot();
@@ -141,17 +163,23 @@ final class ClockMonitor {
     disagreements.clear();
     deviceDisagreements.clear();
     weightsByConfirmingPeer.clear();
+    continuitiesBySite.clear();
     hasConfirmingDevice = false;
+    hasEveryDepotConfirmed = false;
     heartbeatCount = 0;
     isVerified = false;
     majority = null;
     followUptime();
-    hasJumpedInProcess = getContinuity() == ClockContinuity.STEPPED;
     return true;
   }
 
   void updateClockState(Neighbors neighbors) {
     isOnlyDepot = neighbors.isOnlyDepot();
+    otherDepotIds = neighbors.otherDepotIds();
+    if (isOnlyDepot && !isReferenceConfirmed) {
+      reference =
+          new ClockEvent(0, ClockEvent.Kind.READING, reference.sample(), reference.offsetMillis());
+    }
     hasEveryDepotConfirmed =
         !neighbors.otherDepotIds().isEmpty()
             && weightsByConfirmingPeer.keySet().containsAll(neighbors.otherDepotIds());
@@ -184,9 +212,14 @@ final class ClockMonitor {
     return isVerified && !stepsSinceReset.hasStepped();
   }
 
-  /** Returns whether retention may use the clock. An only depot trusts the time of its start. */
+  /** Returns whether the clock is checked, and another site agrees with it. */
+  boolean isConfirmed() {
+    return !continuitiesBySite.isEmpty() && isChecked();
+  }
+
+  /** Returns whether the clock is verified, and continues a time that another site confirmed. */
   boolean allowsRetention() {
-    return isVerified() || (isOnlyDepot && !hasJumpedInProcess && deviceDisagreements.isEmpty());
+    return isVerified() && getContinuity() == ClockContinuity.STEADY;
   }
 
   /** Returns a member of the majority that outvotes this depot, or null if there is none. */
@@ -229,7 +262,35 @@ final class ClockMonitor {
     int ownWeight = getOwnWeight();
     int weight = ownWeight + sumConfirmingPeerWeights();
     return ownWeight >= SUFFICIENT_WEIGHT
-        || (weight >= SUFFICIENT_WEIGHT && weight > sumOpposingWeights());
+        || (weight >= SUFFICIENT_WEIGHT && weight > sumOpposingWeights() && hasQuorum());
+  }
+
+  /** A quorum is one steady clock, several rebooted ones, or all depots whose time is plausible. */
+  private boolean hasQuorum() {
+    return continuitiesBySite.containsValue(ClockContinuity.STEADY)
+        || Collections.frequency(continuitiesBySite.values(), ClockContinuity.UNMEASURED)
+            >= REBOOTED_QUORUM_COUNT
+        || hasDepotQuorum();
+  }
+
+  private boolean hasDepotQuorum() {
+    List<Integer> absentIds =
+        otherDepotIds.stream().filter(depotId -> !continuitiesBySite.containsKey(depotId)).toList();
+    return 2 * absentIds.size() <= otherDepotIds.size()
+        && absentIds.stream().allMatch(this::canOverruleDepot);
+  }
+
+  /**
+   * The later of two times wins conflicts, so a majority does not overrule a plausible earlier one.
+   */
+  private boolean canOverruleDepot(int depotId) {
+    Disagreement other = disagreements.get(depotId);
+    return other != null
+        && other.weight() < SUFFICIENT_WEIGHT
+        && (other.weight() == 0
+            || other.offsetMillis() < 0
+            || clock.getEpochMillis() - other.offsetMillis()
+                < agreementMillis - Clock.MAX_SKEW_MILLIS);
   }
 
   /** If every depot has stepped alike, the new time holds once a device shares it or it lasts. */
@@ -271,7 +332,8 @@ final class ClockMonitor {
 
   private void recordAgreement() {
     agreementMillis = clock.getEpochMillis();
-    if (!weightsByConfirmingPeer.isEmpty()) {
+    if (!continuitiesBySite.isEmpty()) {
+      isReferenceConfirmed = true;
       reference =
           new ClockEvent(
               0, ClockEvent.Kind.ACCEPTANCE, ClockSample.read(clock), agreedClock.getLeadMillis());

@@ -1,8 +1,8 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.util.Text;
-import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.integrity.NodeSupervisor;
 import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
@@ -148,16 +148,22 @@ public final class DepotNode implements AutoCloseable {
                       services, services.getSite().getDepotAddresses(), TransferProgress.NONE))
           .thenCompose(unused -> services.alignLog(false))
           .thenCompose(unused -> services.getApplier().readState())
-          .thenCompose(unused -> services.getLog().submitRead(StreamLog::getClockAgreementMillis))
           .thenCompose(
-              agreementMillis ->
+              unused ->
+                  services.getReplica().submit(replica -> replica.getOutbox().findLastClockCheck()))
+          .thenCompose(
+              check ->
                   services
-                      .getReplica()
-                      .submit(
-                          replica ->
+                      .getLog()
+                      .submitRead(
+                          log ->
                               new ClockMonitor.StoredState(
-                                  agreementMillis,
-                                  replica.getOutbox().findLastClockCheck().orElse(null))))
+                                  log.getClockAgreementMillis(),
+                                  check.orElse(null),
+                                  ConfirmedClockRecords.isConfirmed(
+                                      log,
+                                      services.getSiteId(),
+                                      ClockSample.read(services.getClock())))))
           .thenCompose(clockState -> listen(services, new Depot(services, clockState)));
     }
 

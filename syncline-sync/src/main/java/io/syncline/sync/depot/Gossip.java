@@ -5,6 +5,7 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.wire.ClockReading;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.SiteRecord;
@@ -254,6 +255,18 @@ final class Gossip implements NeighborDialer.Network {
     return services
         .getLog()
         .submitWrite(log -> RestampRecords.addRanges(log, update))
+        .thenRun(recordSender::requestRun);
+  }
+
+  /**
+   * Adds {@code reading} to the record of this depot's confirmed clock readings, and spreads it.
+   */
+  CompletableFuture<Void> publishConfirmedClock(ClockReading reading) {
+    SiteRecord.Builder update = SiteRecord.newBuilder();
+    dateSiteRecord(services.getSiteId(), update);
+    return services
+        .getLog()
+        .submitWrite(log -> ConfirmedClockRecords.addReading(log, update, reading))
         .thenRun(recordSender::requestRun);
   }
 

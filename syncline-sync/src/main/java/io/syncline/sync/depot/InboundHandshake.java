@@ -189,9 +189,12 @@ final class InboundHandshake implements Link.Listener {
         isGossip(hello) || hello.getMode() == Hello.Mode.CLOCK_PROBE
             ? link.getPeer().role()
             : Role.DEVICE;
-    depot
-        .getClockMonitor()
-        .recordConfirmingPeer(link.getPeer().siteId(), role, hello.getClockContinuity());
+    int siteId = link.getPeer().siteId();
+    if (siteId == services.getSiteId()) {
+      depot.getClockMonitor().recordAgreeingProcess(siteId, role, hello.getClockContinuity());
+    } else {
+      depot.getClockMonitor().recordConfirmingPeer(siteId, role, hello.getClockContinuity());
+    }
   }
 
   private CompletableFuture<Void> prepareForDevice() {

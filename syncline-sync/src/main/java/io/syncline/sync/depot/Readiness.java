@@ -3,7 +3,9 @@ package io.syncline.sync.depot;
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.wire.ClockReading;
 import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.ClockStepDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +33,10 @@ final class Readiness {
   private final List<CompletableFuture<Boolean>> readyWaiters = new ArrayList<>();
   private final List<CompletableFuture<Boolean>> clockCheckWaiters = new ArrayList<>();
   private ClockMonitor.@Nullable Disagreement recordedMajority;
+
+  /** The step detector under which the clock's confirmation was last published. */
+  private @Nullable ClockStepDetector publishedStepDetector;
+
   private long recordedAgreementMillis;
   private boolean isCaughtUp;
 
@@ -145,11 +151,23 @@ final class Readiness {
       stopServing(majority);
     }
     recordedMajority = majority;
+    publishClockConfirmation();
     long agreementMillis = clockMonitor.getAgreementMillis();
     if (Math.abs(agreementMillis - recordedAgreementMillis) >= AGREEMENT_RECORD_MILLIS) {
       recordedAgreementMillis = agreementMillis;
       Depot.runInBackground(
           services.getLog().submitUpdate(log -> log.recordClockAgreement(agreementMillis)));
+    }
+  }
+
+  private void publishClockConfirmation() {
+    ClockStepDetector steps = clockMonitor.getStepDetector();
+    if (!steps.equals(publishedStepDetector) && clockMonitor.isConfirmed()) {
+      ClockReading reading = ClockComparison.encodeReading(services.getClock());
+      if (!steps.hasStepped()) {
+        publishedStepDetector = steps;
+        Depot.runInBackground(gossip.publishConfirmedClock(reading));
+      }
     }
   }
 

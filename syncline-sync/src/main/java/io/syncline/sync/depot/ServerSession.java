@@ -13,6 +13,7 @@ import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.RangeReceiver;
 import io.syncline.sync.protocol.RangeSender;
 import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
@@ -102,6 +103,20 @@ final class ServerSession implements Link.Listener {
                     .submitRead(log -> RestampRecords.readRanges(log, siteId))
                     .thenApply(welcome::setRestampedRanges),
                 (plan, unused) -> plan)
+            .thenCombine(
+                services
+                    .getLog()
+                    .submitRead(
+                        log ->
+                            ConfirmedClockRecords.listReadings(
+                                log, Set.copyOf(hello.getRefusingOriginIdsList()))),
+                (plan, readings) -> {
+                  if (!readings.isEmpty()) {
+                    welcome.setConfirmedClocks(
+                        ConfirmedClocks.newBuilder().addAllReadings(readings));
+                  }
+                  return plan;
+                })
             .thenCombine(
                 depot.getPublicationRecovery().findProblem().thenApply(welcome::setPullProblem),
                 (plan, unused) -> plan),
@@ -221,7 +236,7 @@ final class ServerSession implements Link.Listener {
     acceptsPushes = depot.getClockMonitor().isWithinBounds();
     if (!acceptsPushes) {
       welcome.setPushRefusal(
-          "the depot's clock is far from the time that it last agreed on with its peers; correct it, connect another depot, or revoke the depots that are gone");
+          "the depot's clock is unconfirmed since its last reboot or clock step; correct it if it is wrong, connect another depot, sync other devices, or revoke the depots that are gone");
     }
     if (plan.isSnapshotNeeded()) {
       welcome.setSnapshotVersion(services.getApplier().getSchemaVersion());

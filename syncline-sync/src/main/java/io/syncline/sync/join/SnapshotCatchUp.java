@@ -9,6 +9,7 @@ import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.ReplacementNeededException;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.control.SnapshotExchange;
@@ -21,6 +22,8 @@ import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ClockStepDetector;
 import io.syncline.sync.wire.Link;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,19 +80,33 @@ public final class SnapshotCatchUp {
       return CompletableFuture.completedFuture(null); // Opening a missing file names the remedy.
     }
     Environment environment = services.getEnvironment();
-    return new SnapshotFetcher(
+    boolean isCorrupt = new CorruptDatabase(site).isMarked();
+    ClockStepDetector clockSteps = new ClockStepDetector(services.getClock());
+    SnapshotFetcher fetcher =
+        new SnapshotFetcher(
             environment,
             services.getControl(),
             () -> depots,
             /* requiresCorrectClock= */ false,
             site.getSnapshotDownloadFile(),
-            progress)
+            progress);
+    return fetcher
         // A comparison with the corrupt file needs every edit that the file has merged.
-        .setFresh(new CorruptDatabase(site).isMarked())
+        .setFresh(isCorrupt)
+        .setRequiresClockMeasurement(isCorrupt)
         .tryNextDepot()
         .thenCompose(
             file ->
-                environment.createWorker("restore").submitAction(() -> site.installSnapshot(file)))
+                environment
+                    .createWorker("restore")
+                    .submitAction(
+                        () -> {
+                          clockSteps.checkNoStep();
+                          site.installSnapshot(
+                              file,
+                              outbox ->
+                                  recordClockProbe(outbox, fetcher.findClockRefusal(), clockSteps));
+                        }))
         .exceptionallyCompose(
             failure -> {
               if (Futures.unwrapFailure(failure) instanceof DatabaseInUseException) {
@@ -99,6 +116,17 @@ public final class SnapshotCatchUp {
                   "cannot restore data.db: {}", Futures.unwrapFailure(failure).getMessage());
               return CompletableFuture.completedFuture(null);
             });
+  }
+
+  private static void recordClockProbe(
+      Outbox outbox, Optional<ClockSkewException> refusal, ClockStepDetector clockSteps) {
+    if (!clockSteps.hasStepped()) {
+      refusal.ifPresentOrElse(
+          skew ->
+              outbox.recordProvisionalRefusal(
+                  skew.getOffsetMillis(), skew.isPeerConfirmed(), skew.getPeerSample()),
+          () -> outbox.recordClockAccepted(0));
+    }
   }
 
   /**

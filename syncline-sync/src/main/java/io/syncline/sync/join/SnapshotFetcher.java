@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -58,6 +59,10 @@ public final class SnapshotFetcher {
   private int retryCount;
 
   private boolean isFresh;
+  private boolean requiresClockMeasurement;
+
+  /** The result of the latest clock probe. */
+  private Optional<ClockSkewException> clockRefusal = Optional.empty();
 
   SnapshotFetcher(
       Environment environment,
@@ -133,6 +138,17 @@ public final class SnapshotFetcher {
     return this;
   }
 
+  /** Sets whether to skip a depot that refuses this site's clock while its own is unconfirmed. */
+  SnapshotFetcher setRequiresClockMeasurement(boolean isRequired) {
+    requiresClockMeasurement = isRequired;
+    return this;
+  }
+
+  /** Returns the refusal of this site's clock by the depot that has sent the snapshot. */
+  Optional<ClockSkewException> findClockRefusal() {
+    return clockRefusal;
+  }
+
   CompletableFuture<Path> tryNextDepot() {
     List<Address> addresses = new ArrayList<>(addressSource.get());
     addresses.removeAll(deferredAddresses);
@@ -147,10 +163,14 @@ public final class SnapshotFetcher {
     CompletableFuture<Boolean> opened = new CompletableFuture<>();
     return ClockProbe.sendProbe(environment, service, address)
         .thenCompose(
-            refusal ->
-                requiresCorrectClock && refusal.isPresent()
-                    ? CompletableFuture.<Connection>failedFuture(refusal.get())
-                    : service.openSession(address))
+            refusal -> {
+              clockRefusal = refusal;
+              return refusal.isPresent()
+                      && (requiresCorrectClock
+                          || (requiresClockMeasurement && !refusal.get().isPeerConfirmed()))
+                  ? CompletableFuture.<Connection>failedFuture(refusal.get())
+                  : service.openSession(address);
+            })
         .thenCompose(
             connection -> {
               opened.complete(true);

@@ -4,6 +4,8 @@ import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.sync.protocol.wire.ClockContinuity;
+import io.syncline.sync.protocol.wire.ClockReading;
+import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.Welcome;
 import io.syncline.sync.runtime.Futures;
@@ -11,6 +13,8 @@ import io.syncline.sync.wire.ClockComparison;
 import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
 import io.syncline.sync.wire.RestampCodec;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,13 +39,15 @@ public final class ClockRecorder {
   /** Fails if the clock has stepped since the handshake. */
   public CompletableFuture<Boolean> recordAcceptance(OutboundHandshake.Agreement agreement) {
     Welcome welcome = agreement.welcome();
+    List<ClockReading> readings = new ArrayList<>(welcome.getConfirmedClocks().getReadingsList());
+    if (welcome.hasClockReading()) {
+      readings.add(welcome.getClockReading());
+    }
     return recordAcceptance(
         agreement.offsetMillis(),
         agreement.clockSteps(),
         welcome.getRestampedRanges(),
-        welcome.hasClockReading()
-            ? ClockComparison.decodeReading(welcome.getClockReading())
-            : null);
+        readings.stream().map(ClockComparison::decodeReading).toList());
   }
 
   /**
@@ -52,23 +58,21 @@ public final class ClockRecorder {
    */
   public CompletableFuture<Boolean> recordAcceptance(
       long offsetMillis, ClockStepDetector steps, RestampedRanges ranges) {
-    return recordAcceptance(offsetMillis, steps, ranges, null);
+    return recordAcceptance(offsetMillis, steps, ranges, List.of());
   }
 
   private CompletableFuture<Boolean> recordAcceptance(
       long offsetMillis,
       ClockStepDetector steps,
       RestampedRanges ranges,
-      @Nullable ClockSample depotSample) {
+      List<ClockSample> depotSamples) {
     return replica.execute(
         opened ->
             opened
                 .getDatabase()
                 .runInTransaction(
                     () -> {
-                      if (depotSample != null) {
-                        opened.getOutbox().resolveProvisionalRefusals(depotSample);
-                      }
+                      depotSamples.forEach(opened.getOutbox()::resolveProvisionalRefusals);
                       opened.getOutbox().recordClockAccepted(offsetMillis);
                       steps.checkNoStep();
                       opened
@@ -78,47 +82,42 @@ public final class ClockRecorder {
                     }));
   }
 
-  /** Returns what the uptime says about the clock since its last check. */
-  public CompletableFuture<ClockContinuity> readContinuity() {
+  /** Returns a Hello with only the fields that describe the stored clock evidence. */
+  public CompletableFuture<Hello> readHelloFields() {
     return replica.submit(
         opened ->
-            opened
-                .getOutbox()
-                .findLastClockCheck()
-                .map(check -> ClockComparison.classifyContinuity(check, clock))
-                .orElse(ClockContinuity.UNMEASURED));
+            Hello.newBuilder()
+                .setClockContinuity(
+                    opened
+                        .getOutbox()
+                        .findLastClockCheck()
+                        .map(check -> ClockComparison.classifyContinuity(check, clock))
+                        .orElse(ClockContinuity.UNMEASURED))
+                .addAllRefusingOriginIds(opened.getOutbox().listRefusingOriginIds())
+                .build());
   }
 
-  /**
-   * A refusal is final if the depot is verified and its uptime continues a confirmed time, and
-   * otherwise provisional.
-   */
+  /** A later sample of the depot's clock can still confirm the refusal, or make it void. */
   public CompletableFuture<Boolean> recordRefusal(ClockSkewException skew) {
-    boolean isSteady = skew.getPeerContinuity() == ClockContinuity.STEADY;
-    ClockSample depotSample = skew.getPeerSample();
-    if ((isSteady && skew.isPeerVerified()) || depotSample == null) {
-      return recordRefusal(skew.getOffsetMillis(), isSteady || skew.isPeerVerified());
-    }
-    ClockStepDetector steps = new ClockStepDetector(clock);
-    return replica.execute(
-        opened -> {
-          if (!steps.hasStepped()) {
-            opened
-                .getOutbox()
-                .recordProvisionalRefusal(
-                    skew.getOffsetMillis(), isSteady || skew.isPeerVerified(), depotSample);
-          }
-        });
+    return recordRefusal(skew.getOffsetMillis(), skew.isPeerConfirmed(), skew.getPeerSample());
   }
 
   /** Only the refusal of a verified depot moves edits; any other is only shown. */
   public CompletableFuture<Boolean> recordRefusal(long offsetMillis, boolean isPeerVerified) {
+    return recordRefusal(offsetMillis, isPeerVerified, null);
+  }
+
+  private CompletableFuture<Boolean> recordRefusal(
+      long offsetMillis, boolean isConfirmed, @Nullable ClockSample depotSample) {
     ClockStepDetector steps = new ClockStepDetector(clock);
     return replica.execute(
-        opened ->
-            opened
-                .getOutbox()
-                .recordClockRefusal(offsetMillis, isPeerVerified && !steps.hasStepped()));
+        opened -> {
+          if (steps.hasStepped()) {
+            opened.getOutbox().recordClockRefusal(offsetMillis, false);
+          } else {
+            opened.getOutbox().recordProvisionalRefusal(offsetMillis, isConfirmed, depotSample);
+          }
+        });
   }
 
   /** Compares the wall clock with the uptime. Call once per heartbeat. */

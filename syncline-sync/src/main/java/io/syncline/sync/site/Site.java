@@ -7,6 +7,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.ResidualBlocks;
 import io.syncline.storage.sqlite.Database;
@@ -20,6 +21,7 @@ import io.syncline.sync.security.SiteIdentity;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -207,7 +209,13 @@ public final class Site implements AutoCloseable {
 
   /** Consumes a snapshot file to replace the missing or corrupt {@code data.db}, atomically. */
   public void installSnapshot(Path snapshotFile) {
-    SnapshotInstaller.installSnapshot(layout, snapshotFile, controlStore, clock);
+    installSnapshot(snapshotFile, outbox -> {});
+  }
+
+  /** Calls {@code clockCheckRecorder} before it seals edits of a corrupt {@code data.db}. */
+  public void installSnapshot(Path snapshotFile, Consumer<Outbox> clockCheckRecorder) {
+    SnapshotInstaller.installSnapshot(
+        layout, snapshotFile, controlStore, clock, clockCheckRecorder);
   }
 
   @Override

@@ -1,10 +1,14 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.clock.ClockEvent;
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.SnapshotRecovery;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
@@ -71,8 +75,8 @@ public final class SnapshotFile {
 
   /**
    * Exports a snapshot with the unsent edits of a device, which only {@link #importSnapshot}
-   * accepts. They are sealed in a copy, and the file has the device's wall time for a clock check.
-   * Blocks.
+   * accepts. They are sealed in a copy, with their earliest possible times unless the uptime
+   * confirms the clock, and the file has the device's wall time for a clock check. Blocks.
    */
   public static void exportWithUnsentEdits(Site site, Path file) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
@@ -82,6 +86,9 @@ public final class SnapshotFile {
         DatabaseFiles.copyPages(replica.getDatabase(), copyFile);
       }
       try (Replica copy = Replica.open(copyFile, site.getClock())) {
+        if (!isClockConfirmedByUptime(copy.getOutbox(), site.getClock())) {
+          new OutboxEditor(copy.getDatabase(), copy.getSchema().getCatalog()).clearWallTimes();
+        }
         copy.writeSnapshot(snapshot);
       }
       ArchiveWriter.writeArchive(
@@ -95,6 +102,14 @@ public final class SnapshotFile {
             writer.addFile(DATABASE_ENTRY, snapshot);
           });
     }
+  }
+
+  private static boolean isClockConfirmedByUptime(Outbox outbox, Clock clock) {
+    return outbox
+        .findLastClockCheck()
+        .filter(check -> check.kind() == ClockEvent.Kind.ACCEPTANCE)
+        .filter(check -> check.sample().isContinuedBy(ClockSample.read(clock)))
+        .isPresent();
   }
 
   private static void addRecords(ArchiveWriter writer, Site site) throws IOException {

@@ -3,6 +3,7 @@ package io.syncline.sync.site;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.salvage.DatabaseReplacement;
 import io.syncline.storage.salvage.ReplicaSalvage;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,16 @@ public final class SnapshotInstaller {
    */
   public static void installSnapshot(
       SiteLayout layout, Path snapshotFile, ControlStore store, Clock clock) {
+    installSnapshot(layout, snapshotFile, store, clock, outbox -> {});
+  }
+
+  /** Passes {@code clockCheckRecorder} to the salvage of a corrupt file. */
+  public static void installSnapshot(
+      SiteLayout layout,
+      Path snapshotFile,
+      ControlStore store,
+      Clock clock,
+      Consumer<Outbox> clockCheckRecorder) {
     Path file = layout.getDatabaseFile();
     try {
       Replica.createFromSnapshot(snapshotFile, store.getIdentity().siteId(), clock).close();
@@ -42,7 +54,7 @@ public final class SnapshotInstaller {
           }
           replacement.createDatabase(snapshotFile);
         } else if (isMarked) {
-          replaceCorruptFile(layout, replacement, snapshotFile, store, clock);
+          replaceCorruptFile(layout, replacement, snapshotFile, store, clock, clockCheckRecorder);
         }
         Files.deleteIfExists(layout.getCorruptionMarkerFile());
       }
@@ -58,7 +70,8 @@ public final class SnapshotInstaller {
       SiteReplacement replacement,
       Path snapshotFile,
       ControlStore store,
-      Clock clock)
+      Clock clock,
+      Consumer<Outbox> clockCheckRecorder)
       throws IOException {
     DatabaseReplacement database = replacement.lockDatabase(layout.getDatabaseFile());
     List<String> losses = new ArrayList<>();
@@ -70,7 +83,8 @@ public final class SnapshotInstaller {
               previous.getDatabaseFile(),
               replica,
               replacement.getScratchDirectory(),
-              store::findResidualBlock));
+              store::findResidualBlock,
+              clockCheckRecorder));
       FileWarnings.recordReplacementLosses(
           replica.getDatabase(), directory, losses, clock.getEpochMillis());
     }

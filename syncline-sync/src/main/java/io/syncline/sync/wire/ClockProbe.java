@@ -92,7 +92,11 @@ public final class ClockProbe implements Link.Listener {
                   "refused for clock skew: this site's clock is %s the clock of %s, and the limit is 5 minutes; correct the clock that is wrong and try again",
                   ClockComparison.describeOffset(offsetMillis), link.getPeer().name()),
               offsetMillis,
-              message.getRefusal().getIsClockVerified());
+              message.getRefusal().getIsClockVerified(),
+              message.getRefusal().getClockContinuity(),
+              message.getRefusal().hasClockReading()
+                  ? ClockComparison.decodeReading(message.getRefusal().getClockReading())
+                  : null);
     }
     link.close();
   }

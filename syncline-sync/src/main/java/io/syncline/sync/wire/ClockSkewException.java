@@ -42,6 +42,14 @@ public final class ClockSkewException extends SynclineException {
     return isPeerVerified;
   }
 
+  /**
+   * Returns whether the peer's uptime continues a time that another site has confirmed. A depot
+   * that sends no sample also counts if it is verified.
+   */
+  public boolean isPeerConfirmed() {
+    return peerContinuity == ClockContinuity.STEADY || (peerSample == null && isPeerVerified);
+  }
+
   /** Returns the peer's own clock at the comparison, if it sent it. */
   public @Nullable ClockSample getPeerSample() {
     return peerSample;

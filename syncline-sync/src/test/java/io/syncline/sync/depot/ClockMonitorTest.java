@@ -5,6 +5,8 @@ import static io.syncline.sync.protocol.wire.ClockContinuity.STEPPED;
 import static io.syncline.sync.protocol.wire.ClockContinuity.UNMEASURED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.clock.ClockEvent;
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.sync.security.Role;
 import java.time.Duration;
@@ -35,14 +37,14 @@ class ClockMonitorTest {
       };
 
   private ClockMonitor monitor =
-      new ClockMonitor(clock, new ClockMonitor.StoredState(AGREEMENT_MILLIS, null));
+      new ClockMonitor(clock, new ClockMonitor.StoredState(AGREEMENT_MILLIS, null, false));
 
   @Test
   void isNotVerifiedBeforeAllNeighborsWereTried() {
-    updateClockState(false, 1, false);
+    updateClockState(false, 2, false);
     assertThat(monitor.isVerified()).isFalse();
 
-    updateClockState(false, 1, true);
+    updateClockState(false, 2, true);
     assertThat(monitor.isVerified()).isTrue();
   }
 
@@ -60,7 +62,7 @@ class ClockMonitorTest {
 
   @Test
   void losesATieOnlyWhileUnverified() {
-    updateClockState(false, 1, true);
+    updateClockState(false, 2, true);
     monitor.recordDisagreement(2, HOUR_MILLIS, true, UNMEASURED);
     updateClockState(false, 0, true);
     assertThat(monitor.getMajority()).isNull();
@@ -93,7 +95,7 @@ class ClockMonitorTest {
     monitor.recordConfirmingPeer(20, Role.DEVICE, UNMEASURED);
     assertThat(monitor.isWithinBounds()).isTrue();
     wallMillis = AGREEMENT_MILLIS + Duration.ofDays(elapsedDays).toMillis();
-    monitor = new ClockMonitor(clock, new ClockMonitor.StoredState(AGREEMENT_MILLIS, null));
+    monitor = new ClockMonitor(clock, new ClockMonitor.StoredState(AGREEMENT_MILLIS, null, false));
 
     monitor.recordConfirmingPeer(20, Role.DEVICE, UNMEASURED);
     assertThat(monitor.isWithinBounds()).isFalse();
@@ -116,7 +118,7 @@ class ClockMonitorTest {
 
   @Test
   void isPlausibleAfterPauseOnceSteadyDeviceAgrees() {
-    updateClockState(false, 1, true);
+    updateClockState(false, 2, true);
     wallMillis += HOUR_MILLIS;
     monitor.resetIfStepped();
     monitor.recordConfirmingPeer(20, Role.DEVICE, UNMEASURED);
@@ -152,6 +154,36 @@ class ClockMonitorTest {
     assertThat(monitor.isVerified()).isFalse();
   }
 
+  @Test
+  void needsThreeRebootedDevicesAfterRebootWhileIsolated() {
+    updateClockState(false, 0, true);
+    for (int siteId = 20; siteId < 23; siteId++) {
+      assertThat(monitor.isWithinBounds()).isFalse();
+      monitor.recordConfirmingPeer(siteId, Role.DEVICE, UNMEASURED);
+    }
+    assertThat(monitor.isWithinBounds()).isTrue();
+  }
+
+  @Test
+  void allowsRetentionAsOnlyDepotOnceAnotherSiteConfirmsTheClock() {
+    ClockEvent ownCheck = new ClockEvent(0, ClockEvent.Kind.ACCEPTANCE, ClockSample.read(clock), 0);
+    monitor =
+        new ClockMonitor(clock, new ClockMonitor.StoredState(AGREEMENT_MILLIS, ownCheck, false));
+    monitor.recordAgreeingProcess(1, Role.HEADQUARTERS, UNMEASURED);
+    updateClockState(true, 0, true);
+    assertThat(monitor.allowsRetention()).isFalse();
+    assertThat(monitor.getContinuity()).isEqualTo(UNMEASURED);
+
+    monitor.recordConfirmingPeer(20, Role.DEVICE, UNMEASURED);
+    updateClockState(true, 0, true);
+    assertThat(monitor.allowsRetention()).isTrue();
+
+    monitor =
+        new ClockMonitor(clock, new ClockMonitor.StoredState(AGREEMENT_MILLIS, ownCheck, true));
+    updateClockState(true, 0, true);
+    assertThat(monitor.allowsRetention()).isTrue();
+  }
+
   private void updateClockState(boolean isOnlyDepot, int agreeingCount, boolean isComplete) {
     Map<Integer, Long> leadsByDepot = new TreeMap<>();
     for (int depotId = 10; depotId < 10 + agreeingCount; depotId++) {
@@ -159,6 +191,7 @@ class ClockMonitorTest {
       leadsByDepot.put(depotId, 0L);
     }
     monitor.updateClockState(
-        new ClockMonitor.Neighbors(isOnlyDepot, leadsByDepot, isComplete, true, Set.of(10, 11)));
+        new ClockMonitor.Neighbors(
+            isOnlyDepot, leadsByDepot, isComplete, true, isOnlyDepot ? Set.of() : Set.of(10, 11)));
   }
 }
