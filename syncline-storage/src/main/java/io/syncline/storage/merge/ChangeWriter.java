@@ -5,6 +5,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.row.GeneratedValues;
 import io.syncline.storage.row.GroupingTableWriter;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.ShadowedRows;
@@ -81,6 +82,13 @@ final class ChangeWriter implements AutoCloseable {
         tableMerger ->
             changes.forEachRow(
                 (row, unfolded) -> tableMerger.mergeReceivedRow(row, unfolded, getUnsealedRows())));
+  }
+
+  void recomputeGeneratedValues(TableChanges changes) {
+    if (!changes.rows().isEmpty()) {
+      GeneratedValues.planUpdate(stores.database, changes.table(), changes.rows())
+          .ifPresent(this::runOrDefer);
+    }
   }
 
   void writeSealedRows(TableChanges changes) {

@@ -65,7 +65,8 @@ final class Sealer {
       }
       // The edits must leave the site regardless. Every merge refreshes these rows first.
       LOGGER.warn("sealing edits without refreshing their rows: {}", e.getMessage());
-      return stores.connection.callInTransaction(true, () -> sealOldestEdits(null, null));
+      return stores.connection.callInTransaction(
+          true, () -> sealOldestEdits(null, null, /* refreshesRows= */ false));
     }
   }
 
@@ -88,7 +89,7 @@ final class Sealer {
               String changeToken = stores.connection.predictChangeToken();
               ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog(), true);
               try {
-                writeRows(prepared, writer);
+                writeRows(prepared, writer, /* refreshesRows= */ true);
               } catch (PlanTooLargeException e) {
                 writer.close();
                 return Optional.empty();
@@ -101,16 +102,23 @@ final class Sealer {
         .orElse(null);
   }
 
-  private void writeRows(EncodedEdits encoded, ChangeWriter writer) {
+  private void writeRows(EncodedEdits encoded, ChangeWriter writer, boolean refreshesRows) {
     try (DecodedBatches decoded = stores.createDecodedBatches()) {
       decoded.selectBatches(encoded.getBatches());
-      decoded.foldRows(stores.schema.getCatalog(), writer::writeSealedRows);
+      decoded.foldRows(
+          stores.schema.getCatalog(),
+          changes -> {
+            writer.writeSealedRows(changes);
+            if (refreshesRows) {
+              writer.recomputeGeneratedValues(changes);
+            }
+          });
     }
   }
 
   private EncodedEdits sealAndRefreshRows(
       @Nullable EncodedEdits prepared, @Nullable ResolvedRows resolved) {
-    EncodedEdits sealed = sealOldestEdits(prepared, resolved);
+    EncodedEdits sealed = sealOldestEdits(prepared, resolved, /* refreshesRows= */ true);
     if (!new ShadowedRows(stores.database).isEmpty()) {
       try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
         writer.prepareMerge();
@@ -121,7 +129,7 @@ final class Sealer {
 
   /** Stores {@code prepared} if nothing has invalidated it, and otherwise encodes the edits now. */
   private EncodedEdits sealOldestEdits(
-      @Nullable EncodedEdits prepared, @Nullable ResolvedRows resolved) {
+      @Nullable EncodedEdits prepared, @Nullable ResolvedRows resolved, boolean refreshesRows) {
     Catalog catalog = stores.schema.getCatalog();
     stores.outbox.reconcileRows(catalog);
     if (prepared != null
@@ -129,20 +137,21 @@ final class Sealer {
         && stores.outbox.revalidatePosition(prepared.getPosition())) {
       boolean isResolved =
           resolved != null && resolved.changeToken().equals(stores.connection.readChangeToken());
-      storeBatches(prepared, isResolved ? resolved : null);
+      storeBatches(prepared, isResolved ? resolved : null, refreshesRows);
       return prepared;
     }
     EncodedEdits.Source source =
         new EncodedEdits.Source(stores.database, stores.outbox, stores.schema, stores.siteId);
     try (EncodedEdits encoded = new EncodedEdits(source, null)) {
       encoded.encodeEdits(source, stores.outbox.getLastSequence(), () -> false);
-      storeBatches(encoded, null);
+      storeBatches(encoded, null, refreshesRows);
       return encoded;
     }
   }
 
   /** Removes the edits first, so that the batches and the row clocks reuse their pages. */
-  private void storeBatches(EncodedEdits encoded, @Nullable ResolvedRows resolved) {
+  private void storeBatches(
+      EncodedEdits encoded, @Nullable ResolvedRows resolved, boolean refreshesRows) {
     clockCheck.run();
     stores.outbox.removeThrough(encoded.getLastSequence(), encoded.getLastClock());
     stores.raiseMaxClock(encoded.getLastClock());
@@ -150,7 +159,7 @@ final class Sealer {
       resolved.writer().flushWrites();
     } else {
       try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
-        writeRows(encoded, writer);
+        writeRows(encoded, writer, refreshesRows);
         writer.flushWrites();
       }
     }
