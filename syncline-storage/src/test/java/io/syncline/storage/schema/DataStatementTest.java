@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataStatementTest extends TwoSiteTest {
   private static final String INCREMENT =
@@ -19,6 +22,52 @@ class DataStatementTest extends TwoSiteTest {
     migrateBothSites("CREATE TABLE job(id TEXT PRIMARY KEY, n INTEGER CHECK (n < 10))");
     headquarters.executeSql("INSERT INTO job VALUES ('j1', 1)");
     device.executeSql("INSERT INTO job VALUES ('j2', 1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(id INTEGER PRIMARY KEY, a UNIQUE ON CONFLICT IGNORE, b)",
+        "(id INT NOT NULL PRIMARY KEY, a UNIQUE ON CONFLICT REPLACE, b UNIQUE ON CONFLICT IGNORE)",
+        "(id INTEGER PRIMARY KEY, a, b UNIQUE, UNIQUE(a COLLATE NOCASE) ON CONFLICT IGNORE) WITHOUT ROWID",
+        "(id INT, a UNIQUE ON CONFLICT REPLACE, b, PRIMARY KEY(id DESC)) WITHOUT ROWID"
+      })
+  void appliesDeclaredConflictClausesAsSqliteDoes(String ddlSuffix) {
+    try (Database plain = Database.createInMemory()) {
+      for (String sql :
+          List.of(
+              "CREATE TABLE tag"
+                  + ddlSuffix
+                  + "; INSERT INTO tag VALUES (1, 'a', 1), (8, NULL, 8), (9, NULL, 9)",
+              "INSERT INTO tag VALUES (2, 'a', 1), (3, 'b', 3); DELETE FROM tag WHERE id = 8",
+              "UPDATE tag SET a = 'b' WHERE id = 1; ALTER TABLE tag RENAME a TO c; INSERT INTO tag VALUES (4, 'b', 4), (5, 'B', 5)")) {
+        plain.executeScript(sql);
+        migrateBothSites(sql);
+        String query = "SELECT id FROM tag ORDER BY id";
+        assertThat(device.queryRows(query))
+            .as(sql)
+            .isEqualTo(plain.queryList(query, row -> row.getString(0)));
+      }
+      String query = "SELECT count(*) FROM tag WHERE c = 'b'";
+      assertThat(device.queryRows(query)).containsExactly("1");
+    }
+  }
+
+  @Test
+  void dropsConflictClauseWithItsIndex() {
+    migrateBothSites("CREATE TABLE tag(id INTEGER PRIMARY KEY, a UNIQUE ON CONFLICT IGNORE)");
+    migrateBothSites(
+        "INSERT INTO tag VALUES (1, 'a'), (2, 'a'); DROP INDEX unique_tag_a; INSERT INTO tag VALUES (3, 'a')");
+    assertThat(device.queryRows("SELECT id FROM tag")).containsExactly("1", "3");
+  }
+
+  @Test
+  void assignsKeyAlthoughRowOfDefaultsIsInvalid() {
+    migrateBothSites(
+        "CREATE TABLE event(id INTEGER PRIMARY KEY, body TEXT DEFAULT '' CHECK (json_type(body) = 'array'))");
+    headquarters.executeSql("INSERT INTO event(body) VALUES ('[]')");
+    headquarters.publishSql("INSERT INTO event(body) VALUES ('[1]')");
+    assertThat(headquarters.queryRows("SELECT body FROM event")).containsExactly("'[]'", "'[1]'");
   }
 
   @Test

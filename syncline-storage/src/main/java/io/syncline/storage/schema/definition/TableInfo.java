@@ -2,6 +2,7 @@ package io.syncline.storage.schema.definition;
 
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.core.value.Value.StorageClass;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
@@ -127,7 +128,13 @@ public record TableInfo(
   }
 
   /** An index term. An expression has an empty name; the collation is in upper case. */
-  public record IndexColumn(String name, String collation, boolean isDescending) {}
+  public record IndexColumn(String name, String collation, boolean isDescending) {
+    /** Returns the column as a term of an index or a constraint. */
+    public String formatTerm() {
+      return Text.format(
+          "%s COLLATE %s%s", SqlText.quoteIdentifier(name), collation, isDescending ? " DESC" : "");
+    }
+  }
 
   /** A column; {@code declaredType} is case-folded. */
   public record ColumnInfo(

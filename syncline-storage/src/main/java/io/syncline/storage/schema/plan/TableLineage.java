@@ -169,8 +169,11 @@ final class TableLineage {
   /** Returns whether a constraint declares ON CONFLICT with the case-folded {@code action}. */
   boolean hasConflictAction(String action) {
     return Stream.of(Constraint.Kind.PRIMARY_KEY, Constraint.Kind.UNIQUE)
-        .flatMap(kind -> definition.getConstraints(kind).stream())
-        .anyMatch(constraint -> constraint.conflictAction().equals(action));
+            .flatMap(kind -> definition.getConstraints(kind).stream())
+            .anyMatch(constraint -> constraint.conflictAction().equals(action))
+        || (origin != null
+            && origin.getUniqueConstraints().stream()
+                .anyMatch(constraint -> constraint.conflictAction().equals(action)));
   }
 
   /** Returns the column that {@code name} denotes, also as a name of the rowid. */

@@ -124,7 +124,7 @@ final class UniqueIndexes {
         "CREATE UNIQUE INDEX %s ON %s(%s)",
         quoteIdentifier(name),
         quoteIdentifier(tableName),
-        columns.stream().map(UniqueIndexes::formatColumn).collect(Collectors.joining(", ")));
+        columns.stream().map(IndexColumn::formatTerm).collect(Collectors.joining(", ")));
   }
 
   /** Returns the UNIQUE constraints that {@code table} declares on {@code columns}. */
@@ -149,11 +149,5 @@ final class UniqueIndexes {
     return Expressions.findColumnNames(constraint.operand()).stream()
         .filter(name -> table.findColumn(name).isPresent())
         .collect(Collectors.toSet());
-  }
-
-  private static String formatColumn(IndexColumn column) {
-    return Text.format(
-        "%s COLLATE %s%s",
-        quoteIdentifier(column.name()), column.collation(), column.isDescending() ? " DESC" : "");
   }
 }

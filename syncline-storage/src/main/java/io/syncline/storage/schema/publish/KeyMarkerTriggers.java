@@ -12,6 +12,10 @@ import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.schema.plan.TableRewriter;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Temporary triggers that make SQLite assign the keys that {@link #NEXT_KEY_FUNCTION} returns. They
@@ -27,10 +31,7 @@ final class KeyMarkerTriggers {
 
   KeyMarkerTriggers(Database database) {
     this.database = database;
-    database.executeScript(
-        """
-        CREATE TEMP TABLE _syncline_marker(id INTEGER PRIMARY KEY, table_index);
-        CREATE TEMP TABLE _syncline_change(id PRIMARY KEY) WITHOUT ROWID""");
+    database.executeScript("CREATE TEMP TABLE _syncline_change(id PRIMARY KEY) WITHOUT ROWID");
   }
 
   static String formatMaxKey(TableInfo table) {
@@ -48,15 +49,22 @@ final class KeyMarkerTriggers {
     SchemaObject.readTemporaryObjects(database).stream()
         .filter(object -> object.isTrigger() && object.belongsTo(table.name()))
         .forEach(object -> enableMarker("temp", object));
+    // The marker has the new row's values, because the table's expressions can fail on defaults.
+    List<String> names =
+        table.getStoredColumns().stream()
+            .filter(column -> !column.isKey())
+            .map(column -> quoteIdentifier(column.name()))
+            .toList();
     database.executeScript(
         Text.format(
             """
+            CREATE TEMP TABLE _syncline_marker_%1$d(id INTEGER PRIMARY KEY%9$s);
             CREATE TEMP TRIGGER _syncline_assign_%1$d BEFORE INSERT ON main.%2$s WHEN NEW.%3$s = -1 BEGIN
-              INSERT INTO _syncline_marker VALUES (%4$d, %1$d);
-              DELETE FROM _syncline_marker WHERE id = %4$d;
+              INSERT INTO _syncline_marker_%1$d VALUES (%4$d%10$s);
+              DELETE FROM _syncline_marker_%1$d WHERE id = %4$d;
             END;
-            CREATE TEMP TRIGGER _syncline_advance_%1$d AFTER DELETE ON _syncline_marker WHEN OLD.table_index = %1$d BEGIN
-              INSERT OR IGNORE INTO %2$s(%3$s) VALUES ((SELECT %5$s(%6$s, %7$s) - 1));
+            CREATE TEMP TRIGGER _syncline_advance_%1$d AFTER DELETE ON _syncline_marker_%1$d BEGIN
+              INSERT OR IGNORE INTO %2$s(%3$s%11$s) VALUES ((SELECT %5$s(%6$s, %7$s) - 1)%12$s);
               SELECT RAISE(ABORT, %8$s) WHERE changes() > 0;
             END""",
             tableCount++,
@@ -69,14 +77,24 @@ final class KeyMarkerTriggers {
             quoteString(
                 "cannot assign a key in "
                     + table.name()
-                    + ": turn PRAGMA ignore_check_constraints off")));
+                    + ": turn PRAGMA ignore_check_constraints off"),
+            formatColumns(names, index -> "v" + index),
+            formatColumns(names, index -> "NEW." + names.get(index)),
+            formatColumns(names, names::get),
+            formatColumns(names, index -> "OLD.v" + index)));
+  }
+
+  private static String formatColumns(List<String> names, IntFunction<String> formatter) {
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> ", " + formatter.apply(index))
+        .collect(Collectors.joining());
   }
 
   void dropTriggers() {
     while (tableCount > 0) {
       database.executeScript(
           Text.format(
-              "DROP TRIGGER temp._syncline_assign_%1$d; DROP TRIGGER temp._syncline_advance_%1$d",
+              "DROP TRIGGER temp._syncline_assign_%1$d; DROP TRIGGER temp._syncline_advance_%1$d; DROP TABLE temp._syncline_marker_%1$d",
               --tableCount));
     }
   }
@@ -90,16 +108,19 @@ final class KeyMarkerTriggers {
     if (sql.equals(object.sql())) {
       return;
     }
-    long changeCount = database.queryLong("SELECT changes()");
-    SchemaTable.editRows(
-        database,
+    editSchema(
         () ->
             database.execute(
                 "UPDATE " + schemaName + ".sqlite_schema SET sql = ? WHERE type = ? AND name = ?",
                 sql,
                 object.type(),
                 object.name()));
-    // Restores changes().
+  }
+
+  /** Runs {@code edit} with a writable sqlite_schema, and restores {@code changes()}. */
+  void editSchema(Runnable edit) {
+    long changeCount = database.queryLong("SELECT changes()");
+    SchemaTable.editRows(database, edit);
     database.execute(
         """
         WITH RECURSIVE _syncline_series(id) AS (SELECT 1 UNION ALL SELECT 1 FROM _syncline_series LIMIT ?)

@@ -32,10 +32,10 @@ final class KeyRunAllocator {
   /** The largest used key of each table with triggers; sqlite_sequence lags during a statement. */
   private final Map<String, Long> lastKeysByTable = new HashMap<>();
 
-  KeyRunAllocator(Database database, DeletedKeys deletedKeys) {
+  KeyRunAllocator(Database database, DeletedKeys deletedKeys, KeyMarkerTriggers triggers) {
     this.database = database;
     this.deletedKeys = deletedKeys;
-    triggers = new KeyMarkerTriggers(database);
+    this.triggers = triggers;
     try {
       Function.create(
           database.getConnection(), KeyMarkerTriggers.NEXT_KEY_FUNCTION, new NextKeyFunction());

@@ -32,10 +32,13 @@ import java.util.Set;
 final class PlainScriptRun {
   private final Database database;
   private final KeyRunAllocator keyAllocator;
+  private final ConflictClauses conflictClauses;
 
-  private PlainScriptRun(Database database, DeletedKeys deletedKeys) {
+  private PlainScriptRun(Database database, Catalog catalog, DeletedKeys deletedKeys) {
     this.database = database;
-    keyAllocator = new KeyRunAllocator(database, deletedKeys);
+    KeyMarkerTriggers triggers = new KeyMarkerTriggers(database);
+    keyAllocator = new KeyRunAllocator(database, deletedKeys, triggers);
+    conflictClauses = new ConflictClauses(database, catalog, triggers::editSchema);
   }
 
   /**
@@ -52,7 +55,9 @@ final class PlainScriptRun {
       MigrationScript statements = new MigrationScript(script.sql());
       PlainScriptRun run =
           new PlainScriptRun(
-              database, new DeletedKeys(replica, statements, script.writtenTables()));
+              database,
+              replica.getCatalog(),
+              new DeletedKeys(replica, statements, script.writtenTables()));
       database.runInTransaction(() -> run.restoreDeclaredSchema(replica.getCatalog(), script));
       run.runStatements(statements);
     }
@@ -107,10 +112,12 @@ final class PlainScriptRun {
                 runOrRefuse(
                     "the statement at line " + entry.line(), () -> runStatement(session, entry)));
     runOrRefuse("the final commit", session::finishScript);
+    conflictClauses.restoreIndexes();
   }
 
   private void runStatement(ScriptSession session, MigrationScript.Entry entry) {
     keyAllocator.prepareStatement(entry);
+    conflictClauses.prepareStatement(entry.parsed());
     if (entry.getKind() == StatementKind.CREATE_INDEX
         && entry.parsed().containsSequence("CREATE", "UNIQUE")) {
       DeclaredSchema.createUniqueIndexIfPossible(database, entry.parsed());
