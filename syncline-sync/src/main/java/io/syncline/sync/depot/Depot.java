@@ -47,6 +47,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final NodeServices services;
   private final ClockMonitor clockMonitor;
   private final Gossip gossip;
+  private final ClockRefusals clockRefusals;
   private final BatchIngestor ingestor;
   private final LocalWriter localWriter;
   private final GapRecovery gapRecovery;
@@ -78,6 +79,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     Site site = services.getSite();
     clockMonitor = new ClockMonitor(services.getClock(), clockState);
     gossip = new Gossip(services, clockMonitor, this);
+    clockRefusals = new ClockRefusals(clockMonitor, gossip, services.getSiteId());
     ingestor = new BatchIngestor(services, clockMonitor.getAgreedClock(), gossip);
     localWriter = new LocalWriter(services, ingestor);
     gapRecovery =
@@ -148,6 +150,10 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   ClockMonitor getClockMonitor() {
     return clockMonitor;
+  }
+
+  ClockRefusals getClockRefusals() {
+    return clockRefusals;
   }
 
   Readiness getReadiness() {
@@ -292,6 +298,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     links.removeIf(Link::isClosed);
     List.copyOf(links).forEach(link -> link.runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
     gossip.runHeartbeat();
+    clockRefusals.publishRefusals();
     gapRecovery.runHeartbeat();
     packScheduler.runHeartbeat();
     publicationRecovery.runHeartbeat();

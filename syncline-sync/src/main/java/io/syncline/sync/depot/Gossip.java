@@ -270,7 +270,7 @@ final class Gossip implements NeighborDialer.Network {
         .thenRun(recordSender::requestRun);
   }
 
-  private void dateSiteRecord(int siteId, SiteRecord.Builder item) {
+  void dateSiteRecord(int siteId, SiteRecord.Builder item) {
     item.setSiteId(siteId)
         .setDepotId(services.getSiteId())
         .setEpochMillis(clockMonitor.getAgreedClock().getEpochMillis());

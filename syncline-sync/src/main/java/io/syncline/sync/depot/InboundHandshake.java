@@ -4,11 +4,9 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.NodeServices;
-import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
-import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Welcome;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.wire.ClockComparison;
@@ -251,20 +249,14 @@ final class InboundHandshake implements Link.Listener {
         >= services.getSettings().maxDeviceCount();
   }
 
-  /**
-   * Takes the peer's time minus the depot's. Only a depot with a confirmed clock blames the peer.
-   */
+  /** Takes the peer's time minus the depot's. */
   private void recordClockRefusal(long offsetMillis) {
     depot.getStatistics().recordClockRefusal();
     LOGGER.warn(
         "refused {}: its clock is {} this depot's",
         link.getPeer(),
         ClockComparison.describeOffset(offsetMillis));
-    if (depot.getClockMonitor().isVerified()
-        || depot.getClockMonitor().getContinuity() == ClockContinuity.STEADY) {
-      SiteRecord.Builder refusal = SiteRecord.newBuilder().setClockOffsetMillis(offsetMillis);
-      Depot.runInBackground(depot.getGossip().publishSiteRecord(link.getPeer().siteId(), refusal));
-    }
+    depot.getClockRefusals().addRefusal(link.getPeer().siteId(), offsetMillis);
   }
 
   /** Waiting helps unless the depot's clock is wrong. */

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After a start, a step of its clock or a repair of its log, the depot is catching up: it
  * gossips but lets devices wait, until it has what its neighbors had or knows that it reaches none.
- * It also does not serve while other depots outvote its clock.
+ * It also does not serve while other depots outvote its clock, or while it may have lost
+ * revocations.
  */
 final class Readiness {
   private static final Logger LOGGER = LoggerFactory.getLogger(Readiness.class);
@@ -64,11 +65,16 @@ final class Readiness {
           "the depot's clock is %s most other depots; correct it",
           ClockComparison.describeOffset(majority.offsetMillis()));
     }
+    if (services.getControl().mayLackRevocations()) {
+      return "the depot may lack revocations, and serves once it has reached headquarters or a depot that was not restored";
+    }
     return isCatchingUp() ? "the depot is catching up with its peers" : null;
   }
 
   boolean isCatchingUp() {
-    return !isCaughtUp || (!gossip.isIsolated() && gapRecovery.isLogBehindReplica());
+    return !isCaughtUp
+        || services.getControl().mayLackRevocations()
+        || (!gossip.isIsolated() && gapRecovery.isLogBehindReplica());
   }
 
   /** Completes {@code waiter} with whether the depot serves, once that is decided. */
@@ -77,14 +83,17 @@ final class Readiness {
     depot.updateState();
   }
 
-  /** Completes once the clock has been compared with the peers, and fails if it is outvoted. */
+  /**
+   * Completes once the clock has been compared with the peers. Fails if it is outvoted, or if the
+   * depot may lack revocations.
+   */
   CompletableFuture<Void> awaitClockCheck() {
     CompletableFuture<Boolean> verdict = new CompletableFuture<>();
     clockCheckWaiters.add(verdict);
     depot.updateState();
     return verdict.thenAccept(
         unused -> {
-          if (clockMonitor.getMajority() != null) {
+          if (clockMonitor.getMajority() != null || services.getControl().mayLackRevocations()) {
             throw new SynclineException(Objects.requireNonNull(getUnavailableReason()));
           }
         });
@@ -128,6 +137,7 @@ final class Readiness {
     if (hasStepped) {
       LOGGER.warn("this depot's clock has stepped; it compares it with its peers again");
       Depot.runInBackground(depot.getIngestor().closeStream());
+      depot.getClockRefusals().discardRefusals();
     }
     return hasStepped;
   }
@@ -151,6 +161,9 @@ final class Readiness {
       stopServing(majority);
     }
     recordedMajority = majority;
+    if (majority != null) {
+      depot.getClockRefusals().discardRefusals();
+    }
     publishClockConfirmation();
     long agreementMillis = clockMonitor.getAgreementMillis();
     if (Math.abs(agreementMillis - recordedAgreementMillis) >= AGREEMENT_RECORD_MILLIS) {

@@ -356,6 +356,9 @@ final class ServerSession implements Link.Listener {
             .setDurationMillis(status.getDurationMillis())
             .setWarning(PeerText.sanitizeText(status.getWarning()))
             .setProblem(PeerText.sanitizeText(status.getProblem()));
+    if (status.hasOldestUnsentMillis()) {
+      copy.setOldestUnsentMillis(status.getOldestUnsentMillis());
+    }
     return status.hasPinnedVersion() ? copy.setPinnedVersion(status.getPinnedVersion()) : copy;
   }
 }
