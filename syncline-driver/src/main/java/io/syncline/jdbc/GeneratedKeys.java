@@ -49,7 +49,9 @@ final class GeneratedKeys {
             .map(name -> "`" + name.replace("`", "``") + "`")
             .collect(Collectors.joining(","));
     String sql =
-        statement.text()
+        statement
+                .text()
+                .substring(0, parsed.getTokens().get(parsed.getTokens().size() - 1).getEnd())
             + (parsed.containsSequence("RETURNING") ? "\n, " : "\nRETURNING ")
             + columns;
     return Optional.of(

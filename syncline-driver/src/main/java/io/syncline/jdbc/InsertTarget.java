@@ -29,14 +29,11 @@ record InsertTarget(String schemaName, String tableName) {
         listArguments());
   }
 
-  /** Returns whether it is a table whose primary key is the rowid, or that declares none. */
+  /** Returns whether no index holds its primary key. An insert into a view changes no row. */
   boolean hasRowidKey(SynclineConnection connection) throws SQLException {
     return !connection
-            .queryTexts("SELECT type FROM pragma_table_list(?)", tableName)
-            .contains("view")
-        && !connection
-            .queryTexts("SELECT origin FROM " + formatPragmaCall("index_list"), listArguments())
-            .contains("pk");
+        .queryTexts("SELECT origin FROM " + formatPragmaCall("index_list"), listArguments())
+        .contains("pk");
   }
 
   private String formatPragmaCall(String pragmaName) {

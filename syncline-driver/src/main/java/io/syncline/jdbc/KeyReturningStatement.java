@@ -18,7 +18,7 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
   /** The last {@code keyColumnCount} result columns of {@code statement} are the key. */
   KeyReturningStatement(SynclineConnection connection, CheckedSql statement, int keyColumnCount)
       throws SQLException {
-    super(connection, statement);
+    super(connection, statement, KeySource.NONE);
     keyColumnNames = List.of(rs.colsMeta).subList(columnCount - keyColumnCount, columnCount);
   }
 
@@ -30,8 +30,7 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
 
   @Override
   public long executeLargeUpdate() throws SQLException {
-    keyRows.clear();
-    updateCount = insertRows();
+    updateCount = callAndKeepKeys(this::insertRows);
     exhaustedResults = true;
     return updateCount;
   }
@@ -53,24 +52,43 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
-    return ((SynclineConnection) conn).callCancellable(this::insertBatchRows);
-  }
-
-  private long[] insertBatchRows() throws SQLException {
-    keyRows.clear();
-    long[] counts = new long[batchParameters.size()];
-    int index = 0;
+    List<Long> counts = new ArrayList<>();
     try {
-      for (; index < counts.length; index++) {
-        batch = batchParameters.get(index);
-        counts[index] = insertRows();
-      }
-      return counts;
+      ((SynclineConnection) conn).prepareBatch();
+      return callAndKeepKeys(
+          () -> {
+            for (Object[] parameters : batchParameters) {
+              batch = parameters;
+              counts.add((long) insertRows());
+            }
+            return toArray(counts);
+          });
     } catch (SQLException e) {
-      throw SynclineStatement.createBatchFailure(e, Arrays.copyOf(counts, index));
+      if (!conn.isClosed() && conn.getAutoCommit() && e.getErrorCode() != SQLITE_CONSTRAINT) {
+        counts.clear(); // The driver has rolled its own transaction back.
+      }
+      throw SynclineStatement.createBatchFailure(e, toArray(counts));
     } finally {
       clearBatch();
     }
+  }
+
+  private static long[] toArray(List<Long> counts) {
+    return counts.stream().mapToLong(Long::longValue).toArray();
+  }
+
+  private <T> T callAndKeepKeys(SqlCall<T> call) throws SQLException {
+    keyRows.clear();
+    try {
+      return callInTransaction(call);
+    } catch (SQLException e) {
+      keyRows.clear();
+      throw e;
+    }
+  }
+
+  void copyKeys(InsertedKeys target) {
+    target.addKeys(keyColumnNames, keyRows);
   }
 
   @Override

@@ -14,7 +14,9 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
@@ -50,7 +52,8 @@ final class SynclineConnection extends JDBC4Connection {
 
   private boolean isCallRunning;
 
-  private @Nullable PreparedStatement lastRowidQuery;
+  /** The driver's own queries by their SQL. */
+  private final Map<String, JDBC4PreparedStatement> internalQueries = new HashMap<>();
 
   private SynclineConnection(SharedSite site, SharedDatabase database, ConnectionOptions options)
       throws SQLException {
@@ -94,9 +97,9 @@ final class SynclineConnection extends JDBC4Connection {
     return runStatement(statement, sql, null, call);
   }
 
-  /** Also records the inserted row in {@code rowids}. */
+  /** Also records the inserted row in {@code keys}. */
   synchronized <T, S extends CoreStatement & OpenQueries.Query> T runStatement(
-      S statement, CheckedSql sql, @Nullable InsertedRowids rowids, SqlCall<T> call)
+      S statement, CheckedSql sql, @Nullable InsertedKeys keys, SqlCall<T> call)
       throws SQLException {
     openQueries.endResult(statement);
     SqlCall<T> trackedCall =
@@ -115,7 +118,7 @@ final class SynclineConnection extends JDBC4Connection {
           if (sql.definition() != null) {
             guard.checkDefinition(sql.definition());
           }
-          return rowids == null ? trackedCall.call() : rowids.callAndRecordKey(sql, trackedCall);
+          return keys == null ? trackedCall.call() : keys.callAndRecordKey(trackedCall);
         };
     return callCancellable(
         () -> statement.callWithQueryTimeout(() -> runStatement(sql, checkedCall)));
@@ -189,29 +192,38 @@ final class SynclineConnection extends JDBC4Connection {
   }
 
   synchronized long readLastInsertRowid() throws SQLException {
-    if (lastRowidQuery == null) {
-      lastRowidQuery = new JDBC4PreparedStatement(this, "SELECT last_insert_rowid()");
-    }
-    try (ResultSet row = lastRowidQuery.executeQuery()) {
+    try (ResultSet row = prepareInternalQuery("SELECT last_insert_rowid()").executeQuery()) {
       row.next();
       return row.getLong(1);
     }
   }
 
   /** Runs one of the driver's own queries, without beginning a transaction. */
-  List<String> queryTexts(String sql, String... parameters) throws SQLException {
-    try (PreparedStatement statement = new JDBC4PreparedStatement(this, sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setString(index + 1, parameters[index]);
-      }
-      List<String> texts = new ArrayList<>();
-      try (ResultSet rows = statement.executeQuery()) {
-        while (rows.next()) {
-          texts.add(rows.getString(1));
-        }
-      }
-      return texts;
+  synchronized List<String> queryTexts(String sql, String... parameters) throws SQLException {
+    PreparedStatement statement = prepareInternalQuery(sql);
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setString(index + 1, parameters[index]);
     }
+    List<String> texts = new ArrayList<>();
+    try (ResultSet rows = statement.executeQuery()) {
+      while (rows.next()) {
+        texts.add(rows.getString(1));
+      }
+    }
+    return texts;
+  }
+
+  /** sqlite-jdbc closes a statement after some errors, and a pragma runs when it is compiled. */
+  private PreparedStatement prepareInternalQuery(String sql) throws SQLException {
+    JDBC4PreparedStatement query = internalQueries.get(sql);
+    if (query != null && sql.startsWith("PRAGMA")) {
+      query.close();
+    }
+    if (query == null || query.pointer.isClosed()) {
+      query = new JDBC4PreparedStatement(this, sql);
+      internalQueries.put(sql, query);
+    }
+    return query;
   }
 
   @Override
@@ -226,7 +238,11 @@ final class SynclineConnection extends JDBC4Connection {
       throws SQLException {
     checkOpen();
     checkCursor(type, concurrency, holdability);
-    return new SynclinePreparedStatement(this, guard.checkSingleStatement(sql));
+    CheckedSql statement = guard.checkSingleStatement(sql);
+    KeySource source = KeySource.selectSource(this, statement);
+    return source == KeySource.RETURNING_CLAUSE
+        ? prepareStatement(sql, new String[0])
+        : new SynclinePreparedStatement(this, statement, source);
   }
 
   @Override
@@ -247,7 +263,9 @@ final class SynclineConnection extends JDBC4Connection {
     CheckedSql statement = guard.checkSingleStatement(sql);
     Optional<KeyReturningStatement> insert =
         GeneratedKeys.prepareInsert(this, statement, columnNames);
-    return insert.isPresent() ? insert.get() : new SynclinePreparedStatement(this, statement);
+    return insert.isPresent()
+        ? insert.get()
+        : new SynclinePreparedStatement(this, statement, KeySource.selectSource(this, statement));
   }
 
   @Override

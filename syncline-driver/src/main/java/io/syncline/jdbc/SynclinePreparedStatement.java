@@ -3,6 +3,7 @@ package io.syncline.jdbc;
 import io.syncline.jdbc.CheckedSql.Access;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreResultSet;
@@ -15,16 +16,25 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   private final SynclineConnection connection;
   private final CheckedSql checkedSql;
-  private final InsertedRowids insertedRowids;
+  private final KeySource keySource;
+  private final InsertedKeys insertedKeys;
 
-  SynclinePreparedStatement(SynclineConnection connection, CheckedSql statement)
+  SynclinePreparedStatement(
+      SynclineConnection connection, CheckedSql statement, KeySource keySource)
       throws SQLException {
-    this(connection, statement, connection.getStatementCache().takeProgram(statement.text()));
+    this(
+        connection,
+        statement,
+        keySource,
+        connection.getStatementCache().takeProgram(statement.text()));
   }
 
   /** The superclass always compiles its SQL, so it gets a trivial one if {@code program} exists. */
   private SynclinePreparedStatement(
-      SynclineConnection connection, CheckedSql statement, StatementCache.@Nullable Program program)
+      SynclineConnection connection,
+      CheckedSql statement,
+      KeySource keySource,
+      StatementCache.@Nullable Program program)
       throws SQLException {
     super(connection, program == null ? statement.text() : TRIVIAL_SQL);
     if (program != null) {
@@ -38,7 +48,9 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     this.connection = connection;
     SynclineResultSet.installResultSet(this, rs);
     checkedSql = statement;
-    insertedRowids = new InsertedRowids(connection);
+    this.keySource = keySource;
+    insertedKeys = new InsertedKeys(connection);
+    insertedKeys.setSource(keySource);
   }
 
   /** Replaces sqlite-jdbc's version, which prepares a new query after every insert. */
@@ -52,7 +64,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public ResultSet getGeneratedKeys() throws SQLException {
-    return insertedRowids.createResultSet();
+    return insertedKeys.createResultSet();
   }
 
   @Override
@@ -65,17 +77,17 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     return executeOnce(super::executeQuery);
   }
 
-  /** Runs the statement and returns all its rows, with every integer as a Long. */
+  /** Runs {@code call}, which executes this statement any number of times, in one transaction. */
+  <T> T callInTransaction(SqlCall<T> call) throws SQLException {
+    return connection.runStatement(this, checkedSql, call);
+  }
+
+  /** Returns all rows, with every integer as a Long. Requires {@link #callInTransaction}. */
   List<Object[]> queryRows() throws SQLException {
     rs.maxRows = 0;
-    return connection.runStatement(
-        this,
-        checkedSql,
-        () -> {
-          try (ResultSet rows = super.executeQuery()) {
-            return GeneratedKeys.readRows(rows);
-          }
-        });
+    try (ResultSet rows = super.executeQuery()) {
+      return GeneratedKeys.readRows(rows);
+    }
   }
 
   @Override
@@ -86,9 +98,12 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   @Override
   public long[] executeLargeBatch() throws SQLException {
     try {
-      insertedRowids.clearKeys();
+      insertedKeys.clearKeys();
       connection.prepareBatch();
-      return connection.runStatement(this, checkedSql, super::executeLargeBatch);
+      return callInTransaction(
+          keySource == KeySource.ROWID && columnCount == 0
+              ? this::executeInsertBatch
+              : super::executeLargeBatch);
     } finally {
       clearBatch(); // The superclass is not called if the transaction cannot begin.
     }
@@ -122,11 +137,11 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   }
 
   private <T> T executeOnce(SqlCall<T> call) throws SQLException {
-    insertedRowids.clearKeys();
+    insertedKeys.clearKeys();
     return connection.runStatement(
         this,
         checkedSql,
-        insertedRowids,
+        insertedKeys,
         () -> {
           if (checkedSql.access() == Access.TRANSACTIONAL_MAINTENANCE) {
             checkOpen();
@@ -134,5 +149,15 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
           }
           return call.call();
         });
+  }
+
+  private long[] executeInsertBatch() throws SQLException {
+    long[] counts = new long[batchQueryCount];
+    for (int index = 0; index < counts.length; index++) {
+      Object[] parameters = Arrays.copyOfRange(batch, index * paramCount, (index + 1) * paramCount);
+      counts[index] =
+          insertedKeys.callAndRecordKey(() -> getDatabase().executeUpdate(this, parameters));
+    }
+    return counts;
   }
 }

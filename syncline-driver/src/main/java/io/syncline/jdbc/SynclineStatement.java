@@ -19,15 +19,15 @@ import org.sqlite.jdbc4.JDBC4Statement;
 final class SynclineStatement extends JDBC4Statement implements OpenQueries.Query {
   private final SynclineConnection connection;
   private final List<String> batchSql = new ArrayList<>();
-  private final InsertedRowids insertedRowids;
+  private final InsertedKeys insertedKeys;
 
-  /** The insert that ran last, if it was asked for its keys. It then holds the results. */
+  /** The insert that ran last, if a RETURNING clause gave its keys. It then holds the results. */
   private @Nullable PreparedStatement keyedInsert;
 
   SynclineStatement(SynclineConnection connection) {
     super(connection);
     this.connection = connection;
-    insertedRowids = new InsertedRowids(connection);
+    insertedKeys = new InsertedKeys(connection);
     SynclineResultSet.installResultSet(this, rs);
   }
 
@@ -39,18 +39,18 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   /** Runs one JDBC call, which can consist of several statements. */
   private <T> T runCall(SqlCall<T> call) throws SQLException {
-    insertedRowids.clearKeys();
+    insertedKeys.clearKeys();
     return connection.callCancellable(call);
   }
 
-  /** {@link InsertedRowids} replaces sqlite-jdbc's query. */
+  /** {@link InsertedKeys} replaces sqlite-jdbc's query. */
   @Override
   public void updateGeneratedKeys() {}
 
   private boolean executeScript(String sql) throws SQLException {
     boolean hasRows = false;
     for (CheckedSql statement : connection.getGuard().checkScript(sql)) {
-      insertedRowids.clearKeys();
+      insertedKeys.clearKeys();
       hasRows = executeStatement(statement);
     }
     return hasRows;
@@ -60,10 +60,11 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   public ResultSet executeQuery(String sql) throws SQLException {
     closeKeyedInsert();
     CheckedSql statement = connection.getGuard().checkSingleStatement(sql);
+    insertedKeys.setSource(KeySource.selectSource(connection, statement));
     return runCall(
         () ->
             connection.runStatement(
-                this, statement, insertedRowids, () -> super.executeQuery(statement.text())));
+                this, statement, insertedKeys, () -> super.executeQuery(statement.text())));
   }
 
   @Override
@@ -75,7 +76,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
     long totalCount = 0;
     for (CheckedSql statement : connection.getGuard().checkScript(sql)) {
       if (!isBatchEntry) {
-        insertedRowids.clearKeys();
+        insertedKeys.clearKeys();
       }
       if (executeStatement(statement)) {
         updateCount = skipRows(statement);
@@ -140,7 +141,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   @Override
   public ResultSet getGeneratedKeys() throws SQLException {
-    return keyedInsert != null ? keyedInsert.getGeneratedKeys() : insertedRowids.createResultSet();
+    return insertedKeys.createResultSet();
   }
 
   @Override
@@ -227,10 +228,16 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   private boolean executeStatement(CheckedSql statement) throws SQLException {
     closeKeyedInsert();
+    KeySource source = KeySource.selectSource(connection, statement);
+    if (source == KeySource.RETURNING_CLAUSE
+        && executeKeyedInsert(statement, new String[0]).isPresent()) {
+      return false;
+    }
+    insertedKeys.setSource(source);
     long changeCount = getDatabase().total_changes();
     boolean hasRows =
         connection.runStatement(
-            this, statement, insertedRowids, () -> super.execute(statement.text()));
+            this, statement, insertedKeys, () -> super.execute(statement.text()));
     if (statement.access() != Access.WRITE
         || statement.definition() != null
         || getDatabase().total_changes() == changeCount) {
@@ -252,17 +259,24 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   /** Returns the inserted row count, or empty without running {@code sql} if it is no insert. */
   private OptionalLong executeKeyedInsert(String sql, String[] columnNames) throws SQLException {
+    return runCall(
+        () -> executeKeyedInsert(connection.getGuard().checkSingleStatement(sql), columnNames));
+  }
+
+  private OptionalLong executeKeyedInsert(CheckedSql statement, String[] columnNames)
+      throws SQLException {
     closeKeyedInsert();
     internalClose();
     Optional<KeyReturningStatement> insert =
-        GeneratedKeys.prepareInsert(
-            connection, connection.getGuard().checkSingleStatement(sql), columnNames);
+        GeneratedKeys.prepareInsert(connection, statement, columnNames);
     if (insert.isEmpty()) {
       return OptionalLong.empty();
     }
     keyedInsert = insert.get();
     keyedInsert.setQueryTimeout(getQueryTimeout());
-    return OptionalLong.of(keyedInsert.executeLargeUpdate());
+    updateCount = keyedInsert.executeLargeUpdate();
+    insert.get().copyKeys(insertedKeys);
+    return OptionalLong.of(updateCount);
   }
 
   private void closeKeyedInsert() throws SQLException {

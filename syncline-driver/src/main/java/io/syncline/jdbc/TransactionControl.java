@@ -184,7 +184,7 @@ final class TransactionControl {
   }
 
   private void endRestartProtection() throws SQLException {
-    if (restarts.isProtecting() && !isInTransaction()) {
+    if (restarts.isProtecting() && !database.isClosed() && !isInTransaction()) {
       restarts.endProtection();
     }
   }

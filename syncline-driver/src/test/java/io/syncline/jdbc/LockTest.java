@@ -17,19 +17,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 @EnabledOnOs(OS.LINUX)
 class LockTest extends FleetTestBase {
-  @Test
-  void rollsBackTransactionThatLostItsLocks() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN IMMEDIATE", "BEGIN DEFERRED", "SAVEPOINT s"})
+  void rollsBackTransactionThatLostItsLocks(String beginSql) throws Exception {
     try (Connection idle = DriverManager.getConnection(url)) {
       for (int round = 0; round < 2; round++) {
         try (Connection connection = DriverManager.getConnection(url)) {
-          connection.setAutoCommit(false);
+          executeSql(connection, beginSql);
           executeSql(connection, INSERT);
           readSiteFile("data.db-shm");
-          assertThatThrownBy(connection::commit).hasMessageContaining("outside SQLite");
+          assertThatThrownBy(() -> executeSql(connection, "COMMIT"))
+              .hasMessageContaining("outside SQLite");
           assertThat(connection.isClosed()).isTrue();
         }
       }

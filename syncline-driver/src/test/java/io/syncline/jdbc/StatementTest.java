@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementTest extends FleetTestBase {
@@ -249,15 +250,18 @@ class StatementTest extends FleetTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT INTO work_order(id, title) VALUES (1, 'x') ON CONFLICT(id) DO UPDATE SET hours = 1",
-        "INSERT INTO part(code) VALUES (hex(randomblob(8)))",
-        "INSERT INTO local_note VALUES (1), (2)",
-        "INSERT INTO local_view VALUES (1)",
-        "REPLACE INTO local_clustered VALUES (7)"
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO work_order(id, title) VALUES (1, 'x') ON CONFLICT(id) DO UPDATE SET hours = 1 | [1]",
+        "REPLACE INTO main.part(code) VALUES ('p') /* unterminated | [p]",
+        "REPLACE INTO work_order(id, title) VALUES (5, 'c'), (3, 'd') | [5, 3]",
+        "REPLACE INTO part(code) SELECT title FROM work_order | []",
+        "INSERT INTO local_note VALUES (1), (2) | []",
+        "INSERT INTO local_view VALUES (1) | []",
+        "REPLACE INTO local_clustered VALUES (7) | [7]"
       })
-  void returnsNoUnrequestedKeyOfOtherRow(String sql) throws SQLException {
+  void returnsNoUnrequestedKeyOfOtherRow(String sql, String expectedKeys) throws SQLException {
     statement.execute(
         """
         CREATE TABLE local_note(text); CREATE VIEW local_view AS SELECT 1;
@@ -265,10 +269,13 @@ class StatementTest extends FleetTestBase {
         CREATE TABLE local_clustered(id INTEGER PRIMARY KEY) WITHOUT ROWID;
         INSERT INTO work_order(id, title) VALUES (1, 'a'), (2, 'b')""");
     statement.executeUpdate(sql);
-    assertThat(readColumn(statement.getGeneratedKeys())).isEmpty();
+    assertThat(readColumn(statement.getGeneratedKeys())).hasToString(expectedKeys);
     try (PreparedStatement insert = connection.prepareStatement(sql)) {
       insert.executeUpdate();
-      assertThat(readColumn(insert.getGeneratedKeys())).isEmpty();
+      assertThat(readColumn(insert.getGeneratedKeys())).hasToString(expectedKeys);
+      insert.addBatch();
+      insert.executeBatch();
+      assertThat(readColumn(insert.getGeneratedKeys())).hasToString(expectedKeys);
     }
   }
 
@@ -343,5 +350,19 @@ class StatementTest extends FleetTestBase {
         "INSERT INTO part VALUES ('p', 1); INSERT INTO work_order(id, title) VALUES (1, 'a')");
     connection.commit();
     assertThat(queryColumn(connection, "SELECT code FROM part")).containsExactly("p");
+  }
+
+  @Test
+  void returnsUnrequestedKeysOfPreparedBatch() throws SQLException {
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT OR IGNORE INTO work_order(title) VALUES (?)")) {
+      for (String title : List.of("pump", "pump", "fan")) {
+        insert.setString(1, title);
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).containsExactly(1, 0, 1);
+      assertThat(readColumn(insert.getGeneratedKeys()))
+          .isEqualTo(queryColumn(connection, SELECT_IDS));
+    }
   }
 }
