@@ -51,9 +51,6 @@ final class TransformGenerator {
   /** For a column that a rebuild converts, the column that had its name. */
   private final Map<ColumnDefinition, ColumnDefinition> predecessors = new HashMap<>();
 
-  /** Neither SQLite nor the merge rules define what a statement reads after a failed one. */
-  private boolean mayFail = true;
-
   /** {@code table} needs a value column. */
   TransformGenerator(RandomSource random, SchemaDraft draft, TableDefinition table) {
     this.random = random;
@@ -71,7 +68,7 @@ final class TransformGenerator {
     for (int remaining = random.chooseElement(List.of(1, 1, 1, 2, 2, 3));
         remaining > 0;
         remaining--) {
-      mayFail = remaining == 1;
+
       ColumnDefinition target =
           random.nextBoolean(50) ? addColumn() : random.chooseElement(valueColumns);
       Set<ColumnDefinition> readColumns = new LinkedHashSet<>();
@@ -237,8 +234,7 @@ final class TransformGenerator {
       List<ColumnDefinition> candidates,
       Set<ColumnDefinition> readColumns,
       Set<ColumnDefinition> unconditional) {
-    String template =
-        mayFail && random.nextBoolean(10) ? "abs(%1$s)" : random.chooseElement(EXPRESSIONS);
+    String template = random.nextBoolean(10) ? "abs(%1$s)" : random.chooseElement(EXPRESSIONS);
     ColumnDefinition first =
         random.chooseElement(random.nextBoolean(60) ? table.valueColumns() : candidates);
     String expression =
@@ -255,14 +251,11 @@ final class TransformGenerator {
         unconditional.addAll(getUnconditionalSources(second));
       }
     }
-    if (readColumns.size() > 1
-        && (template.startsWith("coalesce") || target.clauses().isNotNull())) {
+    boolean replacesNull = target.clauses().isNotNull() && template.contains("%2$s");
+    if (readColumns.size() > 1 && (template.startsWith("coalesce") || replacesNull)) {
       unconditional.clear();
     }
-    if (!mayFail && table.isStrict() && target.type() != ColumnType.ANY) {
-      expression = Text.format("CAST(%s AS %s)", expression, target.type());
-    }
-    return target.clauses().isNotNull()
+    return replacesNull
         ? Text.format("coalesce(%s, %s)", expression, target.clauses().defaultValue())
         : expression;
   }

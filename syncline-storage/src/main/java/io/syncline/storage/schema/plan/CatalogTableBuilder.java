@@ -10,8 +10,6 @@ import io.syncline.core.schema.Derivation;
 import io.syncline.core.schema.KeyFormat;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.UniqueConstraint;
-import io.syncline.core.sql.Expressions;
-import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.value.Value;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.TableInfo;
@@ -49,7 +47,11 @@ final class CatalogTableBuilder {
 
   /** A value between two statements, with the stored columns whose timestamps it passes on. */
   private record Intermediate(
-      ValueLineage value, Value.@Nullable StorageClass strictType, Set<Integer> replacedIds) {}
+      ValueLineage value,
+      Value.@Nullable StorageClass strictType,
+      boolean isNotNull,
+      Value defaultValue,
+      Set<Integer> replacedIds) {}
 
   CatalogTableBuilder(
       TableSuccession.Successor successor,
@@ -235,7 +237,9 @@ final class CatalogTableBuilder {
     if (stored != null && (strictType == null || strictType == stored.strictType())) {
       return stored.id();
     }
-    Intermediate intermediate = new Intermediate(input.source(), strictType, replacedIds);
+    boolean isNotNull = holder != null && holder.isNotNull() && !canCopyNull(input.source());
+    Intermediate intermediate =
+        new Intermediate(input.source(), strictType, isNotNull, input.defaultValue(), replacedIds);
     Integer id = intermediateIds.get(intermediate);
     if (id == null) {
       Derivation derivation = createDerivation(input.source(), replacedIds);
@@ -247,14 +251,19 @@ final class CatalogTableBuilder {
                   input.source().getAffinity(),
                   Collation.BINARY,
                   strictType,
-                  holder != null && holder.isNotNull() && !canCopyNull(input.source()),
-                  Value.NULL,
+                  isNotNull,
+                  input.defaultValue(),
                   version,
                   version)
               .withDerivation(derivation));
       intermediateIds.put(intermediate, id);
     }
     return id;
+  }
+
+  private Value findLiteralDefault(ColumnInfo column) {
+    return new RowExpressions(evaluator, lineage, "", false)
+        .findLiteralDefault(column, info.findStrictType(column));
   }
 
   private void addLiveColumn(
@@ -279,20 +288,5 @@ final class CatalogTableBuilder {
                 version,
                 Catalog.NOT_DROPPED)
             .withDerivation(derivation));
-  }
-
-  /** Returns the declared default if it is a literal that the column can store, or else NULL. */
-  private Value findLiteralDefault(ColumnInfo column) {
-    Value.StorageClass strictType = info.findStrictType(column);
-    return new RowExpressions(evaluator, lineage, "", false)
-        .translateDefault(column.name())
-        .filter(expression -> !column.isKey() && !expression.equals(ValueLineage.Expression.NULL))
-        .filter(expression -> Expressions.findCalls(Tokenizer.tokenize(expression.sql())).isEmpty())
-        .map(
-            expression ->
-                evaluator.evaluateConstant(
-                    ValueLineage.ofExpression(expression, column.getAffinity())))
-        .filter(value -> strictType == null || value.getStorageClass() == strictType)
-        .orElse(Value.NULL);
   }
 }

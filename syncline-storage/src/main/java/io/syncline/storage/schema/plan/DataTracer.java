@@ -142,7 +142,11 @@ final class DataTracer {
                               quoteIdentifier(name)));
               ColumnState state =
                   traceValue(
-                      table, expressions, tokens, table.getInfo().findColumn(name).orElseThrow());
+                      table,
+                      expressions,
+                      tokens,
+                      table.getInfo().findColumn(name).orElseThrow(),
+                      /* isUpdate= */ true);
               states.put(
                   name,
                   new ColumnState(
@@ -178,7 +182,9 @@ final class DataTracer {
     for (int index = 0; index < names.size(); index++) {
       ColumnInfo column = target.getInfo().findColumn(names.get(index)).orElse(null);
       if (column != null) {
-        target.setState(column.name(), traceValue(source, expressions, results.get(index), column));
+        target.setState(
+            column.name(),
+            traceValue(source, expressions, results.get(index), column, /* isUpdate= */ false));
       }
     }
     target.setOrigin(origin, line);
@@ -227,7 +233,11 @@ final class DataTracer {
    * source} has under the column's name, until they receive the result.
    */
   private ColumnState traceValue(
-      TableLineage source, RowExpressions expressions, List<Token> tokens, ColumnInfo column) {
+      TableLineage source,
+      RowExpressions expressions,
+      List<Token> tokens,
+      ColumnInfo column,
+      boolean isUpdate) {
     Optional<ValueLineage.Expression> transform =
         expressions.translate(tokens).filter(expression -> reserveTransform(source, expression));
     ColumnState previous = source.findState(column.name());
@@ -246,7 +256,8 @@ final class DataTracer {
     ColumnState continued =
         expression.isCopy() ? source.findState(expression.inputs().get(0).name()) : previous;
     return new ColumnState(
-        ValueLineage.ofExpression(expression, column.getAffinity()),
+        ValueLineage.ofExpression(
+            isUpdate ? expression.preserveFallback() : expression, column.getAffinity()),
         continued == null ? null : continued.predecessor(),
         isResidual,
         isResidual && (transform.isEmpty() || continued == null || continued.isAssigned()));

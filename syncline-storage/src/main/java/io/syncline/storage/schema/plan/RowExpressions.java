@@ -8,6 +8,7 @@ import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.Tokenizer;
+import io.syncline.core.value.Value;
 import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -78,6 +79,20 @@ final class RowExpressions {
     return translate(operand);
   }
 
+  /** Returns the declared default if it is a literal that the column can store, or else NULL. */
+  Value findLiteralDefault(ColumnInfo column, Value.@Nullable StorageClass strictType) {
+
+    return translateDefault(column.name())
+        .filter(expression -> !column.isKey() && !expression.equals(ValueLineage.Expression.NULL))
+        .filter(expression -> Expressions.findCalls(Tokenizer.tokenize(expression.sql())).isEmpty())
+        .map(
+            expression ->
+                evaluator.evaluateConstant(
+                    ValueLineage.ofExpression(expression, column.getAffinity())))
+        .filter(value -> strictType == null || value.getStorageClass() == strictType)
+        .orElse(Value.NULL);
+  }
+
   /** Returns whether {@code expression} reads the result of a statement that sites do not run. */
   boolean readsResidual(List<Token> expression) {
     return table.getDefinition().findInputColumns(expression).stream()
@@ -123,7 +138,12 @@ final class RowExpressions {
     }
     inputs.put(
         column.name(),
-        new ValueLineage.Input(column.name(), table.getCollation(column.name()), source, column));
+        new ValueLineage.Input(
+            column.name(),
+            table.getCollation(column.name()),
+            source,
+            column,
+            findLiteralDefault(column, column.findStrictType())));
     return quoteIdentifier(column.name());
   }
 

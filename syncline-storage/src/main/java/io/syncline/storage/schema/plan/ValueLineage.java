@@ -5,6 +5,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
+import io.syncline.core.value.Value;
 import io.syncline.storage.schema.definition.TableInfo;
 import java.util.List;
 import java.util.Set;
@@ -29,14 +30,16 @@ final class ValueLineage {
    *
    * @param column the column that holds it, whose constraints a late value can break; null for a
    *     mere copy
+   * @param defaultValue what {@code column} holds if {@code source} fails on a late row
    */
   record Input(
       String name,
       Collation collation,
       ValueLineage source,
-      TableInfo.@Nullable ColumnInfo column) {
+      TableInfo.@Nullable ColumnInfo column,
+      Value defaultValue) {
     static Input ofCopy(String name, ValueLineage source) {
-      return new Input(name, Collation.BINARY, source, null);
+      return new Input(name, Collation.BINARY, source, null, Value.NULL);
     }
   }
 
@@ -46,6 +49,21 @@ final class ValueLineage {
 
     static Expression ofInput(Input input) {
       return new Expression(quoteIdentifier(input.name()), List.of(input));
+    }
+
+    /** Returns an equivalent that is no copy if the copied value can fail, and so be a default. */
+    Expression preserveFallback() {
+      if (!isCopy()) {
+        return this;
+      }
+      ValueLineage source = inputs.get(0).source();
+      TableInfo.ColumnInfo column = inputs.get(0).column();
+      boolean canFail =
+          column != null
+              && !source.isConstant()
+              && (column.findStrictType() == null ? source.skipConversions() : source).storedColumn
+                  == null;
+      return canFail ? new Expression("+" + sql, inputs) : this;
     }
 
     boolean isCopy() {
