@@ -6,7 +6,6 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.sql.SqlText;
-import io.syncline.core.sql.Token;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.ReferenceRules;
@@ -19,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Finds the objects of one site that SQLite cannot evaluate: those that need an application's
@@ -58,7 +56,7 @@ final class BrokenLocalObjects {
       }
     }
     for (SchemaObject object : objects) {
-      if (object.isView() || findContentTableName(object).isPresent()) {
+      if (object.isView() || object.findContentTableName().isPresent()) {
         findMissingName(object)
             .map(
                 error ->
@@ -107,7 +105,8 @@ final class BrokenLocalObjects {
   /** Rebuilds the full-text indexes whose content is {@code tableName}, after it lost triggers. */
   void rebuildSearchIndexes(String tableName, RepairReport report) {
     for (SchemaObject object : objects) {
-      if (findContentTableName(object)
+      if (object
+          .findContentTableName()
           .filter(name -> SqlText.isSameName(name, tableName))
           .isPresent()) {
         String sql =
@@ -167,19 +166,5 @@ final class BrokenLocalObjects {
       }
       return Optional.of(Diagnostics.describeError(e));
     }
-  }
-
-  /** Returns the {@code content} option of a full-text table, which no rename updates. */
-  private static Optional<String> findContentTableName(SchemaObject object) {
-    if (!object.sql().startsWith("CREATE VIRTUAL")) {
-      return Optional.empty();
-    }
-    List<Token> tokens = object.parseSql().getTokens();
-    return IntStream.range(2, tokens.size())
-        .filter(
-            index -> tokens.get(index - 2).matches("CONTENT") && tokens.get(index - 1).matches("="))
-        .mapToObj(index -> tokens.get(index).getName())
-        .filter(name -> !name.isEmpty())
-        .findFirst();
   }
 }

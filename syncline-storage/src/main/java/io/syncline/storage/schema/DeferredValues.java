@@ -58,7 +58,7 @@ final class DeferredValues {
     for (Migration migration : schema.getMigrations().subList(schema.getVersion(), version)) {
       schema.discardInspection();
       new DropArchive(schema).writeArchive(migration);
-      schema.getPendingMigrations().runSiteMigrations(List.of(migration));
+      schema.getPendingMigrations().runSiteMigrations(List.of(migration), Set.of());
     }
   }
 

@@ -11,12 +11,15 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.schema.definition.Diagnostics;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,9 +94,10 @@ public final class PendingMigrations {
   }
 
   /** Like {@link #runMigrations}, but also adapts the site's own objects. */
-  void runSiteMigrations(List<Migration> migrations) {
+  void runSiteMigrations(List<Migration> migrations, Set<SchemaObject> blamedObjects) {
     try {
-      new SiteObjects(schema).runPreservingObjects(migrations, () -> runMigrations(migrations));
+      new SiteObjects(schema)
+          .runPreservingObjects(migrations, blamedObjects, () -> runMigrations(migrations));
     } catch (RuntimeException e) {
       schema.discardInspection();
       throw e;
@@ -149,6 +153,14 @@ public final class PendingMigrations {
   }
 
   private boolean tryGroup(List<Migration> group) {
+    return tryGroup(group, new HashSet<>());
+  }
+
+  /**
+   * Adds each of the site's objects that fails a single migration to {@code blamedObjects}, and
+   * retries.
+   */
+  private boolean tryGroup(List<Migration> group, Set<SchemaObject> blamedObjects) {
     if (needsClocksBeyondPin(group.get(0))) {
       storeFailure(
           Text.format(
@@ -156,7 +168,7 @@ public final class PendingMigrations {
               group.get(0)));
       return false;
     }
-    Runnable transaction = () -> runner.runInTransaction(() -> runIfNext(group));
+    Runnable transaction = () -> runner.runInTransaction(() -> runIfNext(group, blamedObjects));
     long startNanos = clock.getMonotonicNanos();
     try {
       new ResidualBlocks(database).checkBlocks(group.get(0));
@@ -172,6 +184,9 @@ public final class PendingMigrations {
     } catch (SynclineException e) {
       if (e instanceof StorageException storageError && storageError.isBusy()) {
         throw e;
+      }
+      if (group.size() == 1 && blamedObjects.addAll(new SiteObjects(schema).listBlamedObjects(e))) {
+        return tryGroup(group, blamedObjects);
       }
       long endNanos = clock.getMonotonicNanos();
       retryTimeNanos = endNanos + RETRY_DELAY_FACTOR * (endNanos - startNanos);
@@ -201,12 +216,12 @@ public final class PendingMigrations {
   }
 
   /** Another process may have migrated, or set a pin, before this one had the lock. */
-  private void runIfNext(List<Migration> group) {
+  private void runIfNext(List<Migration> group, Set<SchemaObject> blamedObjects) {
     int firstVersion = group.get(0).getVersion();
     if (firstVersion == schema.getVersion() + 1
         && firstVersion + group.size() - 1 <= getTargetVersion()) {
       new DropArchive(schema).writeArchive(group.get(0));
-      runSiteMigrations(group);
+      runSiteMigrations(group, blamedObjects);
     }
   }
 

@@ -1,23 +1,37 @@
 package io.syncline.storage.schema;
 
-import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.isSameName;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.ReferenceRules;
+import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 
 /** Adapts the objects that only one site has to a migration, in its transaction. */
 final class SiteObjects {
-  /** Holds the SQL of the objects that a migration could not keep, until the user drops it. */
+  /** Lists the objects that a migration removed or renamed, until the user drops it. */
   private static final String REMOVED_OBJECT_TABLE = "local_removed_object";
+
+  private static final String CREATE_TABLE_SQL =
+      "CREATE TABLE " + REMOVED_OBJECT_TABLE + "(name TEXT, change TEXT, sql TEXT)";
+  private static final String REMOVAL =
+      "a migration removed it, because it does not compile on the new schema";
 
   private final ReplicaSchema schema;
   private final Database database;
@@ -38,67 +52,133 @@ final class SiteObjects {
         .toList();
   }
 
-  /** Runs {@code work}, which applies {@code migrations}. Only a single one may replace tables. */
-  void runPreservingObjects(List<Migration> migrations, Runnable work) {
+  /** Returns the site's own indexes, views and triggers that {@code error} blames. */
+  List<SchemaObject> listBlamedObjects(SynclineException error) {
+    String message = String.valueOf(error.getMessage());
+    return listOwnObjects().stream()
+        .filter(object -> !object.isTable())
+        .filter(
+            object ->
+                Pattern.compile(
+                        "(error in|after it,| or) " + Pattern.quote(object.getKey()) + "[ :]")
+                    .matcher(message)
+                    .find())
+        .toList();
+  }
+
+  /**
+   * Runs {@code work}, which applies {@code migrations}, without {@code blamedObjects}. Only a
+   * single migration may replace tables.
+   */
+  void runPreservingObjects(
+      List<Migration> migrations, Set<SchemaObject> blamedObjects, Runnable work) {
     List<String> replacedTables = listReplacedTables(migrations.get(0));
-    List<SchemaObject> indexes =
-        schema.inspectSchema().getUnreplicatedObjects().stream()
-            .filter(SchemaObject::isIndex)
-            .toList();
-    if (replacedTables.isEmpty() && indexes.isEmpty()) {
-      work.run();
-      return;
+    List<SchemaObject> detachedObjects = new ArrayList<>();
+    if (schema.getVersion() > 0 && !listOwnObjects().isEmpty() && schema.findDrift().isEmpty()) {
+      List<SqlStatement> definitions =
+          migrations.stream()
+              .flatMap(migration -> migration.getSteps().stream())
+              .map(step -> SqlStatement.parse(step.sql()))
+              .filter(statement -> statement.getKind().isDefinition())
+              .toList();
+      listOwnObjects().stream()
+          .filter(
+              object -> definitions.stream().anyMatch(statement -> takesName(statement, object)))
+          .forEach(this::releaseName);
+      listOwnObjects().stream()
+          .filter(
+              object ->
+                  blamedObjects.contains(object)
+                      || replacedTables.stream().anyMatch(object::belongsTo))
+          .forEach(detachedObjects::add);
+      detachedObjects.stream()
+          .filter(blamedObjects::contains)
+          .forEach(object -> object.drop(database));
+      detachedObjects.removeIf(
+          object ->
+              definitions.stream()
+                  .anyMatch(statement -> isSameName(statement.getObjectName(), object.name())));
     }
-    Set<String> definedNames = listDefinedNames(migrations);
-    // An index holds no data, so a published object takes over its name.
-    indexes.stream()
-        .filter(index -> definedNames.contains(foldCase(index.name())))
-        .forEach(index -> index.drop(database));
-    List<SchemaObject> attachedObjects =
-        SchemaObject.readApplicationObjects(database).stream()
-            .filter(object -> replacedTables.stream().anyMatch(object::belongsTo))
-            .filter(object -> object.isLocal() || indexes.contains(object))
-            .filter(object -> !definedNames.contains(foldCase(object.name())))
-            .toList();
     work.run();
-    attachedObjects.forEach(this::restoreObject);
-    if (attachedObjects.stream().anyMatch(SchemaObject::isTrigger)) {
+    detachedObjects.stream()
+        .sorted(Comparator.comparing(SchemaObject::isTrigger))
+        .forEachOrdered(this::restoreObject);
+    if (!detachedObjects.isEmpty()) {
       schema.getRunner().reinstallCapture(schema.getCatalog());
     }
     // The new table has other rowids, and lacks the late rows.
     replacedTables.forEach(schema::rebuildSearchIndexes);
   }
 
-  private static Set<String> listDefinedNames(List<Migration> migrations) {
-    return migrations.stream()
-        .flatMap(migration -> migration.getSteps().stream())
-        .map(step -> SqlStatement.parse(step.sql()))
-        .filter(statement -> statement.getKind().isDefinition())
-        .map(statement -> foldCase(statement.findNewTableName().orElse(statement.getObjectName())))
-        .collect(Collectors.toSet());
-  }
-
-  private void restoreObject(SchemaObject object) {
-    if (!ReferenceRules.tryCreateObject(database, object)) {
-      database.executeScript(
-          "CREATE TABLE IF NOT EXISTS " + REMOVED_OBJECT_TABLE + "(name TEXT, sql TEXT)");
-      database.execute(
-          "INSERT INTO " + REMOVED_OBJECT_TABLE + " VALUES (?, ?)", object.name(), object.sql());
-    }
-  }
-
   /** Returns an obstacle for each row of {@link #REMOVED_OBJECT_TABLE}. */
   static List<Obstacle> listRemovedObjects(Database database) {
-    return SchemaObject.find(database, "table", REMOVED_OBJECT_TABLE).isEmpty()
+    return SchemaObject.find(database, "table", REMOVED_OBJECT_TABLE)
+            .filter(table -> table.sql().equals(CREATE_TABLE_SQL))
+            .isEmpty()
         ? List.of()
         : database.queryList(
-            "SELECT * FROM " + REMOVED_OBJECT_TABLE,
+            "SELECT name, change FROM " + REMOVED_OBJECT_TABLE,
             row ->
                 new Obstacle(
                     row.getString(0),
-                    "a migration removed it, because it does not compile on the new table",
-                    "create it again from the SQL in "
-                        + REMOVED_OBJECT_TABLE
-                        + ", then drop that table"));
+                    row.getString(1),
+                    "see its SQL in " + REMOVED_OBJECT_TABLE + ", then delete that row"));
+  }
+
+  private List<SchemaObject> listOwnObjects() {
+    Set<String> publishedKeys = new SchemaBaseline(database).readEntries().keySet();
+    Catalog catalog = schema.getCatalog();
+    return SchemaObject.readApplicationObjects(database).stream()
+        .filter(
+            object ->
+                !publishedKeys.contains(object.getKey()) && !catalog.hasLocalObject(object.name()))
+        .toList();
+  }
+
+  /** A name with the prefix local_ belongs to the site, and triggers have their own namespace. */
+  private static boolean takesName(SqlStatement statement, SchemaObject object) {
+    boolean isCreation =
+        statement.getTokens().get(0).matches("CREATE")
+            && statement.getKind() != StatementKind.CREATE_TRIGGER
+            && !statement.containsSequence("IF", "NOT", "EXISTS");
+    return !object.isTrigger()
+        && !SqlText.isLocalName(object.name())
+        && (isCreation ? Optional.of(statement.getObjectName()) : statement.findNewTableName())
+            .filter(name -> isSameName(name, object.name()))
+            .isPresent();
+  }
+
+  /** A plain index holds no data and affects no result, so its removal is not reported. */
+  private void releaseName(SchemaObject object) {
+    if (object.isTable()) {
+      String newName = SchemaObject.findUnusedName(database, "local_" + object.name());
+      database.executeScript(
+          Text.format(
+              "ALTER TABLE %s RENAME TO %s",
+              quoteIdentifier(object.name()), quoteIdentifier(newName)));
+      recordChange(object, "a migration needed its name, so it is now " + newName);
+    } else {
+      object.drop(database);
+      if (object.isView() || object.parseSql().containsSequence("CREATE", "UNIQUE")) {
+        recordChange(object, "a migration needed its name and removed it");
+      }
+    }
+  }
+
+  private void restoreObject(SchemaObject object) {
+    if (!ReferenceRules.tryCreateObject(database, object, schema.getCatalog())) {
+      recordChange(object, REMOVAL);
+    }
+  }
+
+  private void recordChange(SchemaObject object, String change) {
+    if (SchemaObject.find(database, "table", REMOVED_OBJECT_TABLE).isEmpty()) {
+      database.executeScript(CREATE_TABLE_SQL);
+    }
+    database.execute(
+        "INSERT INTO " + REMOVED_OBJECT_TABLE + "(name, change, sql) VALUES (?, ?, ?)",
+        object.name(),
+        change,
+        object.sql());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import java.nio.file.Path;
@@ -143,6 +144,55 @@ class LocalObjectMigrationTest {
         .hasMessageContaining("split the file");
     fleet.migrate(sql + "CREATE TABLE flag(id INTEGER PRIMARY KEY); INSERT INTO flag VALUES (1)");
     assertPlainRows("SELECT * FROM local_copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void refusesGeneratedFileOrGivesLocalRowsOfPlainSqlite(int seed) {
+    Random random = new Random(seed);
+    fleet.migrate("CREATE TABLE flag(id INTEGER PRIMARY KEY); CREATE TABLE local_copy(code)");
+    String dropSql = "DROP TRIGGER IF EXISTS local_0; DROP TRIGGER IF EXISTS local_1;";
+    int acceptedCount = 0;
+    for (int fileIndex = 0; fileIndex < 15; fileIndex++) {
+      StringBuilder sql = new StringBuilder();
+      for (int id = fileIndex * 6; id < fileIndex * 6 + 6; id++) {
+        sql.append(
+            switch (random.nextInt(9)) {
+              case 0 -> "INSERT INTO flag VALUES (" + id + ");";
+              case 1 -> "DELETE FROM local_copy;";
+              case 2 -> "INSERT INTO local_copy SELECT code FROM job;";
+              case 3 -> dropSql;
+              case 4, 5 ->
+                  dropSql
+                      + "CREATE TRIGGER local_"
+                      + id % 2
+                      + " AFTER INSERT ON job BEGIN INSERT INTO local_copy VALUES (new.code); END;";
+              default -> "INSERT INTO job VALUES ('j" + id + "', '');";
+            });
+      }
+      try {
+        fleet.migrate(sql.toString());
+        acceptedCount++;
+      } catch (SchemaRefusedException refusal) {
+        assertThat(refusal).hasMessageContaining("split the file");
+      }
+      assertPlainRows("SELECT * FROM local_copy ORDER BY 1 /* after " + sql + " */");
+    }
+    assertThat(acceptedCount).isGreaterThan(6);
+  }
+
+  @Test
+  void passesDefaultOfFailedStatementToLaterOnes() {
+    fleet.laptop.getDatabase().executeScript("INSERT INTO job VALUES ('a', '{'), ('b', '{}')");
+    fleet.migrate(
+        """
+        ALTER TABLE job ADD city TEXT NOT NULL DEFAULT 'none'; ALTER TABLE job ADD label TEXT; ALTER TABLE job ADD copy TEXT;
+        UPDATE job SET city = notes ->> 'city'; UPDATE job SET label = upper(city), copy = city""");
+    for (Replica site : fleet.replicas) {
+      assertThat(TestSite.queryRows(site.getDatabase(), "SELECT city, label, copy FROM job"))
+          .hasSize(2)
+          .containsOnly("'none','NONE','none'");
+    }
   }
 
   @Test

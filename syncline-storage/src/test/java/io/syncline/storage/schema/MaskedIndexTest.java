@@ -71,7 +71,7 @@ class MaskedIndexTest {
     fleet.replicas.forEach(replica -> replica.setWriterMode(mode));
     fleet.migrate(
         """
-        CREATE TABLE job(id INTEGER PRIMARY KEY, legacy TEXT, doc TEXT);
+        CREATE TABLE job(id INTEGER PRIMARY KEY, legacy TEXT, doc TEXT DEFAULT '');
         CREATE INDEX job_city ON job(doc ->> 'city'); INSERT INTO job VALUES (1, '{}', NULL)""");
     Replica lagging = fleet.joinFromSnapshot().setWriterMode(mode);
     fleet.replicas.remove(lagging);
@@ -115,6 +115,29 @@ class MaskedIndexTest {
       assertThat(TestSite.queryRows(replica.getDatabase(), "SELECT total, note FROM job"))
           .containsExactly("237.5,NULL");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ", city AS (doc ->> 'city'))",
+        ", city AS (doc ->> 'city') STORED)",
+        "); CREATE UNIQUE INDEX job_city ON job(doc ->> 'city')",
+        "); CREATE INDEX job_city ON job(json_extract(doc, '$.city')) WHERE doc NOTNULL"
+      })
+  void listsLateValueThatExpressionRejects(String ending) {
+    fleet.migrate("CREATE TABLE job(id INTEGER PRIMARY KEY, legacy TEXT, doc TEXT" + ending);
+    fleet
+        .laptop
+        .getDatabase()
+        .executeScript("INSERT INTO job VALUES (1, '{}', NULL), (2, 'x', NULL)");
+    fleet.migrate("UPDATE job SET doc = legacy");
+    for (Replica replica : fleet.replicas) {
+      assertThat(TestSite.queryRows(replica.getDatabase(), "SELECT doc FROM job ORDER BY id"))
+          .containsExactly("'{}'", "NULL");
+    }
+    assertThat(MigrationFleet.listMissedEdits(fleet.laptop)).isNotEmpty();
+    assertThat(MigrationFleet.listMissedEdits(fleet.headquarters)).isNotEmpty();
   }
 
   private static List<String> listWarnings(Replica replica) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.core.schema.Obstacle;
+import io.syncline.storage.schema.definition.SchemaObject;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,9 +60,10 @@ class ReplicaSchemaTest extends TwoSiteTest {
 
   @Test
   void rollsBackFailedMigrationAndAppliesItOnceTheCauseIsRemoved() {
-    device.executeSql("CREATE INDEX local_by_fax ON job(fax)");
+    device.executeSql("CREATE TABLE local_by_fax(fax)");
     device.schema.addMigration(
-        headquarters.publishSql("ALTER TABLE job ADD mail TEXT; ALTER TABLE job DROP fax"));
+        headquarters.publishSql(
+            "ALTER TABLE job ADD mail TEXT; ALTER TABLE job DROP fax; CREATE TABLE local_by_fax(id)"));
 
     assertThat(device.schema.applyPendingMigrations()).isZero();
     assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("V2__", "local_by_fax");
@@ -68,21 +71,29 @@ class ReplicaSchemaTest extends TwoSiteTest {
     device.executeSql("INSERT INTO job VALUES ('j2', 'g', 2, 'd')");
     assertThat(device.readEditVersions()).containsExactly(1, 1);
 
-    device.executeSql("DROP INDEX local_by_fax");
+    device.executeSql("DROP TABLE local_by_fax");
     assertThat(device.schema.applyPendingMigrations()).isOne();
     assertThat(device.schema.getMigrationFailure()).isEmpty();
   }
 
   @Test
-  void failsWhenDropWouldBreakLocalTrigger() {
+  void removesAndReportsOnlyTheLocalObjectsThatDropsBreak() {
+    device.executeSql(
+        """
+   CREATE INDEX local_fax ON job("fax"); CREATE VIEW local_view AS SELECT fax FROM job;
+   CREATE TRIGGER local_kept AFTER INSERT ON job BEGIN SELECT 1; END""");
     migrateBothSites("CREATE TABLE van(id TEXT PRIMARY KEY)");
     device.executeSql(
         "CREATE TABLE local_log(id); CREATE TRIGGER local_audit AFTER INSERT ON job"
             + " BEGIN INSERT INTO local_log SELECT id FROM van; END");
-    device.schema.addMigration(headquarters.publishSql("DROP TABLE van"));
+    device.schema.addMigration(headquarters.publishSql("DROP TABLE van; ALTER TABLE job DROP fax"));
     device.schema.applyPendingMigrations();
-    assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("local_audit");
-    assertThat(device.schema.getVersion()).isEqualTo(2);
+    assertThat(device.schema.getVersion()).isEqualTo(3);
+    assertThat(device.schema.findBrokenLocalObjects())
+        .extracting(Obstacle::object)
+        .containsExactlyInAnyOrder("local_audit", "local_fax", "local_view");
+    assertThat(SchemaObject.find(device.database, "trigger", "local_kept")).isPresent();
+    assertThat(device.schema.findDrift()).isEmpty();
   }
 
   @Test
@@ -92,16 +103,20 @@ class ReplicaSchemaTest extends TwoSiteTest {
     device.schema.addMigration(
         headquarters.publishSql("CREATE TABLE IF NOT EXISTS notes(id TEXT PRIMARY KEY)"));
     device.schema.applyPendingMigrations();
-    assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("already exists");
-    assertThat(device.schema.findUnreplicatedTables()).containsExactly("notes");
-    assertThat(device.queryRows("SELECT * FROM notes")).containsExactly("'mine'");
+    assertThat(device.schema.getVersion()).isEqualTo(3);
+    assertThat(device.schema.findBrokenLocalObjects())
+        .singleElement()
+        .asString()
+        .contains("local_notes");
+    assertThat(device.queryRows("SELECT * FROM local_notes")).containsExactly("'mine'");
   }
 
   @Test
   void appliesMigrationsBeforeTheFailingOneAndKeepsCapturing() {
-    device.executeSql("CREATE INDEX local_by_fax ON job(fax)");
+    device.executeSql("CREATE TABLE local_by_fax(fax)");
     device.schema.addMigration(headquarters.publishSql("ALTER TABLE job ADD a"));
-    device.schema.addMigration(headquarters.publishSql("ALTER TABLE job DROP fax"));
+    device.schema.addMigration(
+        headquarters.publishSql("ALTER TABLE job DROP fax; CREATE TABLE local_by_fax(id)"));
     device.schema.addMigration(headquarters.publishSql("ALTER TABLE job ADD b"));
     assertThat(device.schema.applyPendingMigrations()).isOne();
     assertThat(device.schema.getMigrationFailure().orElseThrow()).contains("V3__");

@@ -136,8 +136,8 @@ public final class MaskedIndexes {
   }
 
   private static boolean canAddMask(Database database, SchemaObject index, boolean masksFallible) {
-    return !index.sql().equals(formatMasked(database, index.sql(), masksFallible))
-        && ReferenceRules.findIndexError(database, index).isEmpty();
+    return ReferenceRules.findIndexError(database, index).isEmpty()
+        && !index.sql().equals(formatMasked(database, index.sql(), masksFallible));
   }
 
   private static void rebuildMasked(Database database, SchemaObject index, boolean masksFallible) {

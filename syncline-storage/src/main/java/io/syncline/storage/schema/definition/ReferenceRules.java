@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Checks the references that SQLite resolves only when a statement uses them. */
@@ -51,7 +52,7 @@ public final class ReferenceRules {
   public static List<Obstacle> findQuotedReferences(Database database, String columnName) {
     List<Obstacle> obstacles = new ArrayList<>();
     for (SchemaObject object : SchemaObject.readApplicationObjects(database)) {
-      String strictSql = replaceDoubleQuotes(object, columnName);
+      String strictSql = replaceDoubleQuotes(object, Set.of(SqlText.foldCase(columnName)));
       if ((object.isView() || object.isTrigger()) && !strictSql.equals(object.sql())) {
         database.executeScript("SAVEPOINT quoted_reference");
         object.drop(database);
@@ -63,18 +64,28 @@ public final class ReferenceRules {
     return obstacles;
   }
 
-  /** Creates the index or trigger {@code object} if it compiles, and returns whether it did. */
-  public static boolean tryCreateObject(Database database, SchemaObject object) {
-    if (findCompileError(database, object.sql()).isPresent()) {
+  /**
+   * Creates the index, view or trigger {@code object} if it compiles, and returns whether it did.
+   * The double-quoted name of a column of {@code previous} does not count as a string.
+   */
+  public static boolean tryCreateObject(Database database, SchemaObject object, Catalog previous) {
+    Set<String> columnNames =
+        previous.getTables().stream()
+            .flatMap(table -> table.getColumns().stream())
+            .map(column -> SqlText.foldCase(column.name()))
+            .collect(Collectors.toSet());
+    String strictSql = replaceDoubleQuotes(object, columnNames);
+    if (findCompileError(database, strictSql).isPresent()) {
       return false;
     } else if (object.isIndex()) {
       MaskedIndexes.createIndex(database, object.sql());
       return true;
     }
-    database.executeScript(object.sql());
+    database.executeScript(strictSql);
     boolean canCompile = findBrokenObjects(database, List.of(object)).isEmpty();
-    if (!canCompile) {
-      object.drop(database);
+    object.drop(database);
+    if (canCompile) {
+      database.executeScript(object.sql());
     }
     return canCompile;
   }
@@ -85,7 +96,7 @@ public final class ReferenceRules {
    */
   public static Optional<String> findQuotedReferenceError(
       Database database, SchemaObject view, String columnName) {
-    String strictSql = replaceDoubleQuotes(view, columnName);
+    String strictSql = replaceDoubleQuotes(view, Set.of(SqlText.foldCase(columnName)));
     if (strictSql.equals(view.sql())) {
       return Optional.empty();
     }
@@ -113,13 +124,15 @@ public final class ReferenceRules {
     }
   }
 
-  private static String replaceDoubleQuotes(SchemaObject object, String name) {
+  private static String replaceDoubleQuotes(SchemaObject object, Set<String> foldedNames) {
     StringBuilder result = new StringBuilder(object.sql());
     List<Token> tokens = new ArrayList<>(object.parseSql().getTokens());
     tokens.sort(Comparator.comparingInt(Token::start).reversed());
     for (Token token : tokens) {
-      if (token.text().startsWith("\"") && SqlText.isSameName(token.getName(), name)) {
-        result.replace(token.start(), token.getEnd(), "`" + name.replace("`", "``") + "`");
+      if (token.text().startsWith("\"")
+          && foldedNames.contains(SqlText.foldCase(token.getName()))) {
+        result.replace(
+            token.start(), token.getEnd(), "`" + token.getName().replace("`", "``") + "`");
       }
     }
     return result.toString();

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.Token;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
@@ -11,6 +12,7 @@ import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A row of sqlite_schema that has SQL. A table or view is its own {@code tableName}. */
 public record SchemaObject(String type, String name, String tableName, String sql) {
@@ -110,6 +112,20 @@ public record SchemaObject(String type, String name, String tableName, String sq
   /** Returns whether {@code otherSql} differs only in whitespace, comments and quotes of names. */
   public boolean hasSameDefinition(String otherSql) {
     return sql.equals(otherSql) || listWords(sql).equals(listWords(otherSql));
+  }
+
+  /** Returns the {@code content} option of a full-text table, which no rename updates. */
+  public Optional<String> findContentTableName() {
+    if (!sql.startsWith("CREATE VIRTUAL")) {
+      return Optional.empty();
+    }
+    List<Token> tokens = parseSql().getTokens();
+    return IntStream.range(2, tokens.size())
+        .filter(
+            index -> tokens.get(index - 2).matches("CONTENT") && tokens.get(index - 1).matches("="))
+        .mapToObj(index -> tokens.get(index).getName())
+        .filter(name -> !name.isEmpty())
+        .findFirst();
   }
 
   public String getDropSql() {

@@ -22,16 +22,20 @@ final class LocalStatements {
   private final List<MigrationScript.Entry> trailingEntries = new ArrayList<>();
   private final TransformTriggers transformTriggers;
   private final LocalDataFlow dataFlow;
-  private final EarlyLocalReads earlyReads;
+  private final ResidualMergeOrder mergeOrder;
   private boolean isLeading = true;
   private OptionalInt residualIndex = OptionalInt.empty();
 
-  LocalStatements(DraftObjects draft, LocalDataFlow dataFlow, Diagnostics diagnostics) {
+  LocalStatements(
+      DraftObjects draft,
+      LocalDataFlow dataFlow,
+      RebuiltTableObjects rebuiltObjects,
+      Diagnostics diagnostics) {
     this.dataFlow = dataFlow;
     this.draft = draft;
     this.diagnostics = diagnostics;
     transformTriggers = new TransformTriggers(draft, trailingEntries);
-    earlyReads = new EarlyLocalReads(draft);
+    mergeOrder = new ResidualMergeOrder(draft, transformTriggers, rebuiltObjects);
   }
 
   TransformTriggers getTransformTriggers() {
@@ -52,20 +56,18 @@ final class LocalStatements {
   }
 
   /** Records that {@code statement}, the last one so far, can cause residual edits. */
-  void recordResidualStatement(SqlStatement statement, boolean isCopy) {
-    earlyReads.traceResidualStatement(statement, trailingEntries.size(), isCopy);
+  void recordResidualStatement(SqlStatement statement) {
     residualIndex = OptionalInt.of(trailingEntries.size());
-    transformTriggers.traceResidualStatement(statement);
+    mergeOrder.traceResidualStatement(statement, trailingEntries.size());
   }
 
   /** Call after the last statement, and before the methods that return results. */
   void finishScript(List<TableSuccession.Successor> successors) {
     transformTriggers.checkUpdateCoverage(diagnostics);
     if (residualIndex.isPresent()) {
-      int mergeIndex =
-          earlyReads.chooseMergeIndex(
-              residualIndex.getAsInt(), trailingEntries, successors, diagnostics);
-      residualIndex = OptionalInt.of(transformTriggers.coverEarlyFills(mergeIndex));
+      residualIndex =
+          OptionalInt.of(
+              mergeOrder.chooseMergeIndex(residualIndex.getAsInt(), successors, diagnostics));
     }
   }
 
@@ -79,8 +81,9 @@ final class LocalStatements {
         : writesLocalTable(statement)) {
       (isLeading ? leadingEntries : trailingEntries).add(entry);
       dataFlow.traceLocalStatement(statement, !isLeading);
-      transformTriggers.traceLocalStatement(statement);
-      earlyReads.traceLocalEntry(entry, trailingEntries.size() - 1);
+      if (!isLeading) {
+        mergeOrder.traceLocalStatement(statement, trailingEntries.size() - 1);
+      }
       if (statement.getKind().isDefinition()) {
         transformTriggers.invalidateDefinitions();
       }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the published local triggers and indexes that only the DROP TABLE of a rebuild removes. A
@@ -83,7 +84,7 @@ final class RebuiltTableObjects {
       if (object.isTrigger()
           && successors.stream().anyMatch(successor -> table.equals(successor.previous()))) {
         keptKeys.add(object.getKey());
-      } else if (!ReferenceRules.tryCreateObject(draft.getDatabase(), object)) {
+      } else if (!ReferenceRules.tryCreateObject(draft.getDatabase(), object, previous)) {
         diagnostics.addWarning(
             Text.format(
                 "The rebuild drops %s, which does not compile on the new table.", object.getKey()));
@@ -95,6 +96,14 @@ final class RebuiltTableObjects {
   /** Returns whether sites keep {@code object} throughout, although the draft lacks it. */
   boolean isKept(SchemaObject object) {
     return keptKeys.contains(object.getKey());
+  }
+
+  /** Returns whether a kept trigger on {@code table} writes {@code localTableName}. */
+  boolean hasKeptTrigger(@Nullable Table table, String localTableName) {
+    return objectsByName.values().stream()
+        .filter(object -> table != null && isKept(object) && object.belongsTo(table.getName()))
+        .flatMap(trigger -> trigger.parseSql().findWrittenTables().stream())
+        .anyMatch(name -> isSameName(name, localTableName));
   }
 
   List<String> listKeptNames() {

@@ -61,8 +61,9 @@ public final class SchemaDraft implements AutoCloseable {
     session = new ScriptSession(database, settings.canRebuildTable());
     definitionTracer = new DefinitionTracer(objects, session, dataTracer, diagnostics);
     localDataFlow = new LocalDataFlow(objects, previous, diagnostics);
-    localStatements = new LocalStatements(objects, localDataFlow, diagnostics);
+
     rebuiltTableObjects = new RebuiltTableObjects(objects, previous, diagnostics);
+    localStatements = new LocalStatements(objects, localDataFlow, rebuiltTableObjects, diagnostics);
   }
 
   /** Runs one statement and records its obstacles. Returns false if it could not run. */
@@ -108,11 +109,15 @@ public final class SchemaDraft implements AutoCloseable {
         .forEach(objects::removeLineage);
     List<TableSuccession.Successor> tables =
         new TableSuccession(objects, evaluator, diagnostics).findSuccessors();
-    localStatements.finishScript(tables);
+
     tables.stream()
         .filter(table -> table.previous() == null)
         .forEach(table -> recordNewTable(table.lineage()));
     rebuiltTableObjects.restoreObjects(tables);
+    tables.stream()
+        .filter(table -> table.previous() != null)
+        .forEach(table -> TransformGuards.addGuards(table.lineage(), objects, evaluator));
+    localStatements.finishScript(tables);
     return new TargetSchemaBuilder(
             objects, previous, evaluator, definitionTracer.getLocations(), diagnostics)
         .buildSchema(tables, rebuiltTableObjects.listKeptNames());
@@ -202,7 +207,7 @@ public final class SchemaDraft implements AutoCloseable {
       boolean isTransform = dataTracer.traceStatement(entry, session.isEnforcingForeignKeys());
       // A copy becomes residual if its target does not continue its source.
       if (!isTransform || entry.parsed().containsSequence("INTO")) {
-        localStatements.recordResidualStatement(entry.parsed(), isTransform);
+        localStatements.recordResidualStatement(entry.parsed());
       }
       recordEffect(
           entry,
@@ -213,7 +218,7 @@ public final class SchemaDraft implements AutoCloseable {
   private void recordEffect(MigrationScript.Entry entry, String effectWithoutFootprint) {
     List<String> tableNames = footprint.drainTableNames();
     if (!tableNames.isEmpty()) {
-      localStatements.recordResidualStatement(entry.parsed(), false);
+      localStatements.recordResidualStatement(entry.parsed());
       dependsOnRows = true;
       diagnostics.addLineEffect(
           entry.line(), "runs once at headquarters; " + describeMissedEdits(tableNames));

@@ -36,8 +36,6 @@ final class TransformTriggers {
   private final Map<String, List<TriggerVersion>> versionsByName = new LinkedHashMap<>();
 
   private final Set<TableWrite> writes = new HashSet<>();
-  private final Set<TableLineage> residualTables = new HashSet<>();
-  private final List<LocalFill> fills = new ArrayList<>();
   private int definitionCount;
   private int refreshedDefinitionCount = -1;
 
@@ -50,9 +48,6 @@ final class TransformTriggers {
   private record TableWrite(
       int definitionCount, int originId, boolean isCopy, Set<String> assignedColumns) {}
 
-  /** A trailing entry that can compute {@code tableName} from earlier writes of {@code sources}. */
-  private record LocalFill(int entryIndex, String tableName, Set<TableLineage> sources) {}
-
   /** A trigger from its CREATE, or the start of the file, to its DROP. */
   static final class TriggerVersion {
     /** The last definition, since renames change the text. */
@@ -62,7 +57,7 @@ final class TransformTriggers {
     boolean isDropped;
     final boolean isCreatedByFile;
     private final Set<TableWrite> firingWrites = new HashSet<>();
-    private boolean seesResidualEdits;
+    boolean seesResidualEdits;
 
     /** The columns of the OF clause, or null unless it is an UPDATE trigger. */
     private @Nullable Set<String> updateColumns;
@@ -83,7 +78,14 @@ final class TransformTriggers {
           .anyMatch(name -> isSameName(name, tableName));
     }
 
-    static String readEvent(SchemaObject trigger) {
+    boolean isFiredBy(String event, Set<String> assignedColumns) {
+      return readEvent(trigger).equals(event)
+          && (updateColumns == null
+              || updateColumns.isEmpty()
+              || !Collections.disjoint(updateColumns, assignedColumns));
+    }
+
+    private static String readEvent(SchemaObject trigger) {
       TokenCursor cursor = trigger.parseSql().skipObjectName();
       cursor.readUntil("INSERT", "UPDATE", "DELETE");
       return foldCase(cursor.readToken().text());
@@ -140,86 +142,6 @@ final class TransformTriggers {
   /** Call for each definition of a local table, which can rename what a trigger uses. */
   void invalidateDefinitions() {
     refreshedDefinitionCount = -1;
-  }
-
-  /** Call for each statement that can cause residual edits, after {@link #traceStatement}. */
-  void traceResidualStatement(SqlStatement statement) {
-    if (residualTables.containsAll(draft.getLineages())
-        && streamLiveVersions().allMatch(version -> version.seesResidualEdits)) {
-      return;
-    }
-    // A definition has no written tables, although DROP TABLE can cascade.
-    List<String> tableNames =
-        Stream.concat(
-                Stream.of(statement),
-                StatementReach.findIndirectStatements(statement, draft, true).stream())
-            .flatMap(source -> source.findWrittenTables().stream())
-            .toList();
-    streamLiveVersions()
-        .filter(
-            version ->
-                statement.getKind().isDefinition()
-                    || tableNames.stream().anyMatch(version.trigger::belongsTo))
-        .forEach(version -> version.seesResidualEdits = true);
-    if (statement.getKind().isDefinition()) {
-      residualTables.addAll(draft.getLineages());
-    }
-    tableNames.stream()
-        .flatMap(name -> Stream.ofNullable(draft.findLineage(name)))
-        .forEach(residualTables::add);
-  }
-
-  /** Call for each statement on a local table, after it is appended to the trailing entries. */
-  void traceLocalStatement(SqlStatement statement) {
-    boolean canReadRows =
-        statement.containsSequence("SELECT")
-            || statement.getTokens().stream()
-                .anyMatch(token -> isSameName(token.getName(), "rebuild"))
-            || (statement.containsSequence("SET") && statement.containsSequence("FROM"));
-    if (canReadRows && !residualTables.isEmpty()) {
-      List<String> tableNames =
-          switch (statement.getKind()) {
-            case CREATE_TABLE -> List.of(statement.getObjectName());
-            case DATA_CHANGE -> statement.findWrittenTables();
-            default -> List.of();
-          };
-      tableNames.forEach(
-          name ->
-              fills.add(
-                  new LocalFill(trailingEntries.size() - 1, name, Set.copyOf(residualTables))));
-    }
-  }
-
-  /**
-   * A fill before {@code mergeIndex} misses the residual edits that precede it in the file, so the
-   * final triggers that maintain its table must fire for them, instead of their predecessors.
-   * Returns the index of the merge, which follows every fill that those triggers maintain.
-   */
-  int coverEarlyFills(int mergeIndex) {
-    Set<TriggerVersion> maintainers = new HashSet<>();
-    for (LocalFill fill : fills) {
-      List<TriggerVersion> versions =
-          streamLiveVersions()
-              .filter(version -> version.writesTable(fill.tableName()))
-              .filter(
-                  version ->
-                      fill.sources().contains(draft.findLineage(version.trigger.tableName())))
-              .toList();
-      if (fill.entryIndex() < mergeIndex) {
-        maintainers.addAll(versions);
-      } else if (!Collections.disjoint(maintainers, versions)) {
-        return coverEarlyFills(fill.entryIndex() + 1);
-      }
-    }
-    for (TriggerVersion maintainer : maintainers) {
-      maintainer.seesResidualEdits = true;
-      versionsByName.values().stream()
-          .flatMap(List::stream)
-          .filter(version -> version.isDropped && version.originId == maintainer.originId)
-          .filter(version -> version.isReplacedBy(maintainer.trigger))
-          .forEach(version -> version.seesResidualEdits = false);
-    }
-    return mergeIndex;
   }
 
   /**
@@ -313,7 +235,7 @@ final class TransformTriggers {
         .toList();
   }
 
-  private Stream<TriggerVersion> streamLiveVersions() {
+  Stream<TriggerVersion> streamLiveVersions() {
     return versionsByName.values().stream()
         .flatMap(List::stream)
         .filter(version -> !version.isDropped);
@@ -361,7 +283,7 @@ final class TransformTriggers {
   }
 
   /** Returns the case-folded names that {@code columnNames} had before the file renamed them. */
-  private static Set<String> identifyColumns(TableLineage table, Collection<String> columnNames) {
+  static Set<String> identifyColumns(TableLineage table, Collection<String> columnNames) {
     Set<String> originalNames = new HashSet<>();
     for (String name : columnNames) {
       TableLineage.ColumnState state = table.findState(name);

@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""SCHEMA-5, SCHEMA-7: a file that changes a key, creates the local trigger again and inserts one row fires the
+trigger for that row only. The control publishes the INSERT separately.
+"""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, SetupError, check_equal, run_scenario
+
+SCHEMA = """
+CREATE TABLE part(id INTEGER PRIMARY KEY, name TEXT NOT NULL);
+INSERT INTO part VALUES (1, 'pipe');
+CREATE TABLE feature(name TEXT PRIMARY KEY);
+"""
+TRIGGER_SQL = """
+CREATE TRIGGER local_{0}_insert AFTER INSERT ON {0} BEGIN INSERT INTO local_search VALUES (new.id, new.name); END;
+"""
+INDEX_SQL = """
+CREATE VIRTUAL TABLE {0} USING fts5(part_id UNINDEXED, name);
+INSERT INTO {0} SELECT id, name FROM part;
+"""
+
+
+def insert_after_key_change(fleet: Fleet, is_control: bool) -> None:
+    fleet.start_headquarters(SCHEMA)
+    fleet.add_devices("a")
+    fleet.publish_migration(INDEX_SQL.format("local_search") + TRIGGER_SQL.format("part"))
+    first_sql = """
+        CREATE TABLE new_part(id INTEGER, name TEXT PRIMARY KEY);
+        INSERT INTO new_part SELECT id, name FROM part;
+        DROP TABLE part;
+        ALTER TABLE new_part RENAME TO part;
+        """ + TRIGGER_SQL.format(
+        "part"
+    )
+    last_sql = "INSERT INTO part VALUES (2, 'valve');"
+    is_split = is_control
+    if not is_control:
+        try:
+            fleet.publish_migration(first_sql + last_sql)
+        except SetupError as error:
+            if "split the file" not in str(error):
+                raise
+            fleet.schema_version -= 1  # A refusal with a fix keeps the promise; the next file replaces this one.
+            is_split = True
+    if is_split:
+        fleet.publish_migration(first_sql)
+        fleet.publish_migration(last_sql)
+    fleet.sync_all()
+    for site in "hq", "a":
+        rows = fleet.query_rows(site, "SELECT part_id FROM local_search ORDER BY 1")
+        check_equal(rows, [(1,), (2,)], f"{site}: indexed parts")
+
+
+run_scenario(insert_after_key_change)
