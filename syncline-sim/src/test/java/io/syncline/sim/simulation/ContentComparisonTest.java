@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +179,65 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     assertThat(readJobs(laptop)).contains("a=value-0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void majorityWithoutHeadquartersReplacesNothing(boolean isHeadquartersStopped) {
+    writeWithoutCapture(headquarters, "INSERT INTO job VALUES ('old', 'adopted-0')");
+    SimulatedSite tablet = addDevice("tablet");
+    List<SimulatedSite> depots =
+        Stream.of("north", "south", "west").map(name -> fleet.addSite(name, Role.DEPOT)).toList();
+    fleet.getScheduler().runFor(70_000);
+    fleet.stopSite(headquarters);
+    depots.forEach(
+        depot -> writeWithoutCapture(depot, "UPDATE job SET state = 'damaged' WHERE id = 'old'"));
+    if (!isHeadquartersStopped) {
+      fleet.startSite(headquarters);
+    }
+    fleet.skipTime(Duration.ofHours(2));
+    fleet.getScheduler().runFor(200_000);
+
+    syncDevice(tablet, depots.get(0), depots.get(1));
+    fleet.awaitResult(tablet.callDevice(DeviceNode::awaitComparison));
+
+    assertThat(readJobs(tablet)).contains("old=adopted-0");
+    assertThat(readDifferences(isHeadquartersStopped ? tablet : headquarters))
+        .containsExactly("job ['old'] 0 \"state\" = 'adopted-0'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyDepotRegainsLostRowThatHeldBatchWrites(boolean isUpdateHeld) {
+    writeWithoutCapture(headquarters, "INSERT INTO job VALUES ('old', 'adopted')");
+    SimulatedSite tablet = addDevice("tablet");
+    commitSql(tablet, "UPDATE job SET state = 'open' WHERE id = 'old'");
+    syncAndCompare(tablet);
+    writeWithoutCapture(headquarters, "DELETE FROM job WHERE id = 'old'");
+    if (isUpdateHeld) {
+      commitSql(tablet, "UPDATE job SET state = 'done' WHERE id = 'old'");
+      syncDevice(tablet);
+      assertThat(syncAndCompare(tablet).problem()).contains("--keep site");
+    }
+
+    keepSiteRows(tablet);
+    commitSql(tablet, "INSERT INTO job VALUES ('c', 'new')");
+
+    assertThat(syncAndCompare(tablet).problem()).isNull();
+    fleet.getScheduler().runFor(5_000);
+    assertThat(readJobs(headquarters)).isEqualTo(readJobs(tablet)).hasSize(4);
+    assertThat(headquarters.getReplica().getStatus().quarantinedEditCount()).isZero();
+  }
+
+  @Test
+  void restartedDepotComparesAllRowsAtOnce() {
+    SimulatedSite north = fleet.addSite("north", Role.DEPOT);
+    fleet.getScheduler().runFor(70_000);
+    flipBit(north, "value-0".getBytes(StandardCharsets.UTF_8));
+
+    fleet.getScheduler().runFor(20_000);
+
+    assertThat(readJobs(north)).contains("a=value-0");
+  }
+
   @Test
   void newDepotComparesAllRowsAtOnce() {
     SimulatedSite north = fleet.addSite("north", Role.DEPOT);
@@ -205,7 +265,7 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void secondDeviceDecidesAboutRowThatIsInNoLog(boolean isDepotDamaged) {
+  void secondDeviceOutvotesDeviceButNotHeadquarters(boolean isDepotDamaged) {
     writeWithoutCapture(headquarters, "INSERT INTO job VALUES ('old', 'adopted-0')");
     SimulatedSite first = addDevice("first");
     SimulatedSite second = addDevice("second");
@@ -213,6 +273,12 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
 
     assertThat(syncAndCompare(first).problem()).contains("table job at key ['old']");
     syncAndCompare(second);
+    if (isDepotDamaged) {
+      assertThat(syncAndCompare(first).problem()).contains("--keep site");
+      assertThat(readJobs(headquarters)).contains("old=adopted-1");
+      keepSiteRows(first);
+      syncAndCompare(second);
+    }
 
     assertThat(syncAndCompare(first).problem()).isNull();
     assertThat(List.of(headquarters, first, second))
@@ -332,6 +398,11 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
   private ComparisonResult syncAndCompare(SimulatedSite device) {
     syncDevice(device);
     return fleet.awaitResult(device.callDevice(DeviceNode::awaitComparison));
+  }
+
+  private void keepSiteRows(SimulatedSite site) {
+    fleet.awaitResult(
+        site.callDevice(device -> device.compareContents(List.of(), Resolution.KEEP_SITE)));
   }
 
   private void flipBit(SimulatedSite site, byte[] pattern) {

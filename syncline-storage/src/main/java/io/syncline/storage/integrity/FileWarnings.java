@@ -65,11 +65,6 @@ public final class FileWarnings {
     }
   }
 
-  /** Returns when the file was joined or restored, or 0. */
-  public static long readCopyStartMillis(Database database) {
-    return new Metadata(database).getLong(COPY_START_MILLIS);
-  }
-
   /** Returns the most urgent warning first. */
   public static List<String> listWarnings(Database database, Catalog catalog, long nowMillis) {
     List<String> warnings = new ArrayList<>();

@@ -62,6 +62,17 @@ public final class UnsettledRows {
             batches -> batches.forEach(this::addBatch), () -> editCount += MAX_EDIT_COUNT + 1);
   }
 
+  /** Like {@link #addHeldBatches}, without the rows of {@link #listBlockingRows}. */
+  public void addNonBlockingHeldRows(Database database, Catalog catalog) {
+    List<Long> blockingHashes =
+        listBlockingRows(database, catalog).stream()
+            .map(RowReference::computeHash)
+            .filter(hash -> !rowHashes.contains(hash))
+            .toList();
+    addHeldBatches(database);
+    blockingHashes.forEach(rowHashes::remove);
+  }
+
   public void addBatch(Batch batch) {
     editCount += batch.header().editCount();
     if (isComplete()) {

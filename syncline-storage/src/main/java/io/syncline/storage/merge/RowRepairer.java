@@ -112,7 +112,8 @@ public final class RowRepairer {
       }
       case REPLICATE -> {
         recordEdit(compared, repair.other());
-        differences.removeUnresolved(compared.getReference());
+        // A depot that has lost the row holds the edit until the row is compared again.
+        differences.addSuspect(repair, stores.clock.getEpochMillis());
       }
       case RESTORE -> {
         RowVersion restored = Objects.requireNonNull(repair.other());

@@ -11,6 +11,7 @@ import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.PeerText;
 import io.syncline.sync.runtime.PeriodicTask;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.wire.Handshakes;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.ProtocolException;
@@ -51,9 +52,9 @@ final class ComparisonConnection implements Link.Listener {
     handshake = outbound.getResult().thenRun(() -> link.setListener(this));
   }
 
-  /** Returns the name of the depot, once it has replied. */
-  String getDepotName() {
-    return link.getPeer().name();
+  /** Returns the depot, once it has replied. */
+  SiteIdentity getDepot() {
+    return link.getPeer();
   }
 
   /**

@@ -193,12 +193,15 @@ final class ComparisonResponder {
     }
     int voteCount = 1 + votes.listVoters(row, contents.computeHash()).size();
     List<SiteIdentity> peerVoters = votes.listVoters(row, peerContents.computeHash());
-    boolean isOutvoted = peerVoters.size() > voteCount;
+    boolean hasPeerMajority = peerVoters.size() > voteCount;
+    boolean isOutvoted = hasPeerMajority && RowVotes.includesHeadquarters(peerVoters);
+    // Devices can return lost row clocks to an only depot, but cannot set a value.
     boolean isPeerTrusted =
         peer.role().isDepot()
-            || (isOutvoted
-                && (depotCount == 1
-                    || peerVoters.stream().anyMatch(voter -> voter.role().isDepot())));
+            || isOutvoted
+            || (hasPeerMajority
+                && depotCount == 1
+                && Objects.equals(peerVersion.values(), version.values()));
     if (peerContents.resultsFrom(contents, loggedWrites)
         || (isPeerTrusted && peerContents.shouldReplace(contents, isOutvoted))) {
       repairs.add(
@@ -259,7 +262,7 @@ final class ComparisonResponder {
         replica.getOutbox(),
         replica.getSchema().getCatalog(),
         applied.getOffsets());
-    unsettled.addHeldBatches(replica.getDatabase());
+    unsettled.addNonBlockingHeldRows(replica.getDatabase(), replica.getSchema().getCatalog());
     streamBatches(lead).takeWhile(batch -> unsettled.isComplete()).forEach(unsettled::addBatch);
     if (!unsettled.isComplete()) {
       throw new PostponedException("the depot has too many edits that this site lacks");

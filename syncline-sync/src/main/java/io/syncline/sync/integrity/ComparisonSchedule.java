@@ -4,7 +4,6 @@ import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
-import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.integrity.ReplicaPosition;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.sync.files.FileFailures;
@@ -81,12 +80,8 @@ final class ComparisonSchedule {
       throw FileFailures.describeFailure("read", file, e);
     }
     boolean isRestored = readPositionSum(replica) < positionSum;
-    // A depot must not vote for days with the damage of the snapshot from which it was created.
-    long copyStartMillis = FileWarnings.readCopyStartMillis(replica.getDatabase());
-    boolean isNewDepot =
-        site.getIdentity().role().isDepot()
-            && copyStartMillis > (Files.exists(file) ? lastPassMillis : 0);
-    if (isRestored || (isNewDepot && !isFullPassDue)) {
+    // A depot must not serve the damage of its snapshot, or of the time while it was stopped.
+    if (isRestored || (site.getIdentity().role().isDepot() && !isFullPassDue)) {
       requestFullPass();
     }
     recordPosition(replica);

@@ -17,6 +17,7 @@ import io.syncline.sync.protocol.wire.ComparedRow;
 import io.syncline.sync.protocol.wire.ComparedRows;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.SiteIdentity;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -44,16 +45,16 @@ final class RowReconciler {
   private final Optional<Supplier<ComparisonConnection>> headquarters;
   private final Resolution resolution;
 
-  /** The replacements that only a majority supports, until headquarters has been asked. */
-  private final Map<RowReference, RowRepair> majorityRepairs = new TreeMap<>();
-
   private final Map<RowReference, Dispute> disputes = new TreeMap<>();
 
   /**
    * A row that a depot has with the contents {@code otherHash}, while this site has {@code
    * siteHash}.
+   *
+   * @param isOutvoted whether a majority that headquarters has not confirmed has {@code otherHash}
    */
-  private record Dispute(RowRepair listing, long siteHash, long otherHash) {}
+  private record Dispute(
+      RowRepair listing, long siteHash, long otherHash, SiteIdentity depot, boolean isOutvoted) {}
 
   /**
    * This site's versions of some rows.
@@ -86,22 +87,22 @@ final class RowReconciler {
     for (Supplier<ComparisonConnection> depot : depots.subList(1, depots.size())) {
       work = work.thenCompose(unused -> tryAskDepot(depot, disputes.keySet()));
     }
-    if (headquarters
-        .isPresent()) { // Depots that joined from a damaged one have neither its log nor an
-      // independent copy.
-      work = work.thenCompose(unused -> tryAskDepot(headquarters.get(), majorityRepairs.keySet()));
+    if (headquarters.isPresent()) {
+      work = work.thenCompose(unused -> tryAskDepot(headquarters.get(), listOutvotedRows()));
     }
     return work.thenCompose(
-        unused ->
-            writer.applyRepairs(
-                Stream.concat(
-                        majorityRepairs.values().stream(),
-                        disputes.values().stream().map(Dispute::listing))
-                    .toList()));
+        unused -> writer.applyRepairs(disputes.values().stream().map(Dispute::listing).toList()));
+  }
+
+  private List<RowReference> listOutvotedRows() {
+    return disputes.entrySet().stream()
+        .filter(entry -> entry.getValue().isOutvoted())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private CompletableFuture<Void> tryAskDepot(
-      Supplier<ComparisonConnection> depot, Set<RowReference> rows) {
+      Supplier<ComparisonConnection> depot, Collection<RowReference> rows) {
     return askDepot(depot, List.copyOf(rows))
         .exceptionallyCompose(
             failure ->
@@ -151,7 +152,7 @@ final class RowReconciler {
                         local,
                         local.versions().get(index),
                         answers.get(index),
-                        connection.getDepotName())
+                        connection.getDepot())
                     .ifPresent(repairs::add);
               }
               List<RowReference> remainingRows =
@@ -168,18 +169,14 @@ final class RowReconciler {
   }
 
   private Optional<RowRepair> decideRow(
-      LocalRows local, RowVersion version, ComparedRow answer, String depotName) {
+      LocalRows local, RowVersion version, ComparedRow answer, SiteIdentity depot) {
+    String depotName = depot.name();
     RowReference row = version.getReference();
     if (answer.getIsExcluded()) {
       return Optional.empty();
     }
     long collectedClock = local.request().getCollectedClock();
     RowContents contents = version.toContents(collectedClock);
-    RowRepair majorityRepair = majorityRepairs.get(row);
-    if (majorityRepair != null && !isDifferenceLogged(majorityRepair, answer)) {
-      return Optional.empty();
-    }
-    majorityRepairs.remove(row);
     Dispute earlier = disputes.remove(row);
     if (contents.computeHash() == answer.getContentHash()) {
       return Optional.of(new RowRepair(RowRepair.Action.UNLIST, version, null, depotName))
@@ -187,12 +184,15 @@ final class RowReconciler {
     }
     RowVersion other = ComparisonMessages.decodeVersion(version.table(), answer);
 
-    boolean isConfirmed =
-        answer.getIsConfirmed()
-            || (earlier != null
-                && earlier.siteHash() == contents.computeHash()
-                && earlier.otherHash() == answer.getContentHash()
-                && !earlier.listing().otherSiteName().equals(depotName));
+    List<SiteIdentity> voters = new ArrayList<>(List.of(depot));
+    if (earlier != null
+        && earlier.siteHash() == contents.computeHash()
+        && earlier.otherHash() == answer.getContentHash()
+        && earlier.depot().siteId() != depot.siteId()) {
+      voters.add(earlier.depot());
+    }
+    boolean isConfirmed = answer.getIsConfirmed() || voters.size() > 1;
+    boolean isOutvoted = false;
     if (other != null
         && other.isConsistent()
         && (resolution == Resolution.KEEP_DEPOT
@@ -205,11 +205,11 @@ final class RowReconciler {
               depotName);
       if (resolution == Resolution.KEEP_DEPOT
           || isDifferenceLogged(repair, answer)
-          || other.toContents(collectedClock).shouldReplace(contents, false)) {
+          || other.toContents(collectedClock).shouldReplace(contents, false)
+          || RowVotes.includesHeadquarters(voters)) {
         return Optional.of(repair);
       }
-      majorityRepairs.put(row, repair);
-      return Optional.empty();
+      isOutvoted = true;
     }
     if (resolution == Resolution.KEEP_SITE) {
       return Optional.of(new RowRepair(RowRepair.Action.REPLICATE, version, other, depotName));
@@ -219,7 +219,9 @@ final class RowReconciler {
         new Dispute(
             new RowRepair(RowRepair.Action.LIST, version, other, depotName),
             contents.computeHash(),
-            answer.getContentHash()));
+            answer.getContentHash(),
+            depot,
+            isOutvoted));
     return Optional.empty();
   }
 

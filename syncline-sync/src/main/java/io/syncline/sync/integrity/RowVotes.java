@@ -1,6 +1,7 @@
 package io.syncline.sync.integrity;
 
 import io.syncline.storage.integrity.RowReference;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +45,14 @@ final class RowVotes {
         .filter(vote -> vote.getValue() == contentHash)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /**
+   * Returns whether a majority of {@code voters} may replace a row. Sites that joined from a
+   * damaged depot are no independent copies.
+   */
+  static boolean includesHeadquarters(List<SiteIdentity> voters) {
+    return voters.stream().anyMatch(voter -> voter.role() == Role.HEADQUARTERS);
   }
 
   /** Returns the disputed rows on which {@code site} has not voted. */
